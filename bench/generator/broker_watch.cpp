@@ -9,6 +9,7 @@
 #include <numeric>
 #include <sstream>
 
+#include "admin/status/fields.h"
 #include "admin/status/observer.h"
 #include "bench/generator/measure/plain_json.h"
 #include "runtime/os/files.h"
@@ -107,6 +108,15 @@ void BrokerWatch::take_report(Broker& broker, const std::string& text_of_report,
     if (name == "events_pulled" || name == "events_wanted" || name.ends_with("summary_updates")) moment[name] += rise;
   }
   const json::value& runtime = member(report, "runtime");
+  for (const char* name : {"turns", "busy_us", "input_us", "output_us", "reads", "writes", "bytes_written",
+                           "io_busy_us", "io_threads_busy_us"})
+    broker.counters[name].observe(number(member(runtime, name)), first);
+  for (const auto& written : admin::table(report, "timings")) {
+    const DurationHistogram durations = admin::histogram(report, written.key());
+    Timing& timing = broker.timings[written.key()];
+    for (std::size_t n = 0; n < timing.buckets.size(); ++n) timing.buckets[n].observe(durations.buckets[n], first);
+    timing.total_ms.observe(durations.total / 1.0ms, first);
+  }
   moment["allocated_mb"] += number(member(runtime, "allocated_bytes")) / (1 << 20);
   moment["loop_page_faults"] += broker.page_faults.observe(number(member(runtime, "loop_page_faults")), first);
   for (const json::value& fields : elements(member(report, "links"))) {
@@ -131,6 +141,26 @@ void BrokerWatch::take_process(Broker& broker, Counters& moment) const {
   moment["cpu_seconds"] += broker.cpu_seconds.observe(cpu_seconds, series_.empty());
   broker.rss_mb = std::stod(fields[24]) * ::sysconf(_SC_PAGESIZE) / (1 << 20);
   moment["rss_mb"] += broker.rss_mb;
+}
+
+std::map<std::string, BrokerWatch::Counters> BrokerWatch::timings_ms() const {
+  std::map<std::string, DurationHistogram> sums;
+  Counters totals;
+  for (const Broker& broker : brokers_) {
+    for (const auto& [name, timing] : broker.timings) {
+      for (std::size_t n = 0; n < timing.buckets.size(); ++n)
+        sums[name].record(DurationHistogram::limit(n) - 1us, static_cast<std::uint64_t>(timing.buckets[n].total));
+      totals[name] += timing.total_ms.total;
+    }
+  }
+  std::map<std::string, Counters> figures;
+  for (const auto& [name, sum] : sums) {
+    if (sum.count == 0) continue;
+    figures[name] = {{"count", sum.count}, {"mean", totals[name] / sum.count}};
+    for (const int percent : {50, 90, 99})
+      figures[name][fmt::format("p{}", percent)] = sum.quantile(percent / 100.0) / 1.0ms;
+  }
+  return figures;
 }
 
 std::string BrokerWatch::figures() const {
@@ -186,6 +216,7 @@ std::string BrokerWatch::figures() const {
     figures["rss_mb"] = rss_mb;
   }
   figures["counters"] = json::value_from(totals);
+  figures["timings_ms"] = json::value_from(timings_ms());
   figures["each"] = std::move(each);
   if (each_link.size() <= kMaxLinksListed) figures["links"] = std::move(each_link);
   if (series_.size() > 2) figures["series"] = json::value_from(series_);

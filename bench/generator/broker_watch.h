@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/duration_histogram.h"
 #include "bench/generator/drive/assignment.h"
 #include "weir/client.h"
 
@@ -38,9 +39,15 @@ class BrokerWatch {
     double entries = 0;
   };
 
+  struct Timing {
+    std::array<Rise, DurationHistogram::kBuckets> buckets;
+    Rise total_ms;
+  };
+
   struct Broker {
     BrokerAddress address;
     std::map<std::string, Rise> counters;
+    std::map<std::string, Timing> timings;
     std::map<std::string, Link> links;
     Rise cpu_seconds, page_faults;
     double rss_mb = 0;
@@ -48,6 +55,8 @@ class BrokerWatch {
 
   void take_report(Broker& broker, const std::string& report, Counters& moment) const;
   void take_process(Broker& broker, Counters& moment) const;
+  /// The mean and some quantiles of each timing, over all brokers.
+  std::map<std::string, Counters> timings_ms() const;
 
   std::vector<Broker> brokers_;
   std::vector<Counters> series_;

@@ -1,8 +1,12 @@
 #include "server/endpoints.h"
 
 #include <boost/json.hpp>
+#include <cmath>
 
 #include "admin/status/metrics.h"
+#include "core/broker/report.h"
+#include "runtime/loop/metrics.h"
+#include "runtime/net/metrics.h"
 #include "runtime/os/process.h"
 
 namespace weir::server {
@@ -74,7 +78,9 @@ void add_runtime_metrics(const loop::EventLoop& loop, const accept::Metrics& acc
                    {"allocated_bytes", os::allocated_bytes()},
                    {"loop_page_faults", os::page_faults_of_this_thread()},
                    {"turns", turns.count},
-                   {"busy_us", turns.total / 1us},
+                   {"busy_us", std::llround(turns.total / 1us)},
+                   {"input_us", loop.time_on_input() / 1us},
+                   {"output_us", loop.time_on_output() / 1us},
                    {"turn_p50_us", turns.quantile(0.5) / 1us},
                    {"turn_p99_us", turns.quantile(0.99) / 1us},
                    {"turn_max_us", turns.longest / 1us},
@@ -97,6 +103,12 @@ void add_runtime_metrics(const loop::EventLoop& loop, const accept::Metrics& acc
                    {"tls_failures", counters.tls_failures + acceptor.tls_failures},
                    {"dropped_for_bad_input", counters.dropped_for_bad_input + acceptor.dropped_for_bad_input},
                    {"dropped_for_timeout", acceptor.dropped_for_timeout.load()}};
+  if (json::value* timings = report.if_contains("timings")) {
+    timings->as_object()[metric::turn.key] = histogram_of(loop.turns_by_time());
+    for (const metric::Timing* timing : {&metric::peer_socket, &metric::peer_input, &metric::peer_output,
+                                         &metric::client_socket, &metric::client_input, &metric::client_output})
+      timings->as_object()[timing->key] = histogram_of(loop.network().timings()[*timing]);
+  }
   report["stomp"] = json::object{{"connections", stomp.connections.load()},
                                  {"accepted", stomp.accepted.load()},
                                  {"refused", stomp.refused.load()},

@@ -56,7 +56,8 @@ inline DurationHistogram histogram(const boost::json::value& report, std::string
     durations.buckets[bucket++] = number(count);
     durations.count += number(count);
   }
-  durations.total = 1us * number(written, "sum_us");
+  boost::json::error_code ignored;
+  durations.total = 1us * field(written, "sum_us").to_number<double>(ignored);
   return durations;
 }
 

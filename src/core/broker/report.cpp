@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <boost/json.hpp>
+#include <cmath>
 
 #include "core/cluster/findings.h"
 #include "core/cluster/settings.h"
@@ -136,14 +137,6 @@ json::array slowest_of(const Edge& edge) {
   for (const auto& [lag, name, state] : lagging)
     if (slowest.size() < kShown) slowest.push_back({{"session", name}, {"lag_ms", lag / 1ms}, {"state", state}});
   return slowest;
-}
-
-/// Leaves out the empty buckets at both ends.
-json::object histogram_of(const DurationHistogram& durations) {
-  const auto& buckets = durations.buckets;
-  const auto first = std::ranges::find_if(buckets, std::identity{});
-  const auto last = std::max(first, std::find_if(buckets.rbegin(), buckets.rend(), std::identity{}).base());
-  return {{"first", first - buckets.begin()}, {"counts", json::array(first, last)}, {"sum_us", durations.total / 1us}};
 }
 
 json::object timings_of(const Timings& timings) {
@@ -310,6 +303,16 @@ Findings findings_of(Roles& roles) {
 }
 
 }  // namespace
+
+/// Leaves out the empty buckets at both ends.
+json::object histogram_of(const DurationHistogram& durations) {
+  const auto& buckets = durations.buckets;
+  const auto first = std::ranges::find_if(buckets, std::identity{});
+  const auto last = std::max(first, std::find_if(buckets.rbegin(), buckets.rend(), std::identity{}).base());
+  return {{"first", first - buckets.begin()},
+          {"counts", json::array(first, last)},
+          {"sum_us", std::round(durations.total / 1us)}};
+}
 
 std::string_view state_of(const Session* session) {
   static constexpr std::array kNames{"opening", "joining", "behind", "catching up", "live", "ending", "gone"};

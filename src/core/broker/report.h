@@ -10,6 +10,8 @@ namespace weir {
 boost::json::object report_of(Roles& roles, HealthCheck::Number check = 0);
 /// The report of a broker that has not reached etcd yet.
 boost::json::object empty_report();
+/// One of a report's "timings".
+boost::json::object histogram_of(const DurationHistogram& durations);
 
 /// Names the session's state for operators, such as "live". For null it returns "away".
 std::string_view state_of(const Session* session);

@@ -18,6 +18,8 @@ inline const Counter edge_summary_updates({"edge_summary_updates", "Summary entr
 inline const Counter relay_summary_updates({"relay_summary_updates", "Summary entries changed by relays here.",
                                             "relay_entry_updates_total"});
 
+inline const Timing relay_wait({"relay_wait",
+                                "From the first of some batches reaching a relay until it matches them."});
 inline const Timing fence({"fence",
                            "From this edge to every stream's primary and backup, and back the way that events come."});
 

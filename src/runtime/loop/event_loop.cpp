@@ -44,6 +44,9 @@ Instant EventLoop::turn(Protocol& protocol, Instant due) {
   last_turn_ended_ = end;
   linger_.on_batch(start);
   turns_.record(taken);
+  turns_by_time_.record(taken, taken / 1us);
+  time_on_input_ += read - start;
+  time_on_output_ += end - worked;
   if (taken > kStall) {
     os::log("long_turn", fmt::format("{} ms: {} on input, {} on work, the rest on output", taken / 1ms,
                                      (read - start) / 1ms, (worked - read) / 1ms));

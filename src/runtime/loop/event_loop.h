@@ -28,6 +28,11 @@ class EventLoop {
   /// Only the loop's thread may read it.
   WorkClock& work_clock() { return work_clock_; }
   const DurationHistogram& turns() const { return turns_; }
+  /// The value of metric::turn.
+  const DurationHistogram& turns_by_time() const { return turns_by_time_; }
+  /// The parts of all turns that went on input and on output.
+  Duration time_on_input() const { return time_on_input_; }
+  Duration time_on_output() const { return time_on_output_; }
 
   /// Any thread may call this. The task runs within a turn.
   void post(os::Inbox::Task task) { inbox_.post(std::move(task)); }
@@ -46,7 +51,8 @@ class EventLoop {
   Linger linger_;
   ThreadWorkClock work_clock_;
   Instant last_turn_ended_ = Instant::clock::now();
-  DurationHistogram turns_;
+  DurationHistogram turns_, turns_by_time_;
+  Duration time_on_input_{}, time_on_output_{};
   std::atomic<bool> stopping_ = false;
 };
 

@@ -27,6 +27,7 @@ struct Output {
   Buffer own;
   std::vector<Splice> splices;
   std::size_t spliced_bytes = 0;
+  Instant began;  ///< The start of the turn that wrote its first byte.
 
   std::size_t size() const { return own.size() + spliced_bytes; }
 
@@ -85,8 +86,15 @@ struct SocketStatus {
 struct Report {
   ConnectionId connection;
   SocketStatus status;
-  Buffer frames;  ///< Only whole ones.
-  Buffer spare;   ///< An output buffer that can be used again.
+  Buffer frames;    ///< Only whole ones.
+  Buffer spare;     ///< An output buffer that can be used again.
+  Instant read_at;  ///< When `frames` were.
+};
+
+/// How long some bytes have waited, for the metrics.
+struct Wait {
+  Duration time;
+  std::size_t bytes;
 };
 
 struct IoCounters {
@@ -108,6 +116,7 @@ struct IoCounters {
 struct Reports {
   std::vector<Report> list;
   IoCounters counters;
+  std::vector<Wait> in_sockets, in_output;
   Duration input_delay{};  ///< How long sockets are waiting to be read.
   /// The loop should take a turn for these. News of small writes can wait for its next one.
   bool is_urgent = false;

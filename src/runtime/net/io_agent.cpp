@@ -12,6 +12,8 @@ constexpr std::size_t kWakeUpCost = 16;
 
 void move_reports(Reports& from, Reports& to) {
   move_all(from.list, to.list);
+  move_all(from.in_sockets, to.in_sockets);
+  move_all(from.in_output, to.in_output);
   to.counters += std::exchange(from.counters, {});
   to.input_delay = from.input_delay;
   to.is_urgent |= std::exchange(from.is_urgent, false);

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "protocol/frame.h"
 #include "runtime/os/process.h"
+#include "runtime/os/socket.h"
 
 namespace weir::net {
 namespace {
@@ -17,6 +18,8 @@ constexpr std::size_t kMostCopiedBytes = 64 << 10;
 /// The core may be waiting for a write as large as this to leave before it produces more.
 constexpr std::size_t kLargeWriteBytes = 16 << 10;
 constexpr Duration kSlice = 500us;
+/// One read and one write in so many is timed. It is prime, so that connections that take turns are all seen.
+constexpr std::uint64_t kTimedOneIn = 17;
 
 }  // namespace
 
@@ -66,6 +69,7 @@ void SocketSet::apply(ConnectionId id, command::Open& open, Reports& reports) {
   if (slot_of(id) >= slots_.size()) slots_.resize(slot_of(id) + 1);
   slots_[slot_of(id)].reset(new Socket{id, std::move(open.socket), std::move(open.tls), std::move(open.partial_frame)});
   Socket& socket = *find(id);
+  os::stamp_input(socket.descriptor);
   epoll_event event{.events = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, .data = {.u64 = raw(id)}};
   socket.has_ended = socket.is_broken = epoll_ctl(*epoll_, EPOLL_CTL_ADD, *socket.descriptor, &event) != 0;
   // A socket that is still connecting refuses the first write, and is then announced as writable.
@@ -83,6 +87,7 @@ void SocketSet::apply(ConnectionId id, Output& output, Reports&) {
   socket.taken += output.own.size();
   if (socket.unsent.empty()) {
     socket.unsent.swap(output.own);
+    socket.unsent_since = output.began;
   } else {
     socket.unsent.append(output.own.view());
   }
@@ -141,7 +146,7 @@ void SocketSet::read(Reports& reports) {
     if (!socket) continue;
     socket->is_queued_to_read = false;
     reports.input_delay = now - socket->queued_to_read_at;
-    read(*socket, reports);
+    read(*socket, now, reports);
     const Instant began = std::exchange(now, Instant::clock::now());
     to_read_.charge(group, now - began);
     queue_to_read(*socket);
@@ -149,7 +154,7 @@ void SocketSet::read(Reports& reports) {
   if (to_read_.empty()) reports.input_delay = {};
 }
 
-void SocketSet::read(Socket& socket, Reports& reports) {
+void SocketSet::read(Socket& socket, Instant now, Reports& reports) {
   const bool is_shared = socket.partial_frame.size() <= kMostCopiedBytes;
   Buffer& bytes = is_shared ? shared_input_ : socket.partial_frame;
   if (is_shared) {
@@ -158,7 +163,9 @@ void SocketSet::read(Socket& socket, Reports& reports) {
     socket.partial_frame.release();
   }
   const std::size_t before = bytes.size();
+  const auto age = ++reads_ % kTimedOneIn == 0 ? os::age_of_input(socket.descriptor) : std::nullopt;
   const bool is_open = receive(socket, bytes);
+  if (age) reports.in_sockets.push_back({*age, bytes.size() - before});
   socket.received += bytes.size() - before;
   ++reports.counters.reads;
   reports.counters.bytes_read += bytes.size() - before;
@@ -179,6 +186,7 @@ void SocketSet::read(Socket& socket, Reports& reports) {
   if (!is_open || whole.is_garbage_next) end_input(socket, reports);
   reports.is_urgent = true;
   report(socket, reports, std::move(frames));
+  reports.list.back().read_at = now;
 }
 
 bool SocketSet::receive(Socket& socket, Buffer& into) {
@@ -223,6 +231,8 @@ void SocketSet::write(Reports& reports) {
 void SocketSet::write(Socket& socket, Reports& reports) {
   socket.is_queued_to_write = false;
   const std::size_t sent = send(socket, reports);
+  if (++writes_ % kTimedOneIn == 0 && socket.unsent_since != Instant())
+    reports.in_output.push_back({Instant::clock::now() - socket.unsent_since, sent});
   reports.is_urgent |= sent >= kLargeWriteBytes || (sent > 0 && socket.was_full);
   socket.was_full = socket.has_to_send();
   Buffer spare;

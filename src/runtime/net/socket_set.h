@@ -44,7 +44,7 @@ class SocketSet {
     Buffer partial_frame, unsent;
     std::uint64_t received = 0, read_up_to = 0, taken = 0;
     InputGroup group = 0;
-    Instant queued_to_read_at;
+    Instant queued_to_read_at, unsent_since;
 
     bool is_readable = false;  ///< There may be input or an end of stream that epoll will not report again.
     bool is_writable = false;  ///< The kernel took all of the last write, or has since announced room.
@@ -65,7 +65,7 @@ class SocketSet {
 
   void queue_to_read(Socket& socket);
   void queue_to_write(Socket& socket);
-  void read(Socket& socket, Reports& reports);
+  void read(Socket& socket, Instant now, Reports& reports);
   /// Appends one read to `into`, and returns false at the end of the stream.
   bool receive(Socket& socket, Buffer& into);
   void end_input(Socket& socket, Reports& reports);
@@ -82,6 +82,7 @@ class SocketSet {
   ReadQueue to_read_;
   std::deque<ConnectionId> to_write_;
   Buffer shared_input_;
+  std::uint64_t reads_ = 0, writes_ = 0;
   os::LogLimiter tls_log_limiter_;
 };
 

@@ -135,6 +135,7 @@ void TcpNetwork::take_accepted(Port port, Receiver& receiver) {
     Buffer frames, rest;
     frames.append(bytes.substr(0, whole));
     rest.append(bytes.substr(whole));
+    connection.input_read_at = turn_began_;
     add_input(connection, std::move(frames));
     attach(connection, {std::move(accepted->socket), std::move(accepted->tls), std::move(rest)});
     receiver.on_accepted(connection.id, port);

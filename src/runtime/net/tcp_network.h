@@ -6,6 +6,7 @@
 #include <atomic>
 #include <deque>
 
+#include "base/metric.h"
 #include "ports/network.h"
 #include "runtime/accept/acceptor.h"
 #include "runtime/net/buffer_pool.h"
@@ -79,6 +80,8 @@ class TcpNetwork final : public Network {
   /// How many threads are doing I/O just now, besides the loop's.
   std::size_t threads_in_use() const;
   const Counters& counters() const { return counters_; }
+  /// The values of the timings in metrics.h.
+  const metric::Values<DurationHistogram>& timings() const { return timings_; }
   /// Any thread may call this.
   std::size_t connections() const { return connections_; }
 
@@ -124,7 +127,7 @@ class TcpNetwork final : public Network {
   void take_accepted(Port port, Receiver& receiver);
 
   // tcp_network_input.cpp
-  void collect_reports(PortState& port, Instant now);
+  void collect_reports(Port which, Instant now);
   void take_report(Report& report);
   static void add_input(Connection& connection, Buffer frames);
   bool is_input_suspended(const Connection& connection) const;
@@ -153,6 +156,8 @@ class TcpNetwork final : public Network {
   Buffer discarded_;
   BufferPool pool_;
   Counters counters_;
+  metric::Values<DurationHistogram> timings_;
+  Instant turn_began_;
   std::array<PortState, 2> ports_;  ///< Last, so that the agents' threads end first.
 };
 

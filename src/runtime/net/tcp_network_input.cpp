@@ -1,6 +1,7 @@
 // The part of TcpNetwork that takes the agents' reports, and passes input to the receiver.
 
 #include "protocol/frame.h"
+#include "runtime/net/metrics.h"
 #include "runtime/net/tcp_network.h"
 #include "runtime/os/wait.h"
 
@@ -19,6 +20,11 @@ std::size_t read_ahead(Port port, std::size_t waiting) {
   return port == Port::peer ? kForAPeer : std::clamp(kForAllClients / (waiting + 1), kLeast, kBytesPerTurn);
 }
 
+void record(std::vector<Wait>& waits, DurationHistogram& histogram) {
+  for (const Wait& wait : waits) histogram.record(wait.time, wait.bytes);
+  waits.clear();
+}
+
 }  // namespace
 
 bool TcpNetwork::wait(Instant deadline) {
@@ -31,14 +37,17 @@ bool TcpNetwork::wait(Instant deadline) {
 }
 
 void TcpNetwork::report_input(Receiver& receiver) {
+  turn_began_ = Instant::clock::now();
   for (const Port port : {Port::peer, Port::client}) {
-    collect_reports(state_of(port), Instant::clock::now());
+    collect_reports(port, Instant::clock::now());
     take_accepted(port, receiver);
     read_queued(port, receiver, port == Port::peer ? kNever : Instant::clock::now() + options_.client_read_budget);
   }
 }
 
-void TcpNetwork::collect_reports(PortState& port, Instant now) {
+void TcpNetwork::collect_reports(Port which, Instant now) {
+  PortState& port = state_of(which);
+  const bool is_peer = which == Port::peer;
   Duration busy{};
   port.input_delay = {};
   for (const auto& agent : port.agents) {
@@ -46,6 +55,8 @@ void TcpNetwork::collect_reports(PortState& port, Instant now) {
     Reports& reports = agent->collect(awaited != awaited_.end() && awaited->revents != 0);
     for (Report& report : reports.list) take_report(report);
     reports.list.clear();
+    record(reports.in_sockets, timings_[is_peer ? metric::peer_socket : metric::client_socket]);
+    record(reports.in_output, timings_[is_peer ? metric::peer_output : metric::client_output]);
     counters_ += reports.counters;
     if (agent->is_on_thread()) counters_.busy_on_threads += reports.counters.busy;
     busy += reports.counters.busy;
@@ -61,6 +72,7 @@ void TcpNetwork::take_report(Report& report) {
   Connection* connection = find(report.connection);
   if (!connection) return;
   connection->status = report.status;
+  if (connection->input.empty()) connection->input_read_at = report.read_at;
   add_input(*connection, std::move(report.frames));
   resume_input(*connection);
 }
@@ -130,8 +142,11 @@ void TcpNetwork::read_queued(Port port, Receiver& receiver, Instant stop) {
     Connection* connection = find(id);
     if (!connection) continue;
     connection->is_queued_to_read = false;
+    const std::size_t bytes = connection->input_bytes;
     read(*connection, receiver);
     const Instant began = std::exchange(now, Instant::clock::now());
+    timings_[port == Port::peer ? metric::peer_input : metric::client_input].record(now - connection->input_read_at,
+                                                                                    bytes - connection->input_bytes);
     queue.charge(group, now - began);
     if (now >= stop) return;
   }

@@ -27,6 +27,7 @@ Buffer& TcpNetwork::output(ConnectionId id) {
   if (!connection) return discarded_;
   touch(*connection);
   if (connection->output.own.capacity() == 0) connection->output.own = pool_.take();
+  if (connection->output.size() == 0) connection->output.began = turn_began_;
   return connection->output.own;
 }
 

@@ -132,6 +132,25 @@ std::vector<bool> are_listening(const std::vector<Address>& addresses, Duration 
   return listening;
 }
 
+void stamp_input(const Descriptor& socket) {
+  const int on = 1;
+  setsockopt(*socket, SOL_SOCKET, SO_TIMESTAMPNS, &on, sizeof on);
+}
+
+std::optional<Duration> age_of_input(const Descriptor& socket) {
+  char byte;
+  iovec first{&byte, 1};
+  timespec stamp{};
+  alignas(cmsghdr) char control[CMSG_SPACE(sizeof stamp)];
+  msghdr message{.msg_iov = &first, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
+  if (recvmsg(*socket, &message, MSG_PEEK) != 1) return std::nullopt;
+  const cmsghdr* header = CMSG_FIRSTHDR(&message);
+  if (!header || header->cmsg_type != SCM_TIMESTAMPNS) return std::nullopt;
+  std::memcpy(&stamp, CMSG_DATA(header), sizeof stamp);
+  const Duration age = std::chrono::system_clock::now().time_since_epoch() - stamp.tv_sec * 1s - stamp.tv_nsec * 1ns;
+  return std::clamp<Duration>(age, 0s, 1min);  // The time of day may have been set meanwhile.
+}
+
 Address local_address(const Descriptor& socket) {
   Endpoint endpoint{.length = sizeof endpoint.storage};
   getsockname(*socket, reinterpret_cast<sockaddr*>(&endpoint.storage), &endpoint.length);

@@ -55,6 +55,11 @@ Descriptor socket_toward(const Endpoint& target, const std::optional<Endpoint>& 
 /// is paused, too.
 std::vector<bool> are_listening(const std::vector<Address>& addresses, Duration patience);
 
+/// Has the kernel note when the socket's input arrives.
+void stamp_input(const Descriptor& socket);
+/// How long ago the next byte of such a socket arrived, if there is one. It takes a system call.
+std::optional<Duration> age_of_input(const Descriptor& socket);
+
 Address local_address(const Descriptor& socket);
 
 }  // namespace weir::os

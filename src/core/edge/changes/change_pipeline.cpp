@@ -314,6 +314,8 @@ void ChangePipeline::prefetch_admissions(const CompileJobs::Batch& batch) const 
 /// A tenant pays for what was compiled, even if its session has ended or the change has to wait.
 void ChangePipeline::admit(const CompileJobs::Batch& batch, int& budget) {
   prefetch_admissions(batch);
+  for (const ChangeRef& change : batch.changes)
+    context_.telemetry.timings[metric::change_admitted].record(context_.clock.now - change->arrived);
   for (const CompileJobs::Run& run : batch.runs) {
     const std::span<const ChangeRef> compiled = batch.compiled_of(run);
     for (const ChangeRef& change : compiled)
@@ -499,6 +501,8 @@ void ChangePipeline::open_batch(Session& session, flow::FenceNumber passed, cons
     }
   }
   if (batch_size == 0) return;
+  context_.telemetry.timings[metric::change_opened].record(context_.clock.now - changes.pending.front()->arrived,
+                                                           batch_size);
   budget -= batch_size * (session.state == State::live ? 1 : kWeightOfAChangeBehind);
   if (!session.logged()) changes.first_batch_at = at;
   catch_up_.note_sent(session, at);
@@ -519,6 +523,8 @@ void ChangePipeline::on_batch_confirmed(Session& session, const OffsetVector& of
   SessionGroup& group = *session.group;
   const SessionTable::Number number = session.number();
   group.write_offsets(session, offsets);
+  context_.telemetry.timings[metric::change_confirmed].record(context_.clock.now - changes.pending.front()->arrived,
+                                                              session.batch_size());
   std::uint64_t request = changes.answered;
   Cost cost = session.logged_cost();
   for (const ChangeRef& logged : first_pending(session, session.batch_size())) {

@@ -11,8 +11,14 @@ inline const Counter deliveries({"deliveries", "Events handed to a session."});
 inline const Counter deliveries_held({"deliveries_held", "Deliveries that waited for a change."});
 inline const Counter changes({"changes", "Subscribes, modifies and unsubscribes."});
 
+inline const Timing round_wait({"round_wait",
+                                "From the arrival of a round's first batch at this edge until it starts."});
 inline const Timing round({"round",
                            "From the arrival of a round's first batch at this edge until its deliveries are written."});
+inline const Timing change_admitted({"change_admitted", "From a change's arrival until it is compiled and admitted."});
+inline const Timing change_opened({"change_opened", "From a change's arrival until its checkpoint is sent."});
+inline const Timing change_confirmed({"change_confirmed",
+                                      "From a change's arrival until its checkpoint is confirmed."});
 inline const Timing change({"change", "From a change's arrival to its acknowledgement."});
 
 }  // namespace weir::metric

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "core/cluster/settings.h"
+#include "core/flow/metrics.h"
 #include "core/transit/relay/settings.h"
 
 namespace weir {
@@ -150,7 +151,7 @@ void Relay::consume(const flow::Batch& batch) {
   if (pending_batches_ == 0 && std::ranges::none_of(downstream_.children(), needs_matching))
     return forward({&batch, 1});
   while (!pending_[batch.stream].try_add(batch)) forward_pending();
-  ++pending_batches_;
+  if (++pending_batches_ == 1) pending_since_ = context_.clock.now;
   pending_bytes_ += batch.events.size();
   if (pending_bytes_ > 2 * context_.settings[setting::chunk_bytes]) forward_pending();
 }
@@ -174,6 +175,7 @@ void Relay::forward_pending() {
     pending_[batch.stream].head.reset();
     pending_[batch.stream].events.clear();
   }
+  context_.telemetry.timings[metric::relay_wait].record(context_.clock.now - pending_since_, pending_bytes_);
   pending_batches_ = pending_bytes_ = 0;
   linger_.on_batch(context_.clock.now, recipients_.size());
 }

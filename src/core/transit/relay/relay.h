@@ -78,6 +78,7 @@ class Relay : public Parent, private BatchSink {
   /// By stream. Batches that must be matched are gathered, because each costs a frame for every child.
   std::vector<Pending> pending_ = std::vector<Pending>(context_.cluster.membership.shape.streams);
   std::size_t pending_batches_ = 0, pending_bytes_ = 0;
+  Instant pending_since_;
   Linger linger_{context_.settings[setting::linger]};
   /// By stream, where the last range that was forwarded ended.
   std::vector<Offset> forwarded_to_ = std::vector<Offset>(context_.cluster.membership.shape.streams);

@@ -11,6 +11,8 @@ inline const Counter events_duplicate(
 inline const Counter publishers_throttled({"publishers_throttled",
                                            "Times that a publisher waited for its tenant's rate."});
 
+inline const Timing entry_wait({"entry_wait",
+                                "From a stream's taking of an entry's first event until it appends the entry."});
 inline const Timing publish({"publish", "From an event being appended to its stream until both disks hold it."});
 
 }  // namespace weir::metric

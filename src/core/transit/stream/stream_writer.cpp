@@ -389,6 +389,7 @@ void StreamWriter::take_frame(ChannelKey key, const wire::Publish& publish) {
   // A later event would take a name's sequence beyond one that was refused, so those wait too.
   const bool must_not_refuse = !channel.sequence.empty() && !publish.events.empty();
   if (is_full && (must_not_refuse || replica_.is_disk_exhausted())) return await_room(channel, channel.name);
+  if (events_.empty()) first_event_at_ = context_.clock.now;
   const bool took_all = take(channel, publish.events, is_full);
   wire::write(notes_, PublisherTable::RequestsTaken{channel.name, channel.taken, publish.answered,
                                                     channel.last_taken.is_known, channel.last_taken.number});
@@ -414,6 +415,7 @@ void StreamWriter::append(std::function<void()> saved) {
   entry_.clear();
   StreamEntry::write(entry_, notes_.view(), events_);
   const std::uint64_t events = events_.count();
+  context_.telemetry.timings[metric::entry_wait].record(context_.clock.now - first_event_at_, events);
   notes_.clear();
   events_.clear();
   append_queue_.append(entry_.view(), [this, answers = std::exchange(answers_, {}), saved = std::move(saved),

@@ -135,6 +135,7 @@ class StreamWriter {
   // The entry being gathered.
   Buffer notes_, entry_;
   flow::EventWriter events_;
+  Instant first_event_at_;
   wire::Dictionary dictionary_;
   Linger linger_{context_.settings[setting::linger], /*saved_up=*/15};
   std::vector<PendingAnswer> answers_;
