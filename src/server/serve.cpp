@@ -83,8 +83,8 @@ net::TcpNetwork::Options network_options(const Settings& tuning, const os::Descr
           .peer_threads = threads > 1 ? std::min<std::size_t>((threads + 3) / 4, 4) : 0,
           .client_threads = threads > 1 ? std::min<std::size_t>(threads * 2 / 3, 8) : 0,
           // Each of an event's hops between brokers would wait for two more threads, so peers stay for longer.
-          .peer_offload = {.least_share = tuning[setting::io_offload_percent] / 75.0},
-          .client_offload = {.least_share = tuning[setting::io_offload_percent] / 100.0},
+          .peer_offload = {.least_share = tuning[setting::io_offload_percent] / 100.0},
+          .client_offload = {.least_share = tuning[setting::io_offload_percent] / 150.0},
           .most_unread_bytes = 2 * tuning[setting::client_backlog_bytes],
           .tls = std::move(tls)};
 }

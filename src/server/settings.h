@@ -4,10 +4,10 @@
 
 namespace weir::setting {
 
-inline const Count io_offload_percent(
-    "io_offload_percent", 60, {0, 1000},
-    "Clients' sockets move to I/O threads when they take this much of one processor, and peers' at a third more.",
-    Audience::tests);
+inline const Count io_offload_percent("io_offload_percent", 60, {0, 1000},
+                                      "Peers' sockets move to I/O threads when the event loop would be this busy with "
+                                      "them, and clients' at two thirds of that.",
+                                      Audience::tests);
 
 inline const Size stomp_bytes("stomp_bytes", kGiB, {32 * kMiB, kMaxMemory},
                               "Memory for STOMP connections, subscriptions and buffers, which tenants share. It is "

@@ -41,6 +41,7 @@ Instant EventLoop::turn(Protocol& protocol, Instant due) {
   network_.send_output(worked);
   const Instant end = Instant::clock::now();
   const Duration taken = end - start;
+  network_.balance(end, taken);
   last_turn_ended_ = end;
   linger_.on_batch(start);
   turns_.record(taken);

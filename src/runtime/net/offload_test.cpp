@@ -19,15 +19,15 @@ class OffloadTest : public testing::Test {
 
 TEST_F(OffloadTest, LightWorkAndOneSlowCallStayWithTheLoop) {
   EXPECT_FALSE(after(5000, 100us));
-  EXPECT_FALSE(after(1, 1ms));
+  EXPECT_FALSE(after(1, 500us));
 }
 
-TEST_F(OffloadTest, WorkLeavesEarlyInABurstAndReturnsOnlyAfterACalmSecond) {
+TEST_F(OffloadTest, WorkLeavesEarlyInABurstAndReturnsOnlyAfterACalmTime) {
   after(5000, 100us);
   EXPECT_TRUE(after(10, 300us));
-  EXPECT_TRUE(after(5000, 100us));
-  EXPECT_TRUE(after(900, 10us));
-  EXPECT_FALSE(after(200, 10us));
+  EXPECT_TRUE(after(5000, 130us));
+  EXPECT_TRUE(after(90, 10us));
+  EXPECT_FALSE(after(20, 10us));
 }
 
 }  // namespace

@@ -17,6 +17,8 @@ constexpr std::size_t kRoomForRecords = 32 << 10;
 constexpr std::size_t kMostCopiedBytes = 64 << 10;
 /// The core may be waiting for a write as large as this to leave before it produces more.
 constexpr std::size_t kLargeWriteBytes = 16 << 10;
+/// A link must keep up with its sender even when the loop, which may be running this, takes milliseconds for a turn.
+constexpr int kMostReadsOfAPeer = 4;
 constexpr Duration kSlice = 500us;
 /// One read and one write in so many is timed. It is prime, so that connections that take turns are all seen.
 constexpr std::uint64_t kTimedOneIn = 17;
@@ -129,8 +131,7 @@ void SocketSet::poll(Reports& reports) {
 }
 
 void SocketSet::queue_to_read(Socket& socket) {
-  if (!socket.is_readable || socket.has_ended || socket.received >= socket.read_up_to || socket.is_queued_to_read)
-    return;
+  if (!socket.can_be_read() || socket.is_queued_to_read) return;
   socket.is_queued_to_read = true;
   socket.queued_to_read_at = Instant::clock::now();
   to_read_.push({socket.id, socket.group});
@@ -147,6 +148,8 @@ void SocketSet::read(Reports& reports) {
     socket->is_queued_to_read = false;
     reports.input_delay = now - socket->queued_to_read_at;
     read(*socket, now, reports);
+    for (int reads = 1; port_ == Port::peer && reads < kMostReadsOfAPeer && socket->can_be_read(); ++reads)
+      read(*socket, now, reports);
     const Instant began = std::exchange(now, Instant::clock::now());
     to_read_.charge(group, now - began);
     queue_to_read(*socket);

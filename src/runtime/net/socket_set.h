@@ -53,6 +53,7 @@ class SocketSet {
     bool is_queued_to_read = false, is_queued_to_write = false;
     bool was_full = false;  ///< The last write left something unsent.
 
+    bool can_be_read() const { return is_readable && !has_ended && received < read_up_to; }
     bool has_to_send() const { return tls ? tls->has_to_send(unsent) : !unsent.empty(); }
   };
 

@@ -67,12 +67,14 @@ class TcpNetwork final : public Network {
   /// Makes a listener for an Acceptor, which hands a connection to this network once its first frame has arrived.
   accept::Listener listener(os::Descriptor socket, Port port);
 
-  // A turn calls these three in this order.
+  // A turn calls these four in this order.
   /// Sleeps until there is input, the inbox is notified or `deadline` comes. Returns whether the inbox was.
   bool wait(Instant deadline);
   void report_input(Receiver& receiver);
   /// Sends the output that need not linger.
   void send_output(Instant now);
+  /// Moves I/O to threads or back, given the length of the turn that has just ended.
+  void balance(Instant now, Duration turn);
 
   /// Returns when a turn is needed even if nothing arrives. That is in the past if input or output is left over.
   Instant due() const;
@@ -112,6 +114,7 @@ class TcpNetwork final : public Network {
     Instant deadline;
     bool has_batch_ended = false;
     Offload offload;
+    IoCounters on_loop, on_threads;  ///< Since the last balance().
     bool has_threads = false;
     std::vector<std::unique_ptr<IoAgent>> agents;
     std::size_t connections_made = 0;
@@ -127,7 +130,7 @@ class TcpNetwork final : public Network {
   void take_accepted(Port port, Receiver& receiver);
 
   // tcp_network_input.cpp
-  void collect_reports(Port which, Instant now);
+  void collect_reports(Port which);
   void take_report(Report& report);
   static void add_input(Connection& connection, Buffer frames);
   bool is_input_suspended(const Connection& connection) const;

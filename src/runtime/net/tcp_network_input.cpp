@@ -8,7 +8,7 @@
 namespace weir::net {
 namespace {
 
-/// A connection's turn ends with the buffer that takes it past this much.
+/// A client's turn ends with the buffer that takes it past this much.
 constexpr std::size_t kBytesPerTurn = 256 << 10;
 /// Less input than this is added to the last buffer that is waiting, so that small reads cannot multiply buffers.
 constexpr std::size_t kLeastOwnBuffer = 16 << 10;
@@ -16,7 +16,7 @@ constexpr std::size_t kLeastOwnBuffer = 16 << 10;
 /// How far a connection's agent may read ahead of the loop. When many clients are waiting for the loop, their input is
 /// better left in the kernel.
 std::size_t read_ahead(Port port, std::size_t waiting) {
-  constexpr std::size_t kForAPeer = 1 << 20, kForAllClients = 16 << 20, kLeast = 16 << 10;
+  constexpr std::size_t kForAPeer = 4 << 20, kForAllClients = 16 << 20, kLeast = 16 << 10;
   return port == Port::peer ? kForAPeer : std::clamp(kForAllClients / (waiting + 1), kLeast, kBytesPerTurn);
 }
 
@@ -39,16 +39,15 @@ bool TcpNetwork::wait(Instant deadline) {
 void TcpNetwork::report_input(Receiver& receiver) {
   turn_began_ = Instant::clock::now();
   for (const Port port : {Port::peer, Port::client}) {
-    collect_reports(port, Instant::clock::now());
+    collect_reports(port);
     take_accepted(port, receiver);
     read_queued(port, receiver, port == Port::peer ? kNever : Instant::clock::now() + options_.client_read_budget);
   }
 }
 
-void TcpNetwork::collect_reports(Port which, Instant now) {
+void TcpNetwork::collect_reports(Port which) {
   PortState& port = state_of(which);
   const bool is_peer = which == Port::peer;
-  Duration busy{};
   port.input_delay = {};
   for (const auto& agent : port.agents) {
     const auto awaited = std::ranges::find(awaited_, agent->descriptor(), &pollfd::fd);
@@ -59,12 +58,26 @@ void TcpNetwork::collect_reports(Port which, Instant now) {
     record(reports.in_output, timings_[is_peer ? metric::peer_output : metric::client_output]);
     counters_ += reports.counters;
     if (agent->is_on_thread()) counters_.busy_on_threads += reports.counters.busy;
-    busy += reports.counters.busy;
+    (agent->is_on_thread() ? port.on_threads : port.on_loop) += reports.counters;
     port.input_delay = std::max(port.input_delay, reports.input_delay);
   }
-  if (!port.has_threads) return;
-  const bool is_worthwhile = port.offload.is_worthwhile(now, busy);
-  for (const auto& agent : port.agents) agent->use_thread(is_worthwhile);
+}
+
+/// Clients leave first, because an event crosses more links between brokers. Peers count only by their bytes, since a
+/// busier loop makes fewer calls for those, and a thread would make more.
+void TcpNetwork::balance(Instant now, Duration turn) {
+  constexpr Duration kCostOfAByte = 1ns;
+  PortState &peers = state_of(Port::peer), &clients = state_of(Port::client);
+  const Duration without_io = turn - peers.on_loop.busy - clients.on_loop.busy;
+  peers.on_loop += peers.on_threads;
+  clients.on_loop += clients.on_threads;
+  const Duration with_peers =
+      without_io + kCostOfAByte * static_cast<std::int64_t>(peers.on_loop.bytes_read + peers.on_loop.bytes_written);
+  for (const auto& [port, busy] : {std::pair(&peers, with_peers), {&clients, with_peers + clients.on_loop.busy}}) {
+    const bool is_worthwhile = port->has_threads && port->offload.is_worthwhile(now, busy);
+    for (const auto& agent : port->agents) agent->use_thread(is_worthwhile);
+    port->on_loop = port->on_threads = {};
+  }
 }
 
 void TcpNetwork::take_report(Report& report) {
@@ -164,7 +177,7 @@ void TcpNetwork::read(Connection& connection, Receiver& receiver) {
     reported += bytes;
     input.front().consume(bytes);
     if (rest.empty()) input.erase(input.begin());
-    if ((rest.empty() && reported >= kBytesPerTurn) || (stop != kNever && Instant::clock::now() >= stop)) break;
+    if (stop != kNever && ((rest.empty() && reported >= kBytesPerTurn) || Instant::clock::now() >= stop)) break;
   }
   if (connection.is_closed) return;
   if (is_input_suspended(connection) ? connection.status.is_broken : input.empty() && connection.status.has_ended) {
