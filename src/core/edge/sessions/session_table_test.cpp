@@ -45,18 +45,18 @@ TEST(SessionTable, TellsAnEntryThatMakesASessionFromOneThatReopensIt) {
 TEST(SessionTable, ReadsOneLargeSessionFromASnapshotALittleAtATime) {
   SessionTable source, copy;
   source.apply(1, entry(SessionTable::SessionOpened{1, "a", 7}));
-  for (int id = 0; id < 1000; ++id) source.apply(2 + id, entry(SessionTable::FilterPut{1, id, "x = 1"}));
-  source.apply(2000, entry(SessionTable::CurrentOffsets{{3, 4}}, SessionTable::OffsetsReached{1}));
+  for (int id = 0; id < 100'000; ++id) source.apply(2 + id, entry(SessionTable::FilterPut{1, id, "x = 1"}));
+  source.apply(200'000, entry(SessionTable::CurrentOffsets{{3, 4}}, SessionTable::OffsetsReached{1}));
   Buffer snapshot;
   StateMachine::Cursor cursor;
-  ASSERT_TRUE(source.write_snapshot_part(snapshot, cursor));
+  for (bool is_whole = false; !is_whole;) is_whole = source.write_snapshot_part(snapshot, cursor);
 
   for (std::size_t bytes = 0; !snapshot.empty(); snapshot.consume(bytes)) {
     bytes = source.divide_snapshot(snapshot.view(), 100);
-    ASSERT_LT(bytes, 150u);
+    ASSERT_LT(bytes, (64u << 10) + 50);
     copy.read_snapshot(snapshot.view().substr(0, bytes));
   }
-  EXPECT_EQ(copy.at(1).selectors.size(), 1000u);
+  EXPECT_EQ(copy.at(1).selectors.size(), 100'000u);
   EXPECT_EQ(*copy.at(1).cursor, (Offsets{3, 4}));
 }
 
