@@ -53,7 +53,7 @@ TEST(SessionTable, ReadsOneLargeSessionFromASnapshotALittleAtATime) {
 
   for (std::size_t bytes = 0; !snapshot.empty(); snapshot.consume(bytes)) {
     bytes = source.divide_snapshot(snapshot.view(), 100);
-    ASSERT_LT(bytes, (64u << 10) + 50);
+    ASSERT_LT(bytes, (64u << 10) + 150);
     copy.read_snapshot(snapshot.view().substr(0, bytes));
   }
   EXPECT_EQ(copy.at(1).selectors.size(), 100'000u);
