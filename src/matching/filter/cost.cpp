@@ -51,18 +51,6 @@ bool rules_events_out(const ConstraintView& constraint) {
 
 }  // namespace
 
-Cost& Cost::operator+=(const Cost& other) {
-  bytes += other.bytes;
-  work += other.work;
-  return *this;
-}
-
-Cost& Cost::operator-=(const Cost& other) {
-  bytes -= other.bytes;
-  work -= other.work;
-  return *this;
-}
-
 Cost cost_of_text(std::size_t text_bytes) { return {.bytes = kBytesOfASubscription + kCopiesOfTheText * text_bytes}; }
 
 Form form_of(Bytes encoded_terms) {

@@ -29,8 +29,16 @@ struct Cost {
   std::uint64_t bytes = 0;
   Work work = 0;  ///< The work of matching it against one event.
 
-  Cost& operator+=(const Cost& other);
-  Cost& operator-=(const Cost& other);
+  Cost& operator+=(const Cost& other) {
+    bytes += other.bytes;
+    work += other.work;
+    return *this;
+  }
+  Cost& operator-=(const Cost& other) {
+    bytes -= other.bytes;
+    work -= other.work;
+    return *this;
+  }
   bool operator==(const Cost&) const = default;
 
   /// The work of compiling one filter, adding it to the index and the summary, and later removing it. It means nothing

@@ -9,17 +9,6 @@
 namespace weir {
 namespace {
 
-struct Parts {
-  Bytes terms, remainder;
-};
-
-Parts parts_of(const char* code) {
-  if (!code) return {};
-  code += sizeof(Footprint);
-  const Bytes remainder(code + 2 * sizeof(std::uint32_t), load<std::uint32_t>(code + sizeof(std::uint32_t)));
-  return {Bytes(remainder.data() + remainder.size(), load<std::uint32_t>(code)), remainder};
-}
-
 std::size_t length_of(Bytes attribute, EventView event) {
   const std::optional<Value> value = ConstraintView{.attribute = attribute, .facet = Facet::text}.value_in(event);
   return value ? Literal::of(*value).text.size() : 0;
@@ -38,14 +27,17 @@ std::size_t longest_searched_by(Bytes steps, EventView event) {
 }  // namespace
 
 Filter::Filter(Bytes encoded_terms, Bytes remainder, std::size_t handled) {
-  const std::uint32_t sizes[] = {static_cast<std::uint32_t>(encoded_terms.size()),
-                                 static_cast<std::uint32_t>(remainder.size())};
-  constexpr std::size_t kHeadBytes = sizeof(Footprint) + sizeof sizes;
-  auto code = std::make_shared_for_overwrite<char[]>(kHeadBytes + encoded_terms.size() + remainder.size());
-  store(code.get(), Footprint(encoded_terms, remainder, handled));
-  std::memcpy(code.get() + sizeof(Footprint), sizes, sizeof sizes);
-  store_bytes(store_bytes(code.get() + kHeadBytes, remainder), encoded_terms);
-  code_ = std::move(code);
+  char* const block = std::allocator<char>().allocate(sizeof(Block) + remainder.size() + encoded_terms.size());
+  store_bytes(store_bytes(block + sizeof(Block), remainder), encoded_terms);
+  code_.reset(new (block)
+                  Block{1, static_cast<std::uint32_t>(remainder.size()),
+                        static_cast<std::uint32_t>(encoded_terms.size()), Footprint(encoded_terms, remainder, handled)},
+              /*add_ref=*/false);
+}
+
+void Filter::Block::destroy() const {
+  std::allocator<char>().deallocate(reinterpret_cast<char*>(const_cast<Block*>(this)),
+                                    sizeof(Block) + remainder_bytes + term_bytes);
 }
 
 Result<Filter> Filter::parse(Bytes selector, SelectorOrigin origin) {
@@ -85,7 +77,7 @@ bool Filter::accepts(EventView event) const {
 }
 
 std::size_t Filter::longest_string_searched(EventView event) const {
-  std::size_t longest = longest_searched_by(parts_of(code_.get()).remainder, event);
+  std::size_t longest = longest_searched_by(remainder(), event);
   for (Reader in(encoded_terms()); !in.empty();) {
     for (std::uint64_t count = in.varint(); count > 0; --count) {
       const ConstraintView constraint = ConstraintView::read(in);
@@ -95,7 +87,7 @@ std::size_t Filter::longest_string_searched(EventView event) const {
   return longest;
 }
 
-bool Filter::remainder_accepts(EventView event) const { return run_program(parts_of(code_.get()).remainder, event); }
+bool Filter::remainder_accepts(EventView event) const { return run_program(remainder(), event); }
 
 std::vector<Term> Filter::terms() const {
   std::vector<Term> all;
@@ -105,20 +97,13 @@ std::vector<Term> Filter::terms() const {
 
 void Filter::terms(std::vector<Term>& terms) const {
   std::size_t count = 0;
-  for (Reader in(parts_of(code_.get()).terms); !in.empty(); ++count)
+  for (Reader in(encoded_terms()); !in.empty(); ++count)
     read_term(in, count < terms.size() ? terms[count] : terms.emplace_back());
   terms.resize(count);
 }
 
-Bytes Filter::encoded_terms() const { return parts_of(code_.get()).terms; }
-
-Bytes Filter::remainder() const { return parts_of(code_.get()).remainder; }
-
 void Filter::prefetch_long_remainder() const {
-  const Bytes remainder = parts_of(code_.get()).remainder;
-  weir::prefetch(remainder.data(), std::min(remainder.size(), 2 * kUsualBytes));
+  weir::prefetch(remainder().data(), std::min(remainder().size(), 2 * kUsualBytes));
 }
-
-bool Filter::terms_are_exact() const { return parts_of(code_.get()).remainder.empty(); }
 
 }  // namespace weir

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+#include <boost/smart_ptr/intrusive_ptr.hpp>
 #include <memory>
 #include <vector>
 
@@ -53,16 +55,16 @@ class Filter {
   void terms(std::vector<Term>& terms) const;
 
   /// The same, one after another as encode_term() lays them out.
-  Bytes encoded_terms() const;
+  Bytes encoded_terms() const { return code_ ? code_->terms() : Bytes(); }
 
   /// The remainder, as a program (program.h).
-  Bytes remainder() const;
+  Bytes remainder() const { return code_ ? code_->remainder() : Bytes(); }
 
   /// Whether the terms also accept nothing else.
-  bool terms_are_exact() const;
+  bool terms_are_exact() const { return remainder().empty(); }
 
   /// The measurements from which its costs are worked out.
-  Footprint footprint() const { return code_ ? load<Footprint>(code_.get()) : Footprint(); }
+  Footprint footprint() const { return code_ ? code_->footprint : Footprint(); }
 
   /// The length of the longest of the event's strings that this filter may have to search.
   std::size_t longest_string_searched(EventView event) const;
@@ -78,16 +80,35 @@ class Filter {
   void prefetch() const {
     if (code_) weir::prefetch(code_.get(), kUsualBytes);
   }
+  /// Prefetches what copying or destroying the filter needs.
+  void prefetch_references() const {
+    if (code_) prefetch_to_write(code_.get());
+  }
 
  private:
+  /// The start of the block. The remainder follows it, as a program (program.h), and then the encoded terms.
+  struct Block {
+    mutable std::atomic<std::uint32_t> references;
+    std::uint32_t remainder_bytes, term_bytes;
+    Footprint footprint;
+
+    Bytes remainder() const { return {reinterpret_cast<const char*>(this + 1), remainder_bytes}; }
+    Bytes terms() const { return {remainder().data() + remainder_bytes, term_bytes}; }
+    void destroy() const;
+
+    friend void intrusive_ptr_add_ref(const Block* code) { code->references.fetch_add(1, std::memory_order_relaxed); }
+    friend void intrusive_ptr_release(const Block* code) {
+      if (code->references.fetch_sub(1, std::memory_order_acq_rel) == 1) code->destroy();
+    }
+  };
+
   static constexpr std::size_t kUsualBytes = 176, kUsualRemainderBytes = 64;
 
   friend class Restriction;
   Filter(Bytes encoded_terms, Bytes remainder, std::size_t handled = 0);
   static Filter compile(Bytes program);
 
-  /// Holds the Footprint, two sizes, the remainder as a program (program.h), and the encoded terms.
-  std::shared_ptr<const char[]> code_;
+  boost::intrusive_ptr<const Block> code_;
 };
 
 }  // namespace weir

@@ -50,6 +50,14 @@ class Summary {
   /// Changes a member that was added as a Term.
   virtual void replace(Member member, const Term& term) = 0;
   virtual void remove(Member member) = 0;
+  /// Removes the member. If the summary has kept its filter, it returns that and does not touch it.
+  virtual Filter take(Member member) {
+    remove(member);
+    return {};
+  }
+  /// These fetch the place of a member, and of the one that will be added after so many others.
+  virtual void prefetch_member(Member) const {}
+  virtual void prefetch_upcoming(std::size_t /*after*/) const {}
 
   /// Reports each entry that changed since the last call, once, and all puts before any drop.
   virtual void take_changes(const Put& put, const Drop& drop) = 0;

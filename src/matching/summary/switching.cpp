@@ -46,6 +46,12 @@ void SwitchingSummary::remove(Member member) {
   members_.erase(member);
 }
 
+Filter SwitchingSummary::take(Member member) {
+  Filter filter = std::move(members_[member].filter);
+  remove(member);
+  return filter;
+}
+
 void SwitchingSummary::move(Member member) {
   Held& held = members_[member];
   old().remove(held.inner);

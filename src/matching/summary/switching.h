@@ -27,6 +27,11 @@ class SwitchingSummary final : public Summary {
   Member add(const Term& term) override;
   void replace(Member member, const Term& term) override;
   void remove(Member member) override;
+  Filter take(Member member) override;
+  void prefetch_member(Member member) const override {
+    if (member < members_.end()) prefetch_to_write(&members_[member]);
+  }
+  void prefetch_upcoming(std::size_t after) const override { prefetch_member(members_.upcoming(after)); }
 
   void take_changes(const Put& put, const Drop& drop) override;
   void for_each_entry(const Put& put) const override;

@@ -196,7 +196,7 @@ TEST_F(ChangePipelineTest, ASessionKeepsNoRoomForWhatItNoLongerHas) {
   for (int id = 1; id < 1000; ++id) request(Op::unsubscribe, id);
   for (int round = 0; round < 100; ++round) complete();
   ASSERT_EQ(session->changes().answered, requests);
-  EXPECT_LT(session->changes().versions.bucket_count(), 100u);
+  EXPECT_LT(session->changes().versions.capacity(), 100u);
   EXPECT_LT(session->record().bytes_held(), 50'000u);
 
   for (int count = 0; count < 1000; ++count) request(Op::unsubscribe, 1);

@@ -1,6 +1,7 @@
 #include "core/edge/delivery/checkpoints.h"
 
 #include "base/check.h"
+#include "base/pipelined.h"
 #include "core/edge/sessions/settings.h"
 
 namespace weir {
@@ -135,6 +136,7 @@ void Checkpoints::write(ClientConnection& connection) {
 }
 
 void Checkpoints::send(Listener& listener) {
+  take_confirmations(listener);
   for (const ConnectionId id : to_send_) {
     ClientConnection* connection = sessions_.find(id);
     if (!connection || connection->checkpoints().next.empty()) continue;
@@ -157,28 +159,65 @@ void Checkpoints::send(Listener& listener) {
 }
 
 void Checkpoints::confirm(ConnectionId id, std::uint64_t checkpoint, Listener& listener) {
-  ClientConnection* connection = sessions_.find(id);
-  if (!connection) return;
-  auto& unconfirmed = connection->checkpoints.edit().unconfirmed;
-  for (; !unconfirmed.empty() && unconfirmed.front().number <= checkpoint; unconfirmed.pop_front()) {
-    prefetch(unconfirmed.front().items);
-    for (const CheckpointItem& item : unconfirmed.front().items) act_on(item, listener);
-  }
+  constexpr std::size_t kMostGathered = 256;
+  confirmations_.push_back({id, checkpoint});
+  if (confirmations_.size() == kMostGathered) take_confirmations(listener);
 }
 
-/// Each loop follows one pointer for all the items, so that the cache misses overlap.
-void Checkpoints::prefetch(const std::vector<CheckpointItem>& items) const {
-  for (const CheckpointItem& item : items) {
-    if (item.kind == Kind::change_batch)
-      item.session->prefetch();
-    else
-      item.session->prefetch_head();
-  }
-  for (const CheckpointItem& item : items)
-    if (item.kind == Kind::change_batch) item.session->prefetch_changes();
-  for (const CheckpointItem& item : items)
-    if (item.kind == Kind::change_batch && item.session->batch_size())
-      weir::prefetch(item.session->changes().pending.front()->selector.data(), 96);
+void Checkpoints::take_confirmations(Listener& listener) {
+  constexpr std::size_t kItemsTogether = 512;
+  if (confirmations_.empty()) return;
+  for (Confirmation& confirmation : confirmations_) confirmation.connection = sessions_.find(confirmation.id);
+  std::erase_if(confirmations_, [](const Confirmation& confirmation) { return !confirmation.connection; });
+  const auto oldest = [](const Confirmation& confirmation) {
+    const auto& unconfirmed = confirmation.connection->checkpoints().unconfirmed;
+    return unconfirmed.empty() ? nullptr : &unconfirmed.front();
+  };
+  for_each_pipelined(
+      confirmations_, [](const Confirmation& confirmation) { prefetch_for_adding(*confirmation.connection); },
+      [&](const Confirmation& confirmation) {
+        if (const auto* sent = oldest(confirmation)) prefetch(sent, sizeof *sent);
+      },
+      [&](const Confirmation& confirmation) {
+        if (const auto* sent = oldest(confirmation))
+          prefetch(sent->items.data(), std::min(sent->items.size(), 2 * kFewItems) * sizeof(CheckpointItem));
+      },
+      [&](const Confirmation& confirmation) {
+        auto& unconfirmed = confirmation.connection->checkpoints.edit().unconfirmed;
+        for (; !unconfirmed.empty() && unconfirmed.front().number <= confirmation.checkpoint; unconfirmed.pop_front()) {
+          for (CheckpointItem& item : unconfirmed.front().items) {
+            confirmed_.push_back(std::move(item));
+            if (confirmed_.size() == kItemsTogether) act_on_confirmed(listener);
+          }
+        }
+      });
+  confirmations_.clear();
+  act_on_confirmed(listener);
+}
+
+void Checkpoints::act_on_confirmed(Listener& listener) {
+  for_each_pipelined(
+      confirmed_,
+      [](const CheckpointItem& item) {
+        if (item.kind == Kind::change_batch)
+          item.session->prefetch();
+        else
+          item.session->prefetch_head();
+      },
+      [](const CheckpointItem& item) {
+        if (item.kind == Kind::change_batch) item.session->prefetch_pending();
+      },
+      [](const CheckpointItem& item) {
+        if (item.kind == Kind::change_batch) item.session->prefetch_changes();
+      },
+      [](const CheckpointItem& item) {
+        if (item.kind != Kind::change_batch) return;
+        for (std::size_t at = 0; at < std::min<std::size_t>(item.session->batch_size(), Session::kChangesPrefetched);
+             ++at)
+          item.session->changes().pending[at]->prefetch_selector();
+      },
+      [&](const CheckpointItem& item) { act_on(item, listener); });
+  confirmed_.clear();
 }
 
 void Checkpoints::act_on(const CheckpointItem& item, Listener& listener) {

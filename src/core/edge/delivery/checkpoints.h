@@ -27,6 +27,10 @@ class Checkpoints {
 
   /// Adds an item to the connection's next checkpoint. The session has been sent all that it is owed up to `offsets`.
   void add(Session& session, CheckpointItem::Kind kind, OffsetVector offsets);
+  static void prefetch_for_adding(const ClientConnection& connection) {
+    prefetch(&connection);
+    prefetch(&connection.checkpoints(), sizeof(ClientConnection::CheckpointQueue));
+  }
   /// Has the connection's next checkpoint sent even if no event has been delivered. It must have an item.
   void insist(ClientConnection& connection) { connection.checkpoints.edit().must_send = true; }
   /// Adds routine items for the connections whose turn has come, so that a session resumes near where it stopped.
@@ -41,15 +45,24 @@ class Checkpoints {
   void note_refusal(Session& session) { session.was_refused.edit() = true; }
   /// Sends a checkpoint on each connection that has new items. Items that need no new proof are acted on at once.
   void send(Listener& listener);
-  /// The client has confirmed this checkpoint, and with it all earlier ones.
+  /// The client has confirmed this checkpoint, and with it all earlier ones. Confirmations are gathered, because
+  /// several together cost far less than each alone.
   void confirm(ConnectionId connection, std::uint64_t checkpoint, Listener& listener);
+  /// Acts on the gathered confirmations, as send() does first. Call it before anything that must not overtake them.
+  void take_confirmations(Listener& listener);
 
  private:
+  struct Confirmation {
+    ConnectionId id;
+    std::uint64_t checkpoint;
+    ClientConnection* connection = nullptr;
+  };
+
+  void act_on_confirmed(Listener& listener);
   void add_routine_items(ClientConnection& connection);
   void write(ClientConnection& connection);
   void ask_if_refusals_were_heard(Session& session);
   void forget_refusals(Session& session, std::uint64_t heard);
-  void prefetch(const std::vector<CheckpointItem>& items) const;
   void act_on(const CheckpointItem& item, Listener& listener);
 
   const Settings& settings_;
@@ -58,8 +71,10 @@ class Checkpoints {
   SessionRegistry& sessions_;
   DeliveryWriter& writer_;
   LiveOffsets& offsets_;
-  std::vector<ConnectionId> to_send_;  ///< The connections that have new items.
-  ConnectionId last_routine_{};        ///< The connection that was last given routine items.
+  std::vector<Confirmation> confirmations_;
+  std::vector<CheckpointItem> confirmed_;  ///< Empty between calls.
+  std::vector<ConnectionId> to_send_;      ///< The connections that have new items.
+  ConnectionId last_routine_{};            ///< The connection that was last given routine items.
   Instant next_routine_;
 };
 

@@ -1,6 +1,7 @@
 #include "core/edge/delivery/filter_table.h"
 
 #include "base/check.h"
+#include "base/pipelined.h"
 
 namespace weir {
 
@@ -8,6 +9,7 @@ Version FilterTable::create(Session& session, wire::SubscriptionId id, const Com
                             Version replaces) {
   constexpr std::uint32_t kMostWork = (1 << 24) - 1;
   WEIR_CHECK(compiled.cost.bytes <= UINT32_MAX && (!is_frozen_ || versions_.has_room_for(1)));
+  prefetch_upcoming(kAdditionsAhead);
   const Version version = versions_.reserve();
   Entry& entry = versions_[version] = {&session, id, summary_.add(compiled.filter), Phase::waiting};
   entry.work = std::min<Work>(compiled.cost.work, kMostWork);
@@ -50,6 +52,7 @@ void FilterTable::drop_borrowed(Version version) {
 
 void FilterTable::prefetch_counts(const CompiledFilter& compiled, Version replaces) const {
   if (!KeyCounts::has_same_keys(counted(replaces), compiled.keys)) keys_.prefetch(compiled.keys.hashes);
+  forms_.prefetch(compiled.form);
 }
 
 Work FilterTable::collect_index_updates() {
@@ -84,9 +87,20 @@ void FilterTable::retire(Version version) {
 }
 
 void FilterTable::remove_from_summary(Version version) {
-  Summary::Member& member = versions_[version].member;
-  if (member != kNone) summary_.remove(member);
-  member = kNone;
+  // Nobody is charged for unused filters, so they are few and small.
+  constexpr std::size_t kMostUnused = 1024, kMostCostOfAnUnused = 16 << 10;
+  const Summary::Member member = std::exchange(versions_[version].member, kNone);
+  if (member == kNone) return;
+  Filter filter = summary_.take(member);
+  if (unused_filters_.size() < kMostUnused && cost(version).bytes <= kMostCostOfAnUnused)
+    unused_filters_.push_back(std::move(filter));
+}
+
+void FilterTable::take_unused_filters(std::size_t count, std::vector<Filter>& out) {
+  for (; count > 0 && !unused_filters_.empty(); --count) {
+    out.push_back(std::move(unused_filters_.back()));
+    unused_filters_.pop_back();
+  }
 }
 
 void FilterTable::remove_from_index(Version version) {
@@ -94,12 +108,23 @@ void FilterTable::remove_from_index(Version version) {
 }
 
 Work FilterTable::clear_some() {
-  constexpr std::size_t kTogether = 16;
-  constexpr Work kMostWork = 50'000;
-  const std::size_t left = to_clear_.size() - std::min(to_clear_.size(), kTogether);
-  for (const Version version : std::span(to_clear_).subspan(left)) prefetch(version);
+  constexpr std::size_t kTogether = 128;
+  constexpr Work kMostWork = 200'000;
+  const std::size_t first = to_clear_.size() - std::min(to_clear_.size(), kTogether);
+  std::size_t cleared = 0;
   Work work = 0;
-  for (; to_clear_.size() > left && work < kMostWork; to_clear_.pop_back()) work += clear(to_clear_.back());
+  for_each_pipelined(
+      std::span(to_clear_).subspan(first), [this](Version version) { prefetch(version); },
+      [this](Version version) {
+        if (versions_[version].member != kNone) summary_.prefetch_member(versions_[version].member);
+        if (counted(version)) forms_.prefetch(charges_[version].form);
+      },
+      [&](Version version) {
+        if (work >= kMostWork) return;
+        work += clear(version);
+        ++cleared;
+      });
+  to_clear_.erase(to_clear_.begin() + first, to_clear_.begin() + first + cleared);
   return work;
 }
 

@@ -63,11 +63,15 @@ class FilterTable {
     prefetch_phase(version);
     if (version < charges_.end()) prefetch_to_write(&charges_[version]);
   }
-  void prefetch_for_adding(std::size_t count) const {
-    for (std::size_t after = 0; after < count; ++after) prefetch(versions_.upcoming(after));
+  void prefetch_for_adding() const {
+    for (std::size_t after = 0; after < kAdditionsAhead; ++after) prefetch_upcoming(after);
   }
   /// Prefetches the counts that adding the filter will change. It reads what prefetch(replaces) fetches.
   void prefetch_counts(const CompiledFilter& compiled, Version replaces) const;
+  /// The same for retire().
+  void prefetch_for_retiring(Version version) const {
+    if (counted(version)) keys_.prefetch(*counted(version));
+  }
   Phase phase(Version version) const { return versions_[version].phase; }
   Cost cost(Version version) const { return {versions_[version].bytes, versions_[version].work}; }
   void set_phase(Version version, Phase phase) {
@@ -77,6 +81,9 @@ class FilterTable {
   /// The version matches nothing from now on. The FilterSweeper later clears it from the index and the summary.
   void retire(Version version);
   void remove_from_summary(Version version);
+  /// Appends up to `count` filters of versions that have been cleared. The thread that compiles new filters should drop
+  /// them, since the allocator can then reuse their memory at once.
+  void take_unused_filters(std::size_t count, std::vector<Filter>& out);
   std::size_t size() const { return updater_.size(); }
   const FormCounts& forms() const { return forms_; }
   /// See KeyCounts::growth() and KeyCounts::Counted::share.
@@ -159,6 +166,7 @@ class FilterTable {
  private:
   static constexpr std::uint32_t kNone = ~0u;
   static constexpr std::size_t kVersionsOfATurn = 16'384;
+  static constexpr std::size_t kAdditionsAhead = 4;
 
   /// What a tenant's version is counted for: its keys until it is retired, and its form until it is cleared.
   struct alignas(64) Charge {
@@ -168,6 +176,10 @@ class FilterTable {
   };
   static_assert(sizeof(Charge) == 64);
 
+  void prefetch_upcoming(std::size_t after) const {
+    prefetch(versions_.upcoming(after));
+    summary_.prefetch_upcoming(after);
+  }
   Work clear(Version version);
   Version create(Session& session, wire::SubscriptionId id, const CompiledFilter& compiled, Version replaces);
   const KeyCounts::Counted* counted(Version version) const {
@@ -178,6 +190,7 @@ class FilterTable {
   Slots<Entry> versions_;
   SparseArray<Charge> charges_;  ///< By version. One that has no tenant has no place.
   std::vector<Version> to_clear_;
+  std::vector<Filter> unused_filters_;
   std::vector<Overrun> overruns_;
   BorrowedIndexes borrowed_;
   FormCounts forms_;

@@ -34,6 +34,7 @@ class FormCounts {
 
   void add(Account& account, Form form, const Filter& filter);
   void remove(Account& account, Form form);
+  void prefetch(Form form) const { uses_.prefetch(form.hash); }
 
  private:
   UseCounts uses_;

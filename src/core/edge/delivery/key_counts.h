@@ -37,6 +37,12 @@ class KeyCounts {
   Counted add(Account& account, const FilterKeys& coming, Counted* replaced);
   void remove(Account& account, Counted& counted);
   void prefetch(std::span<const std::uint64_t> keys) const;
+  /// Fetches the first of what remove() will read.
+  void prefetch(const Counted& counted) const {
+    if (counted.several)
+      weir::prefetch(counted.several.get(), std::min<std::size_t>(counted.count * sizeof(std::uint64_t), 256));
+    if (counted.count == 1) uses_.prefetch(counted.digest);
+  }
 
   static bool has_same_keys(const Counted* replaced, const FilterKeys& coming) {
     return replaced && replaced->digest == coming.digest;

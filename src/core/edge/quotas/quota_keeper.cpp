@@ -126,7 +126,7 @@ Error QuotaKeeper::reserve(const Session& session, Change& change) {
   const std::size_t bytes = change.selector.size();
   const bool is_exempt = bytes == 0 || (is_only_change && bytes <= kOrdinarySelectorBytes);
   if (!is_exempt && pending + bytes > most) {
-    change.error = kTooMuch;
+    change.refuse(kTooMuch);
     std::string().swap(change.selector);
   }
   change.reservation = MemoryReservation(pending, change.bytes_held());
@@ -157,8 +157,7 @@ bool QuotaKeeper::lacks_disk_room(const Session& session, const CompiledFilter& 
 }
 
 /// A client that never confirms could pile up versions of one subscription. Beyond the quota they count as pending.
-Error QuotaKeeper::check_bytes(Account& account, Change& change, Version replaces) {
-  const CompiledFilter& compiled = change.compiled;
+Error QuotaKeeper::check_bytes(Account& account, Change& change, const CompiledFilter& compiled, Version replaces) {
   const std::uint64_t bytes = compiled.cost.bytes, at_most = bytes + KeyCounts::most_growth(compiled.keys);
   if (context_.tenants.accounts.has_room(account, kFilterBytes, at_most, context_.clock.now)) return {};
   const std::int64_t in_summaries = filters_.growth_of_summaries(compiled, replaces);
@@ -171,8 +170,7 @@ Error QuotaKeeper::check_bytes(Account& account, Change& change, Version replace
 }
 
 /// A modify that raises no cost is allowed whatever the quota, since that is how a tenant gets back within it.
-Error QuotaKeeper::charge(const Session& session, Change& change, Version replaces) {
-  const CompiledFilter& compiled = change.compiled;
+Error QuotaKeeper::charge(const Session& session, Change& change, const CompiledFilter& compiled, Version replaces) {
   const Cost cost = compiled.cost;
   const bool is_new = replaces == kNoVersion;
   const bool takes_more_work = cost.work > (is_new ? 0 : filters_.cost(replaces).work);
@@ -190,7 +188,7 @@ Error QuotaKeeper::charge(const Session& session, Change& change, Version replac
   if (account.has_time_quota() && !filters_.forms().has_room(account, compiled.form)) return too_many_forms(account);
   if (account.has_time_quota() && !filters_.forms().has_room_for_expressions(account, compiled.form, compiled.filter))
     return too_many_expressions(account);
-  if (Error error = check_bytes(account, change, replaces); error.code != Code::ok) return error;
+  if (Error error = check_bytes(account, change, compiled, replaces); error.code != Code::ok) return error;
   if (takes_more_work)
     if (Error error = check_room(account, kFilterWork, cost.work); error.code != Code::ok) return error;
   const std::uint32_t record_growth = growth_of_record(change.selector, replaces);

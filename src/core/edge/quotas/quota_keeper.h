@@ -33,7 +33,7 @@ class QuotaKeeper {
   /// Whether the filter would take more room than the one it replaces, on a disk that has none to give.
   bool lacks_disk_room(const Session& session, const CompiledFilter& compiled, Version replaces) const;
   /// Charges for a change's compiled filter, or returns why it is refused. A new subscription replaces kNoVersion.
-  Error charge(const Session& session, Change& change, Version replaces);
+  Error charge(const Session& session, Change& change, const CompiledFilter& compiled, Version replaces);
   /// Returns false if a bookmark of that size would make the record larger, and its tenant has no room in the pool.
   bool charge_for_bookmark(const Session& session, std::size_t bytes);
   void refund_subscription(const Session& session);
@@ -51,7 +51,7 @@ class QuotaKeeper {
  private:
   bool has_room_to_store(const Account* account);
   bool takes_more_bytes(const CompiledFilter& compiled, Version replaces) const;
-  Error check_bytes(Account& account, Change& change, Version replaces);
+  Error check_bytes(Account& account, Change& change, const CompiledFilter& compiled, Version replaces);
   std::uint32_t growth_of_record(Bytes selector, Version replaces) const;
 
   Context& context_;

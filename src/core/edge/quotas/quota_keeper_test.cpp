@@ -10,8 +10,7 @@ using testing::IsEmpty;
 struct QuotaKeeperTest : DeliveryFixture {
   Error charge(std::string_view selector, Version replaces = kNoVersion) {
     Change change;
-    change.compiled = compiled_for(&account, selector);
-    return quotas.charge(*session, change, replaces);
+    return quotas.charge(*session, change, compiled_for(&account, selector), replaces);
   }
 
   Account& account = context.tenants.accounts["t"];
@@ -59,11 +58,12 @@ TEST_F(QuotaKeeperTest, WithTooManyBytesPendingOnlyASessionsOnlyChangeIsTaken) {
   Change first, second, third;
   first.selector = second.selector = third.selector = "x > 1";
   EXPECT_EQ(quotas.reserve(*session, first).code, Code::ok);
-  EXPECT_EQ(first.error.code, Code::ok);
+  EXPECT_FALSE(first.refusal);
 
   as_owner(session->changes).pending.emplace_back();
   EXPECT_EQ(quotas.reserve(*session, second).code, Code::ok);
-  EXPECT_EQ(second.error.code, Code::quota_exceeded);
+  ASSERT_TRUE(second.refusal);
+  EXPECT_EQ(second.refusal->code, Code::quota_exceeded);
   EXPECT_THAT(second.selector, IsEmpty());
 
   account.pending_bytes += context.most_pending_bytes();

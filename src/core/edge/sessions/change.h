@@ -1,7 +1,6 @@
 #pragma once
 
-#include <boost/smart_ptr/intrusive_ptr.hpp>
-#include <boost/smart_ptr/intrusive_ref_counter.hpp>
+#include <memory>
 
 #include "core/edge/sessions/compiled_filter.h"
 #include "protocol/client_messages.h"
@@ -12,38 +11,33 @@ namespace weir {
 using Version = std::uint32_t;
 inline constexpr Version kNoVersion = ~0u;
 
-/// A change on its way from the client's request to its acknowledgement. It never moves, so that a worker can compile
-/// it in place, and the ChangePipeline uses it again for a later change.
-struct alignas(64) Change : boost::intrusive_ref_counter<Change, boost::thread_unsafe_counter> {
+/// A change on its way from the client's request to its acknowledgement. Only the broker's thread touches it. Each step
+/// finds it out of the cache, so it is kept to two lines.
+struct alignas(64) Change {
   wire::Op op = wire::Op::unsubscribe;
-  bool is_invalid = false;  ///< `error` is the compiler's.
+  std::uint32_t record_growth = 0;  ///< How many bytes it will add to its session's record.
   wire::SubscriptionId id = 0;
   Instant arrived;
   MemoryReservation reservation;  ///< Counts the change against its tenant's limit on pending bytes.
+  std::string selector;
+  std::unique_ptr<const Error> refusal;
 
   // These are known once it has been admitted.
   std::uint64_t fence = 0;         ///< The fence that must pass before it takes effect.
   std::uint64_t index_ticket = 0;  ///< It must also wait for this. See IndexUpdater.
   Version adds = kNoVersion, replaces = kNoVersion;
-  Cost cost_added, cost_replaced;   ///< What those two count for in the session's record.
-  std::uint32_t record_growth = 0;  ///< How many bytes it will add to that record.
+  Cost cost_growth;  ///< What it adds to the cost in the session's record. A fall wraps around.
 
-  std::string selector;
-  Error error;  ///< Set if it is refused.
-
-  // A worker sets these, and they are not read once it has been admitted.
-  Work work_to_compile = 0;
-  CompiledFilter compiled;
-
-  /// Fetches all but those.
-  void prefetch() const {
-    weir::prefetch(this, reinterpret_cast<const char*>(&work_to_compile) - reinterpret_cast<const char*>(this));
+  void refuse(Error why) { refusal = std::make_unique<const Error>(std::move(why)); }
+  bool needs_compiling() const { return op != wire::Op::unsubscribe && !refusal; }
+  std::size_t bytes_to_log() const { return selector.size() + (refusal ? refusal->message.size() : 0); }
+  std::size_t bytes_held() const {
+    return sizeof *this + selector.capacity() + (refusal ? sizeof(Error) + refusal->message.size() : 0);
   }
-  bool needs_compiling() const { return op != wire::Op::unsubscribe && error.code == Code::ok; }
-  std::size_t bytes_to_log() const { return selector.size() + error.message.size(); }
-  std::size_t bytes_held() const { return sizeof *this + selector.capacity() + error.message.size(); }
+  void prefetch_selector() const { prefetch(selector.data(), std::min<std::size_t>(selector.size(), 512)); }
 };
+static_assert(sizeof(Change) == 128);
 
-using ChangeRef = boost::intrusive_ptr<Change>;
+using ChangePtr = std::unique_ptr<Change>;
 
 }  // namespace weir

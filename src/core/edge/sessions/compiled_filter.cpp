@@ -38,6 +38,7 @@ void hash_keys(Bytes encoded_terms, Form form, std::uint64_t tenant, FilterKeys&
 }  // namespace
 
 Error FilterCompiler::compile(Bytes selector, CompiledFilter& compiled, SelectorOrigin origin) const {
+  compiled.text_bytes = selector.size();
   auto filter = entitlement_.confine(selector, origin);
   if (!filter) {
     compiled.cost = cost_of_text(selector.size());
@@ -45,7 +46,6 @@ Error FilterCompiler::compile(Bytes selector, CompiledFilter& compiled, Selector
   }
   compiled.filter = std::move(*filter);
   compiled.cost = compiled.filter.footprint().cost(selector.size());
-  compiled.text_bytes = selector.size();
   if (tenant_ == 0) return {};
   const Form form = form_of(compiled.filter.encoded_terms());
   hash_keys(compiled.filter.encoded_terms(), form, tenant_, compiled.keys);

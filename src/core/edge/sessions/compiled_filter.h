@@ -33,8 +33,8 @@ class FilterCompiler {
       : entitlement_(account ? account->entitlement : Restriction()),
         tenant_(reinterpret_cast<std::uintptr_t>(account)) {}
 
-  /// Restricts the filter to what the tenant is entitled to. It reuses the memory of `compiled`, whose cost it sets
-  /// even if it fails.
+  /// Restricts the filter to what the tenant is entitled to. It reuses the memory of `compiled`, whose cost and size it
+  /// sets even if it fails.
   Error compile(Bytes selector, CompiledFilter& compiled, SelectorOrigin origin = SelectorOrigin::offered) const;
 
  private:

@@ -2,6 +2,7 @@
 
 #include <boost/smart_ptr/intrusive_ptr.hpp>
 
+#include "base/probed_map.h"
 #include "base/step_marker.h"
 #include "base/time.h"
 #include "core/edge/sessions/change.h"
@@ -12,7 +13,7 @@ namespace weir {
 
 class BorrowedFilters;
 class CatchUp;
-class ChangePipeline;
+class ChangeStep;
 class Checkpoints;
 class CrashGuard;
 class DeliveryWriter;
@@ -46,11 +47,15 @@ struct alignas(64) Session {
   };
 
   struct Changes {
-    /// Its subscriptions as they will be when all admitted changes have taken effect.
-    boost::unordered_flat_map<wire::SubscriptionId, Version, KeyedHash> versions;
+    using Pending = boost::container::small_vector<ChangePtr, 4>;
+
     /// The unanswered changes, in the order of their numbers.
-    boost::container::small_vector<ChangeRef, 2> pending;
-    std::uint32_t admitted = 0;        ///< How many of the first `pending` have been admitted.
+    Pending pending;
+    std::uint32_t admitted = 0;  ///< How many of the first `pending` have been admitted.
+    bool wants_to_close = false;
+    bool is_on_its_way = false;  ///< It waits to have changes compiled or admitted, or a worker has them.
+    /// Its subscriptions as they will be when all admitted changes have taken effect.
+    ProbedMap<wire::SubscriptionId, KeyedHash, kNoVersion> versions;
     std::uint64_t answered = 0;        ///< The number of the last change that has left `pending`.
     std::uint64_t client_has = 0;      ///< The number of the last change whose answer the client says it has.
     std::uint64_t record_growth = 0;   ///< The sum of that of the admitted changes.
@@ -60,9 +65,7 @@ struct alignas(64) Session {
     /// The size of the refusals in its record that the client has not shown that it has heard.
     std::uint32_t unheard_refusal_bytes = 0;
     std::uint64_t last_fence = 0;  ///< Once it has a gap, it is served up to this fence and then stopped.
-    bool wants_to_close = false;
-    bool is_on_its_way = false;   ///< It waits to have changes compiled or admitted, or a worker has them.
-    OffsetVector first_batch_at;  ///< Until `logged` is set, this is where its open change batch takes effect.
+    OffsetVector first_batch_at;   ///< Until `logged` is set, this is where its open change batch takes effect.
   };
   /// A fence that has passed, and the edge's offsets at that time. A session that is behind cannot have been sent any
   /// event beyond those offsets, except by its replay.
@@ -111,7 +114,7 @@ struct alignas(64) Session {
   /// Its record may be keeping refusals of changes that the client has already heard.
   OwnedBy<Checkpoints, bool> was_refused;
   /// How many of the first pending changes are in the open change batch. Zero if none is open.
-  OwnedBy<ChangePipeline, std::uint16_t> batch_size;
+  OwnedBy<ChangeStep, std::uint16_t> batch_size;
   /// The last offsets written to the group's log. If it opened with no filters, they are null until its first change.
   OwnedBy<SessionGroup, OffsetVector> logged;
   /// The cost of its filters as last written to the group's log.
@@ -120,7 +123,7 @@ struct alignas(64) Session {
   OwnedBy<FilterTable, Cost> loaded;
   OwnedBy<FilterTable, std::uint64_t> summary_share;
 
-  OwnedBy<ChangePipeline, Changes> changes;
+  OwnedBy<ChangeStep, Changes> changes;
   OwnedBy<CatchUp, Progress> progress;
   OwnedBy<DeliveryWriter, Buffer> held;  ///< Whole frames of deliveries.
   std::string name;                      ///< A copy of the name in its record, which a signal handler cannot read.
@@ -142,16 +145,19 @@ struct alignas(64) Session {
   bool may_be_owed_events() const { return logged() || batch_size(); }
   /// The session must be attached. This is too slow to call for every change, since it brings the table up to date.
   const SessionTable::Session& record() const;
-  /// These fetch what a routine checkpoint needs, what any step of a change needs, and then its first changes.
+  /// Fetches what a routine checkpoint needs.
   void prefetch_head() const { weir::prefetch(this, 128); }
+  /// These three fetch what any step of a change needs. Each reads what the one before has fetched.
   void prefetch() const {
     weir::prefetch(this,
                    reinterpret_cast<const char*>(&changes().first_batch_at) - reinterpret_cast<const char*>(this));
   }
-  void prefetch_changes() const {
-    for (std::size_t at = 0; at < std::min<std::size_t>(changes().pending.size(), 4); ++at)
-      changes().pending[at]->prefetch();
+  void prefetch_pending() const { weir::prefetch(changes().pending.data()); }
+  void prefetch_changes(std::size_t first = 0) const {
+    for (std::size_t at = first; at < std::min(changes().pending.size(), first + kChangesPrefetched); ++at)
+      weir::prefetch(changes().pending[at].get(), sizeof(Change));
   }
+  static constexpr std::size_t kChangesPrefetched = 8;
 
  private:
   void destroy() const;

@@ -39,13 +39,15 @@ void SessionGroup::limit_entry(std::size_t bytes) {
 }
 
 void SessionGroup::end_entry() {
+  const std::size_t batches = change_batches_.size();
   auto on_saved = [this, change_batches = std::exchange(change_batches_, {}),
-                   callbacks = std::exchange(callbacks_, {})] {
-    on_change_batches_saved_(change_batches);
+                   callbacks = std::exchange(callbacks_, {})]() mutable {
+    on_change_batches_saved_(std::move(change_batches));
     for (const auto& callback : callbacks) callback();
   };
   log_->append(entry_.view(), std::move(on_saved));
   entry_.clear();
+  change_batches_.reserve(2 * batches);
   last_offsets_ = nullptr;
 }
 

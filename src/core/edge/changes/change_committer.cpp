@@ -1,0 +1,325 @@
+#include "core/edge/changes/change_committer.h"
+
+#include <boost/container/static_vector.hpp>
+
+#include "base/check.h"
+#include "base/pipelined.h"
+#include "core/cluster/settings.h"
+#include "core/edge/sessions/metrics.h"
+
+namespace weir {
+namespace {
+
+using Phase = FilterTable::Phase;
+using State = Session::State;
+
+/// Opening so many changes takes about a millisecond.
+constexpr int kMostOpenedAtOnce = 4096;
+/// A session that is behind must then be summarised again for its replay.
+constexpr int kWeightOfAChangeBehind = 7;
+constexpr std::size_t kMostChangesInABatch = 256;
+/// A batch is logged in one entry, which has to fit in a frame.
+constexpr std::size_t kMostBytesInABatch = 1 << 20;
+/// A record keeps each refusal until the client has heard it. A batch adds about this many bytes of them at most, and
+/// once the record has as many, the next batch waits for a checkpoint that proves that they were heard.
+constexpr std::size_t kMostRefusalBytes = 16 << 10;
+
+std::size_t refusal_bytes(const std::string& message) { return sizeof(Refusal) + message.size(); }
+
+bool must_prove_refusals_heard(const Session& session) {
+  return session.changes().unheard_refusal_bytes >= kMostRefusalBytes;
+}
+
+/// Opening a session says which answers the client has, so one that is slow to confirm is asked to open it again.
+/// One that has events to confirm is left alone. It must confirm those anyway, and it would count as absent until it
+/// had read them all and found the redirect.
+void redirect_those_slow_to_prove(SessionRegistry& sessions, Instant now) {
+  constexpr Duration kPatience = 5s;
+  std::vector<SessionRef> slow;
+  for (const auto& [id, connection] : sessions.connections()) {
+    const auto& unconfirmed = connection.checkpoints().unconfirmed;
+    if (unconfirmed.empty() || now - unconfirmed.front().sent_at < kPatience) continue;
+    if (unconfirmed.front().number <= connection.checkpoints().last_after_events) continue;
+    for (const auto& [channel, session] : connection.sessions())
+      if (session->batch_size() && must_prove_refusals_heard(*session)) slow.push_back(session);
+  }
+  for (const SessionRef& session : slow) sessions.redirect(*session);
+}
+
+}  // namespace
+
+ChangeCommitter::ChangeCommitter(Context& context, Network& network, Upstream& upstream, SessionRegistry& sessions,
+                                 Dispatcher& dispatcher, LiveOffsets& offsets, Checkpoints& checkpoints,
+                                 CatchUp& catch_up, QuotaKeeper& quotas, ChangePool& pool, ChangeAdmitter& admitter)
+    : context_(context),
+      network_(network),
+      upstream_(upstream),
+      sessions_(sessions),
+      filters_(dispatcher.filters()),
+      sweeper_(dispatcher.sweeper()),
+      writer_(dispatcher.writer()),
+      offsets_(offsets),
+      checkpoints_(checkpoints),
+      catch_up_(catch_up),
+      quotas_(quotas),
+      pool_(pool),
+      admitter_(admitter) {}
+
+void ChangeCommitter::start(Session& session, std::uint64_t client_has) {
+  Session::Changes& changes = changes_of(session);
+  WEIR_CHECK(changes.pending.empty() && changes.versions.empty());
+  const Outcomes& outcomes = session.record().outcomes;
+  outcomes.answer(network_.output(session.connection->id), session.channel, client_has, outcomes.taken);
+  if (!outcomes.refusals.empty()) checkpoints_.note_refusal(session);
+  for (const Refusal& refusal : outcomes.refusals)
+    if (refusal.last > client_has) changes.unheard_refusal_bytes += refusal_bytes(refusal.message);
+  changes.answered = outcomes.taken;
+  changes.client_has = std::min(client_has, outcomes.taken);
+}
+
+/// No event tells us when a replay passes a session's barrier, so the sessions that are behind are polled.
+void ChangeCommitter::do_housekeeping() {
+  redirect_those_slow_to_prove(sessions_, context_.clock.now);
+  if (!catch_up_.has_waiting() && !catch_up_.has_replay_groups()) return;
+  for (const auto& [id, connection] : sessions_.connections())
+    for (const auto& [channel, session] : connection.sessions())
+      if (catch_up_.needs_barrier_check(*session)) to_open_.push_back(session);
+}
+
+void ChangeCommitter::mark_queues(const SessionRef& marker) {
+  to_open_.push_back(marker);
+  to_acknowledge_.push_back(marker);
+}
+
+// ---- Step 3: open a batch ----
+
+void ChangeCommitter::open_batches() {
+  constexpr std::size_t kSessionsTogether = 256;
+  sweeper_.collect();
+  if (admitter_.admitted().empty() && to_open_.empty()) return;
+  passed_ = offsets_.passed();
+  take_fenced();
+  for (int budget = kMostOpenedAtOnce; !to_open_.empty() && budget > 0;) {
+    std::size_t done = 0;
+    boost::container::static_vector<Session*, kSessionsTogether> next;
+    for (std::size_t at = 0; at < std::min(to_open_.size(), kSessionsTogether); ++at)
+      next.push_back(to_open_[at].get());
+    for_each_pipelined(
+        next, [](const Session* session) { session->prefetch(); },
+        [](const Session* session) { session->prefetch_pending(); },
+        [](const Session* session) { session->prefetch_changes(); },
+        [this](const Session* session) {
+          if (!session->is_active() || session->batch_size()) return;
+          Checkpoints::prefetch_for_adding(*session->connection);
+          const std::size_t count = std::min<std::size_t>(session->changes().admitted, Session::kChangesPrefetched);
+          for (const ChangePtr& change : first_pending(*session, count)) {
+            filters_.prefetch_phase(change->adds);
+            filters_.prefetch_phase(change->replaces);
+          }
+        },
+        [&](Session* session) {
+          if (budget <= 0) return;
+          advance(*session, budget);
+          ++done;
+        });
+    to_open_.erase(to_open_.begin(), to_open_.begin() + done);
+  }
+}
+
+void ChangeCommitter::take_fenced() {
+  for (auto& admitted = admitter_.admitted(); !admitted.empty() && admitted.front().fence <= passed_;
+       admitted.pop_front()) {
+    if (!filters_.is_indexed(admitted.front().ticket)) {
+      if (!filters_.has_update_under_way()) context_.clock.wake_at(context_.clock.now);
+      return;
+    }
+    std::ranges::move(admitted.front().sessions, std::back_inserter(to_open_));
+  }
+}
+
+/// A session that has a batch open, or is within a batch of events, is queued again when that ends.
+void ChangeCommitter::advance(Session& session, int& budget) {
+  if (!session.is_active() || session.state == State::opening || session.batch_size()) return;
+  if (session.state != State::live && session.progress().is_within_batch) return;
+  if (has_met_a_gap(session)) {
+    if (session.is_behind()) end_after_gap(session);
+    return;
+  }
+  if (session.state == State::live && session.changes().admitted > 0)
+    open_batch(session, passed_, offsets_.current(), budget);
+  if (session.is_behind()) open_batch_behind(session, budget);
+  close_if_finished(session);
+}
+
+/// A client that reads more slowly than its events arrive will never be live, yet it must be able to narrow its
+/// filters. Once its replay has passed its barrier, the batch opens at the offsets that the replay has reached. The
+/// replay goes on meanwhile, as live events would.
+void ChangeCommitter::open_batch_behind(Session& session, int& budget) {
+  const Session::Changes& changes = session.changes();
+  const OffsetVector at = catch_up_.check_barrier(session, changes.admitted ? changes.pending.front()->fence : 0);
+  if (!at || !changes.admitted || !filters_.is_indexed(changes.pending.front()->index_ticket)) return;
+  catch_up_.prepare_for_change(session);
+  open_batch(session, session.progress().barrier.fence, at, budget);
+  context_.telemetry.notice("change_applied_in_catch_up", session.record().name);
+}
+
+void ChangeCommitter::open_batch(Session& session, flow::FenceNumber passed, const OffsetVector& at, int& budget) {
+  Session::Changes& changes = changes_of(session);
+  std::uint16_t& batch_size = batch_size_of(session);
+  WEIR_CHECK(batch_size == 0 && changes.admitted <= changes.pending.size());
+  WEIR_CHECK(session.state == State::live || session.is_behind());
+  const std::size_t most = std::min<std::size_t>(changes.admitted, kMostChangesInABatch);
+  std::size_t bytes = 0, refused_bytes = 0;
+  while (batch_size < most && bytes < kMostBytesInABatch && refused_bytes < kMostRefusalBytes) {
+    Change& change = *changes.pending[batch_size];
+    if (change.fence > passed || !filters_.is_indexed(change.index_ticket)) break;
+    ++batch_size;
+    bytes += change.bytes_to_log();
+    if (change.refusal) refused_bytes += refusal_bytes(change.refusal->message);
+    if (change.adds != kNoVersion) filters_.set_phase(change.adds, Phase::entering);
+    if (change.replaces == kNoVersion) continue;
+    // A batch is acknowledged all at once, so a version that is both added and replaced within it is never in force.
+    if (filters_.phase(change.replaces) == Phase::entering) {
+      (*std::ranges::find(changes.pending, change.replaces, &Change::adds))->adds = kNoVersion;
+      retire(session, change.replaces);
+      change.replaces = kNoVersion;
+    } else {
+      filters_.set_phase(change.replaces, Phase::leaving);
+    }
+  }
+  if (batch_size == 0) return;
+  budget -= batch_size * (session.state == State::live ? 1 : kWeightOfAChangeBehind);
+  if (!session.logged()) changes.first_batch_at = at;
+  catch_up_.note_sent(session, at);
+  checkpoints_.add(session, CheckpointItem::Kind::change_batch, at);
+  if (must_prove_refusals_heard(session)) checkpoints_.insist(*session.connection);
+}
+
+void ChangeCommitter::retire(Session& session, Version version) {
+  quotas_.refund_version(session, version);
+  filters_.retire(version);
+}
+
+void ChangeCommitter::close_if_finished(Session& session) {
+  if (!session.is_active() || !session.changes().wants_to_close || !session.changes().pending.empty()) return;
+  if (session.progress().is_ahead_of_sent) return;  // No offsets yet describe all that the client has been sent.
+  const OffsetVector last = offsets_.reached(session);
+  sessions_.stop(session);
+  checkpoints_.add(session, CheckpointItem::Kind::close, last);
+}
+
+/// A session that has met a gap makes no more changes and cannot close, since either answer would say that nothing was
+/// missing. The fence brings every event that was acknowledged by now, and the session ends once it has those.
+void ChangeCommitter::end_after_gap(Session& session) {
+  Session::Changes& changes = changes_of(session);
+  if (!changes.last_fence) changes.last_fence = upstream_.request_fence();
+  const OffsetVector last = catch_up_.check_barrier(session, changes.last_fence);
+  if (!last) return;
+  sessions_.stop(session);
+  checkpoints_.add(session, CheckpointItem::Kind::gap, last);
+}
+
+// ---- Step 5: log the batch ----
+
+void ChangeCommitter::log_batch(Session& session, const OffsetVector& offsets) {
+  const Session::Changes& changes = session.changes();
+  WEIR_CHECK(session.batch_size() > 0 && session.batch_size() <= changes.admitted);
+  SessionGroup& group = *session.group;
+  const SessionTable::Number number = session.number();
+  group.write_offsets(session, offsets);
+  std::uint64_t request = changes.answered;
+  Cost cost = session.logged_cost();
+  for (const ChangePtr& logged : first_pending(session, session.batch_size())) {
+    const Change& change = *logged;
+    ++request;
+    cost += change.cost_growth;
+    if (change.refusal)
+      group.write(SessionTable::Refused{number, {request, request, change.refusal->code, change.refusal->message}});
+    else if (change.op == wire::Op::unsubscribe)
+      group.write(SessionTable::FilterRemoved{number, change.id});
+    else
+      group.write(SessionTable::FilterPut{number, change.id, change.selector});
+  }
+  group.write_cost(session, cost);
+  const std::uint64_t heard = must_prove_refusals_heard(session) ? changes.answered : changes.client_has;
+  group.write(SessionTable::RequestsTaken{number, request, heard});
+  group.report_when_saved(session);
+  group.limit_entry(context_.settings[setting::chunk_bytes]);
+}
+
+// ---- Step 6: acknowledge ----
+
+void ChangeCommitter::on_batches_saved(std::vector<SessionRef> sessions) {
+  std::ranges::move(sessions, std::back_inserter(to_acknowledge_));
+}
+
+void ChangeCommitter::acknowledge() {
+  const auto first_of_batch = [](const SessionRef& session) {
+    return first_pending(*session, std::min<std::size_t>(session->batch_size(), Session::kChangesPrefetched));
+  };
+  for_each_pipelined(
+      to_acknowledge_, [](const SessionRef& session) { session->prefetch(); },
+      [](const SessionRef& session) { session->prefetch_pending(); },
+      [](const SessionRef& session) { session->prefetch_changes(); },
+      [&](const SessionRef& session) {
+        for (const ChangePtr& change : first_of_batch(session)) {
+          filters_.prefetch_phase(change->adds);
+          filters_.prefetch(change->replaces);
+        }
+      },
+      [&](const SessionRef& session) {
+        for (const ChangePtr& change : first_of_batch(session)) filters_.prefetch_for_retiring(change->replaces);
+      },
+      [this](const SessionRef& session) { acknowledge(*session); });
+  to_acknowledge_.clear();
+}
+
+void ChangeCommitter::acknowledge(Session& session) {
+  if (!session.is_active()) return;
+  Session::Changes& changes = changes_of(session);
+  const std::size_t count = session.batch_size();
+  WEIR_CHECK(count > 0 && count <= changes.admitted && session.logged());
+  batch_size_of(session) = 0;
+  changes.admitted -= count;
+  const std::uint64_t answered_before = changes.answered;
+  Outcomes outcomes;
+  for (std::size_t index = 0; index < count; ++index) {
+    const Change& change = *changes.pending[index];
+    const std::uint64_t request = ++changes.answered;
+    changes.record_growth -= change.record_growth;
+    changes.admitted_bytes -= change.bytes_to_log();
+    if (change.refusal) outcomes.refusals.push_back({request, request, change.refusal->code, change.refusal->message});
+    context_.telemetry.timings[metric::change].record(context_.clock.now - change.arrived);
+    if (change.replaces != kNoVersion) retire(session, change.replaces);
+    if (change.adds != kNoVersion) filters_.set_phase(change.adds, Phase::steady);
+    pool_.recycle(std::move(changes.pending[index]));
+  }
+  if (must_prove_refusals_heard(session)) changes.unheard_refusal_bytes = 0;
+  for (const Refusal& refusal : outcomes.refusals) changes.unheard_refusal_bytes += refusal_bytes(refusal.message);
+  if (!outcomes.refusals.empty()) checkpoints_.note_refusal(session);
+  outcomes.answer(network_.output(session.connection->id), session.channel, answered_before, changes.answered);
+  changes.pending.erase(changes.pending.begin(), changes.pending.begin() + count);
+  refund_saved_removals(session);
+  // A tenant is charged for the changes that it has, so the room of those that it had is given back.
+  constexpr std::size_t kFewChanges = 16;
+  if (changes.pending.capacity() > kFewChanges + 4 * changes.pending.size()) changes.pending.shrink_to_fit();
+  writer_.release(session);
+  admitter_.queue(session);
+  queue(session);
+}
+
+/// A session may stop after any of its admitted changes, and keeps the subscriptions that it has then. So it is charged
+/// for the most that it has at any of those points.
+void ChangeCommitter::refund_saved_removals(Session& session) {
+  Session::Changes& changes = changes_of(session);
+  if (changes.unsaved_removals == 0) return;
+  std::uint32_t still_unsaved = 0;
+  for (const ChangePtr& change : first_pending(session, changes.admitted)) {
+    if (change->refusal) continue;
+    if (change->op == wire::Op::unsubscribe) ++still_unsaved;
+    if (change->op == wire::Op::subscribe && still_unsaved > 0) --still_unsaved;
+  }
+  for (; changes.unsaved_removals > still_unsaved; --changes.unsaved_removals) quotas_.refund_subscription(session);
+}
+
+}  // namespace weir

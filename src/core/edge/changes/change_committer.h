@@ -1,0 +1,71 @@
+#pragma once
+
+#include "core/edge/catch_up/catch_up.h"
+#include "core/edge/changes/change_admitter.h"
+#include "core/edge/changes/change_pool.h"
+#include "core/edge/delivery/checkpoints.h"
+
+namespace weir {
+
+/// Steps 3, 5 and 6 of the ChangePipeline, which owns it. It takes a session's admitted changes into force, one batch
+/// at a time: it opens the batch, logs it and acknowledges it. Between two batches it also stops a session that is
+/// closing or has met a gap.
+class ChangeCommitter : ChangeStep {
+ public:
+  ChangeCommitter(Context& context, Network& network, Upstream& upstream, SessionRegistry& sessions,
+                  Dispatcher& dispatcher, LiveOffsets& offsets, Checkpoints& checkpoints, CatchUp& catch_up,
+                  QuotaKeeper& quotas, ChangePool& pool, ChangeAdmitter& admitter);
+
+  /// Repeats the answers after `client_has` from the session's record.
+  void start(Session& session, std::uint64_t client_has);
+  /// Queues the session for step 3, if it may have something to do there.
+  void queue(Session& session) {
+    const Session::Changes& changes = session.changes();
+    if (changes.admitted > 0 || changes.wants_to_close || has_met_a_gap(session)) to_open_.push_back(&session);
+  }
+  bool has_batches_to_open() const { return !to_open_.empty(); }
+  void open_batches();
+  void log_batch(Session& session, const OffsetVector& offsets);
+  void on_batches_saved(std::vector<SessionRef> sessions);
+  void acknowledge();
+  void do_housekeeping();
+  /// See ChangePipeline::mark_queues().
+  void mark_queues(const SessionRef& marker);
+
+ private:
+  /// A live session has no gap, and asking that first spares a cache miss.
+  static bool has_met_a_gap(const Session& session) {
+    return session.state != Session::State::live && session.progress().has_gap;
+  }
+
+  void take_fenced();
+  void advance(Session& session, int& budget);
+  void open_batch_behind(Session& session, int& budget);
+  /// Opens a batch of the changes whose fence is at most `passed`. The session has been sent all it is owed up to `at`.
+  void open_batch(Session& session, flow::FenceNumber passed, const OffsetVector& at, int& budget);
+  void close_if_finished(Session& session);
+  void end_after_gap(Session& session);
+  void acknowledge(Session& session);
+  void refund_saved_removals(Session& session);
+  void retire(Session& session, Version version);
+
+  Context& context_;
+  Network& network_;
+  Upstream& upstream_;
+  SessionRegistry& sessions_;
+  FilterTable& filters_;
+  FilterSweeper& sweeper_;
+  DeliveryWriter& writer_;
+  LiveOffsets& offsets_;
+  Checkpoints& checkpoints_;
+  CatchUp& catch_up_;
+  QuotaKeeper& quotas_;
+  ChangePool& pool_;
+  ChangeAdmitter& admitter_;
+
+  flow::FenceNumber passed_ = 0;  ///< LiveOffsets::passed(), during open_batches().
+  std::deque<SessionRef> to_open_;
+  std::vector<SessionRef> to_acknowledge_;
+};
+
+}  // namespace weir
