@@ -148,6 +148,7 @@ void ChangeAdmitter::admit(Session& session, std::span<Compiled> results) {
     changes.admitted_bytes += change.bytes_to_log();
     ++changes.admitted;
     ++context_.telemetry.counters[metric::changes];
+    context_.telemetry.timings[metric::change_admitted].record(context_.clock.now - change.arrived);
   }
   queue(session);
 }

@@ -188,6 +188,8 @@ void ChangeCommitter::open_batch(Session& session, flow::FenceNumber passed, con
     }
   }
   if (batch_size == 0) return;
+  context_.telemetry.timings[metric::change_opened].record(context_.clock.now - changes.pending.front()->arrived,
+                                                           batch_size);
   budget -= batch_size * (session.state == State::live ? 1 : kWeightOfAChangeBehind);
   if (!session.logged()) changes.first_batch_at = at;
   catch_up_.note_sent(session, at);
@@ -227,6 +229,8 @@ void ChangeCommitter::log_batch(Session& session, const OffsetVector& offsets) {
   SessionGroup& group = *session.group;
   const SessionTable::Number number = session.number();
   group.write_offsets(session, offsets);
+  context_.telemetry.timings[metric::change_confirmed].record(context_.clock.now - changes.pending.front()->arrived,
+                                                              session.batch_size());
   std::uint64_t request = changes.answered;
   Cost cost = session.logged_cost();
   for (const ChangePtr& logged : first_pending(session, session.batch_size())) {
