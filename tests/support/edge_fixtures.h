@@ -228,6 +228,11 @@ class DeliveryFixture : public SessionsFixture, private BatchSink {
     answer_fences();
   }
 
+  void confirm(std::uint64_t checkpoint, Checkpoints::Listener& listener) {
+    checkpoints.confirm(kClient, checkpoint, listener);
+    checkpoints.take_confirmations(listener);
+  }
+
   Version add_filter(Session& session, wire::SubscriptionId id, std::string_view selector,
                      FilterTable::Phase phase = FilterTable::Phase::steady) {
     const Version version = dispatcher.filters().add_in_force(session, id, compiled_for(session.account, selector));

@@ -140,7 +140,7 @@ TEST_F(CatchUpTest, AReaderThatConfirmsPartOfAReplayedBatchHasThatPartSaved) {
   struct : Checkpoints::Listener {
     void on_batch_confirmed(Session&, const OffsetVector&) override {}
   } no_changes;
-  checkpoints.confirm(kClient, 1, no_changes);
+  confirm(1, no_changes);
   save();
   EXPECT_THAT(*session->record().cursor, ElementsAre(kFirstHead + 1));
 }

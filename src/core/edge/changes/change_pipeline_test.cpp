@@ -89,7 +89,7 @@ TEST_F(ChangePipelineTest, AChangeWaitsForItsFenceThenForTheClientThenForTheLog)
   EXPECT_THAT(clients.read(kClient), ElementsAre("checkpoint 1"));
   EXPECT_EQ(session->record().selectors.find(7), "x = 1");
 
-  checkpoints.confirm(kClient, 1, changes);
+  confirm(1, changes);
   work();
   work();
   EXPECT_EQ(session->record().selectors.find(7), "x = 2");
@@ -163,7 +163,7 @@ TEST_F(ChangePipelineTest, AGracefulCloseWaitsForPendingChangesAndStoresTheLastO
   save();
   work();
   EXPECT_THAT(clients.read(kClient), ElementsAre("answered 1", "event 101 to 1:7", "checkpoint 1"));
-  checkpoints.confirm(kClient, 1, changes);
+  confirm(1, changes);
   save();
   EXPECT_THAT(clients.read(kClient), ElementsAre("ended closed"));
   EXPECT_THAT(*log->table.find("s")->cursor, ElementsAre(101));
@@ -211,7 +211,7 @@ TEST_F(ChangePipelineTest, RefusalsDoNotPileUpInARecordWhetherOrNotTheClientConf
   for (int round = 0; round < 50; ++round) complete();
   EXPECT_LT(session->record().outcomes.refusals.size(), 300u);
   for (int round = 0; round < 200; ++round) {
-    checkpoints.confirm(kClient, session->connection->checkpoints().last_number, changes);
+    confirm(session->connection->checkpoints().last_number, changes);
     complete();
     ASSERT_LT(session->record().outcomes.refusals.size(), 300u);
   }
@@ -248,7 +248,7 @@ TEST_F(ChangePipelineTest, AClientThatIsStillHandlingEventsIsNotRedirectedForIts
   context.clock.housekeeping = true;
   work();
   ASSERT_THAT(clients.read(kClient), IsEmpty());
-  checkpoints.confirm(kClient, 1, changes);
+  confirm(1, changes);
   complete();
   EXPECT_THAT(clients.read(kClient), ElementsAre(fmt::format("answered {}", requests)));
 }
@@ -278,7 +278,7 @@ TEST_F(ChangePipelineTest, ARecordKeepsEveryRefusalThatMayBeUnheardAndFewOthers)
       refusals_read += line.starts_with("refused");
       if (!line.starts_with("checkpoint")) continue;
       refusals_confirmed = refusals_read;
-      checkpoints.confirm(kClient, session->connection->checkpoints().last_number, changes);
+      confirm(session->connection->checkpoints().last_number, changes);
     }
   }
   EXPECT_EQ(refusals_read, requests);
@@ -400,7 +400,7 @@ TEST_F(ChangesAtQuotaTest, ASubscriptionCountsUntilItsRemovalIsSaved) {
   request_in(*first, Op::unsubscribe, 1);
   complete();
   EXPECT_FALSE(second_may_subscribe());
-  checkpoints.confirm(kClient, 1, changes);
+  confirm(1, changes);
   complete();
   EXPECT_TRUE(second_may_subscribe());
 }
@@ -410,7 +410,7 @@ TEST_F(ChangesAtQuotaTest, ASessionMayReplaceItsOwnSubscriptionWithoutWaiting) {
   request_in(*first, Op::subscribe, 3);
   request_in(*first, Op::subscribe, 4);
   complete();
-  checkpoints.confirm(kClient, 1, changes);
+  confirm(1, changes);
   complete();
   EXPECT_EQ(clients.read(kClient).back(), "refused 5 quota_exceeded");
   EXPECT_TRUE(first->record().selectors.find(3));
@@ -421,7 +421,7 @@ TEST_F(ChangesAtQuotaTest, ASessionThatLeavesBeforeItsLastBatchIsAppendedCountsW
   account.tenant.quotas.most.subscriptions = 3;
   request_in(*first, Op::subscribe, 3);
   complete();
-  checkpoints.confirm(kClient, 1, changes);
+  confirm(1, changes);
   sessions.remove(*first);
   EXPECT_FALSE(second_may_subscribe());
 }

@@ -42,7 +42,7 @@ TEST_F(CheckpointsTest, StoresOnlyTheOffsetsThatTheClientHasConfirmed) {
   routine_round();
   EXPECT_THAT(clients.read(kClient), ElementsAre("event 101 to 1:7", "checkpoint 1", "event 102 to 1:7"));
   EXPECT_EQ(stored(), 100u);
-  checkpoints.confirm(kClient, 1, *this);
+  confirm(1, *this);
   EXPECT_EQ(stored(), 101u);
 }
 
@@ -82,7 +82,7 @@ TEST_F(CheckpointsTest, AnItemWaitsForTheLastCheckpointIfNothingHasBeenDelivered
   add_batch();
   EXPECT_THAT(clients.read(kClient), ElementsAre("event 101 to 1:7", "checkpoint 1"));
   EXPECT_THAT(confirmed, IsEmpty());
-  checkpoints.confirm(kClient, 1, *this);
+  confirm(1, *this);
   EXPECT_THAT(confirmed, ElementsAre(101, 102));
 }
 
@@ -90,7 +90,7 @@ TEST_F(CheckpointsTest, IgnoresTheItemsOfASessionThatHasEnded) {
   deliver(1);
   add_batch();
   sessions.end(*session, end_reason(Code::fenced));
-  checkpoints.confirm(kClient, 1, *this);
+  confirm(1, *this);
   EXPECT_THAT(confirmed, IsEmpty());
 }
 
@@ -108,7 +108,7 @@ TEST_F(CheckpointsTest, AnUnconfirmedCheckpointDoesNotKeepSessionsThatHaveEnded)
   EXPECT_LT(std::ranges::count_if(ended, [](const SessionRef& one) { return one->use_count() > 1; }), 50);
   EXPECT_LT(session->connection->checkpoints().unconfirmed.size(), 50u);
   EXPECT_GT(context.tenants.accounts.request_bytes_of(nullptr), 0u);
-  checkpoints.confirm(kClient, 1000, *this);
+  confirm(1000, *this);
   EXPECT_THAT(confirmed, ElementsAre(101));
   EXPECT_EQ(context.tenants.accounts.request_bytes_of(nullptr), 0u);
 }
