@@ -7,10 +7,9 @@ namespace weir {
 Shape Shape::suggested(std::uint32_t brokers, std::uint32_t sites) {
   const std::uint32_t per_site = std::max(1u, brokers / sites);
   // Every lane costs each edge a link, and every stream costs each fence a message, so both stay few.
-  const std::uint32_t lanes_per_site = per_site < 40 ? 1 : per_site < 100 ? 2 : 4;
-  const std::uint32_t streams_per_lane = std::clamp(per_site / lanes_per_site, 1u, 4u);
-  return {sites, sites * lanes_per_site * streams_per_lane, std::min(sites * lanes_per_site, 64u),
-          per_site < 12 ? 4u : 2u};
+  // Heavy streams leave their lanes for relays of their own.
+  const std::uint32_t streams_per_site = per_site < 40 ? std::min(per_site, 4u) : 8;
+  return {sites, sites * streams_per_site, sites, per_site < 12 ? 4u : 2u};
 }
 
 BrokerId Membership::find(std::string_view name) const {

@@ -37,16 +37,17 @@ bool RelayWatch::observe(flow::Stream stream, const StreamReceiver& receiver, co
   Progress& progress = streams_[stream];
   if (progress.flow != relay.id() || progress.cursor != receiver.cursor() || progress.passed != receiver.passed())
     progress = {relay.id(), receiver.cursor(), receiver.passed(), now};
-  if (now - progress.since < 2 * flows_.context.settings[setting::heartbeat_timeout]) return false;
+  const ClusterView& cluster = flows_.context.cluster;
+  const Duration period = 2 * flows_.context.settings[setting::heartbeat_timeout];
+  const std::uint32_t backoff = cluster.membership.backoff_factor();
+  if (now - progress.since < backoff * period) return false;
   if (receiver.passed() >= fence) {
     progress.since = now;
     return true;
   }
   // The children of a large cluster take turns, or all would call a primary just as it takes over.
-  const ClusterView& cluster = flows_.context.cluster;
-  const std::uint32_t place =
-      raw(cluster.self) % (kTurnsForEachBackoff * (cluster.membership.backoff_factor() - 1) + 1);
-  if (now - progress.since < (2 + 2 * place) * flows_.context.settings[setting::heartbeat_timeout]) return false;
+  const std::uint32_t place = raw(cluster.self) % (kTurnsForEachBackoff * (backoff - 1) + 1);
+  if (now - progress.since < (backoff + place) * period) return false;
   if (!progress.probe) progress.probe = std::make_unique<StreamProbe>(flows_, stream);
   progress.probe->do_housekeeping();
   if (progress.probe->head_start() > patience() + allowance) {
