@@ -113,11 +113,12 @@ inline namespace api {
 class Session : public Handle {
  public:
   /// Each of these queues a change, first waiting for room in the window if need be.
-  Queued subscribe(SubscriptionId id, std::string_view filter, Tag tag = 0);
-  Queued modify(SubscriptionId id, std::string_view filter, Tag tag = 0);
+  Queued subscribe(SubscriptionId id, std::string_view filter, Tag tag = 0, ChangeOptions options = {});
+  Queued modify(SubscriptionId id, std::string_view filter, Tag tag = 0, ChangeOptions options = {});
   Queued unsubscribe(SubscriptionId id, Tag tag = 0);
   /// Like those, but returns `Queued::full` instead of waiting.
-  [[nodiscard]] Queued try_change(ChangeOp op, SubscriptionId id, std::string_view filter, Tag tag = 0);
+  [[nodiscard]] Queued try_change(ChangeOp op, SubscriptionId id, std::string_view filter, Tag tag = 0,
+                                  ChangeOptions options = {});
 
   /// Stops delivering at once and deletes the session from the brokers. Waits as close() does.
   /// If the session had already ended it does nothing, and returns why it ended.

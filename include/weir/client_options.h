@@ -3,6 +3,7 @@
 // What an application tells the client library, and what it hears back. Views in a callback's argument last only for
 // the call. Callbacks may call the library, but must not throw.
 
+#include <chrono>
 #include <cstdint>
 #include <functional>
 #include <optional>
@@ -29,12 +30,16 @@ enum class Queued : std::uint8_t {
   ended,  ///< Not queued, because the publisher or session is closing or has ended.
 };
 
+using Time = std::chrono::sys_time<std::chrono::nanoseconds>;
+
 /// One event, handed to a session once however many of its filters accept it. Its ID is `publisher:number`.
 struct Delivery {
   std::string_view publisher;
   std::uint64_t number = 0;
   EventView event;
   std::span<const SubscriptionId> subscriptions;  ///< The session's subscriptions whose filters accept the event.
+  /// When its stream saved it, if SessionOptions::wants_times is set. It is zero if version 0.1.0 did.
+  Time time{};
 };
 
 /// `Code::ok` means that the event is saved. Anything else means that it will never be delivered.
@@ -51,6 +56,14 @@ struct PublishAnswer {
 
 /// `ensure` modifies the subscription if the session has it, and otherwise subscribes, as one request.
 enum class ChangeOp : std::uint8_t { subscribe, modify, unsubscribe, ensure };
+
+/// What a subscribe or a modify may ask for, of publishers that have a PublisherOptions::key.
+struct ChangeOptions {
+  /// The answer is followed by the last values that the filter accepts, and then by exactly the later events.
+  bool snapshot = false;
+  /// Until its next change, the subscription is told of each key that leaves it.
+  bool leaves = false;
+};
 
 /// With `Code::ok`, this is the exact point among the session's deliveries at which the change takes effect.
 /// Anything else means that the subscription is as it was.
@@ -102,6 +115,9 @@ struct PublisherOptions {
   /// Raises the name's last sequence number to this. After an operator has recovered the stream that number may be
   /// lost, and a publisher with a `sequence` ends with `data_lost` until one process has given this.
   std::optional<std::int64_t> resume_after;
+  /// Names up to seven attributes, with commas. The brokers keep the name's last event for each value of those. An
+  /// event in which `$delete` is true deletes its key.
+  std::string key;
 };
 
 /// Whether a named session is expected to exist already.
@@ -110,6 +126,17 @@ enum class OpenMode : std::uint8_t {
            ///< `data_lost`.
   create,  ///< End with `session_exists` if it exists.
   resume,  ///< End with `no_such_session` unless it exists.
+};
+
+/// Where in the past a new session begins.
+struct ReplayStart {
+  Time time{};
+  /// If this is given, it begins with the event `publisher:number` instead, and at that one's time for other
+  /// publishers.
+  std::string publisher;
+  std::uint64_t number = 0;
+  /// So many of its first subscribes apply to the past, up to 256. None is answered until all have been made.
+  std::uint32_t subscriptions = 1;
 };
 
 struct SessionOptions {
@@ -131,6 +158,19 @@ struct SessionOptions {
   /// A change, or the replay of what the session has missed, has been held up for a second or two. The argument says
   /// for people what it is waiting for. Nothing need be done, and the change is answered in the end.
   std::function<void(std::string_view waiting_for)> on_waiting;
+
+  /// ChangeOptions::snapshot needs the first of these. They are called directly after `on_answer`, for each row and
+  /// then once. Unless the error is `ok`, it says why some rows may be missing.
+  std::function<void(const Delivery&)> on_snapshot;
+  std::function<void(SubscriptionId, const Error&)> on_snapshot_end;
+  /// ChangeOptions::leaves needs this. That event has deleted its key, or replaced a value which those subscriptions
+  /// accepted with one that they reject. Only the key's attributes are given.
+  std::function<void(const Delivery&)> on_left;
+  bool wants_times = false;
+  /// Unless it is zero, the session gets only the latest event for each publisher and key in so long a time.
+  std::chrono::milliseconds conflate{};
+  /// Replays what the streams have kept since then, and goes on with live events. The session must be new.
+  std::optional<ReplayStart> from;
 };
 
 /// Stands for every delivery that a client had made when it was issued. Later ones are greater.

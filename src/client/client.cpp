@@ -68,12 +68,12 @@ Queued publish_on(const std::shared_ptr<Driver>& driver, Channel& channel, bool 
 }
 
 Queued change_on(const std::shared_ptr<Driver>& driver, Channel& channel, bool waiting, ChangeOp op, SubscriptionId id,
-                 std::string_view filter, Tag tag) {
+                 std::string_view filter, Tag tag, ChangeOptions options) {
   prefetch(&channel, sizeof(SessionChannel));  // One session among thousands is seldom in the cache.
   Call call(driver);
   if (waiting) call.wait_for_room(channel);
   call.wake();
-  return static_cast<SessionChannel&>(channel).change(op, id, filter, tag);
+  return static_cast<SessionChannel&>(channel).change(op, id, filter, tag, options);
 }
 
 }  // namespace
@@ -150,20 +150,20 @@ std::optional<std::int64_t> Publisher::last_sequence() const {
 
 Queued Publisher::try_publish(EventView event, Tag tag) { return publish_on(driver_, *channel_, false, event, tag); }
 
-Queued Session::subscribe(SubscriptionId id, std::string_view filter, Tag tag) {
-  return change_on(driver_, *channel_, true, ChangeOp::subscribe, id, filter, tag);
+Queued Session::subscribe(SubscriptionId id, std::string_view filter, Tag tag, ChangeOptions options) {
+  return change_on(driver_, *channel_, true, ChangeOp::subscribe, id, filter, tag, options);
 }
 
-Queued Session::modify(SubscriptionId id, std::string_view filter, Tag tag) {
-  return change_on(driver_, *channel_, true, ChangeOp::modify, id, filter, tag);
+Queued Session::modify(SubscriptionId id, std::string_view filter, Tag tag, ChangeOptions options) {
+  return change_on(driver_, *channel_, true, ChangeOp::modify, id, filter, tag, options);
 }
 
 Queued Session::unsubscribe(SubscriptionId id, Tag tag) {
-  return change_on(driver_, *channel_, true, ChangeOp::unsubscribe, id, {}, tag);
+  return change_on(driver_, *channel_, true, ChangeOp::unsubscribe, id, {}, tag, {});
 }
 
-Queued Session::try_change(ChangeOp op, SubscriptionId id, std::string_view filter, Tag tag) {
-  return change_on(driver_, *channel_, false, op, id, filter, tag);
+Queued Session::try_change(ChangeOp op, SubscriptionId id, std::string_view filter, Tag tag, ChangeOptions options) {
+  return change_on(driver_, *channel_, false, op, id, filter, tag, options);
 }
 
 Error Session::erase(Timeout timeout) {

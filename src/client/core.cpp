@@ -58,6 +58,19 @@ struct Core::Parts {
       session->report_wait(heartbeat.waiting_for);
     return true;
   }
+  bool handle(Link& link, const wire::SnapshotRow& row) { return pass_to_session(link, row); }
+  bool handle(Link& link, const wire::SnapshotIncomplete& notice) { return pass_to_session(link, notice); }
+  bool handle(Link& link, const wire::Left& left) {
+    announce_checkpoint();
+    return !left.source.empty() && left.source.size() <= UINT8_MAX && pass_to_session(link, left);
+  }
+  bool pass_to_session(Link& link, const auto& message) {
+    Channel* channel = channel_at(link, message.channel);
+    if (!channel || !channel->listening()) return true;
+    if (channel->role() != wire::Role::subscriber || channel->search.current.link != &link) return false;
+    static_cast<SessionChannel*>(channel)->on(message);
+    return true;
+  }
   bool handle(Link& link, const wire::Part& part);
   bool handle(Link& link, const wire::Pong& pong) {
     link.last_pong = pong.number;
@@ -122,8 +135,9 @@ bool Core::Parts::on_frame(Link& link, Bytes frame) {
   }
   bool is_valid = false;
   wire::dispatch<wire::Answered, wire::Checkpoint, wire::Heartbeat, wire::Refused, wire::Welcome, wire::Opened,
-                 wire::Redirect, wire::Ended, wire::Reply, wire::Part, wire::Pong, wire::StandingBy>(
-      frame, [&](const auto& message) { is_valid = handle(link, message); });
+                 wire::Redirect, wire::Ended, wire::Reply, wire::Part, wire::Pong, wire::StandingBy, wire::SnapshotRow,
+                 wire::SnapshotIncomplete, wire::Left>(frame,
+                                                       [&](const auto& message) { is_valid = handle(link, message); });
   return is_valid;
 }
 

@@ -2,6 +2,7 @@
 
 #include "client/channel.h"
 #include "protocol/delta_encoding.h"
+#include "protocol/source.h"
 
 namespace weir::client {
 namespace {
@@ -67,6 +68,7 @@ struct Inbox::Batch {
     std::uint32_t shape_bytes, values_bytes, row, last_recipient;
     std::uint64_t number;
     DedupTable::Key key;
+    wire::EventTime time;
   };
   struct Recipient {
     Listener* listener;
@@ -114,7 +116,9 @@ bool Inbox::deliver(Link& link, Bytes body) {
     event.values_bytes = decoder.values.size();
     event.number = decoder.number;
     if (event.publisher) {
-      event.key = DedupTable::Key::of(decoder.publisher, decoder.number);
+      const wire::Source source(decoder.publisher);
+      event.time = source.time();
+      event.key = DedupTable::Key::of(source.name(), decoder.number);
       dedup_table_.prefetch_row(event.key);
     }
 
@@ -167,7 +171,10 @@ bool Inbox::deliver(Link& link, Bytes body) {
     }
     delivery.event = Bytes(whole, store_bytes(whole + event.shape_bytes, {event.values, event.values_bytes}));
     delivery.number = event.number;
-    if (event.publisher) delivery.publisher = {event.publisher, event.key.size};
+    if (event.publisher) {
+      delivery.publisher = {event.publisher, event.key.size};
+      delivery.time = Time(event.time * 1ns);
+    }
 
     std::uint64_t* const highest = dedup_table_.cells(event.row);
     for (; recipient < first + event.last_recipient; ++recipient) {

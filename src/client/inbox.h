@@ -28,6 +28,11 @@ class Inbox {
 
   /// Takes the body of a `deliveries` frame. Returns false if it is malformed.
   bool deliver(Link& link, Bytes body);
+  /// The highest number that the session has had from the publisher, in the series of that number.
+  std::uint64_t& highest(const Listener& listener, Bytes publisher, std::uint64_t number) {
+    dedup_table_.widen(columns_);
+    return dedup_table_.cells(dedup_table_.row_of(DedupTable::Key::of(publisher, number), publisher))[listener.column];
+  }
   std::size_t dedup_table_bytes() const { return dedup_table_.bytes(); }
   void prefetch_for_turn() const {
     if (columns_ > 0) prefetch(&listeners_.front(), sizeof(Listener));

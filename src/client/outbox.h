@@ -15,6 +15,7 @@ struct Request {
   std::int64_t id = 0;  ///< A change's subscription, or an event's sequence number.
   std::uint32_t bytes = 0;
   ChangeOp op = ChangeOp::subscribe;
+  ChangeOptions options;
 };
 
 /// One channel's unanswered requests, numbered from 1, and how many of them have been sent. The Channel owns it. A

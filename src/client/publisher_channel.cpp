@@ -10,6 +10,7 @@ PublisherChannel::PublisherChannel(PublisherOptions options, Identity identity, 
     : Channel(options, options.window_events, identity, dirty_channels),
       advertisement_(std::move(options.advertisement)),
       sequence_(std::move(options.sequence)),
+      key_(std::move(options.key)),
       is_standby_(options.is_standby),
       resume_after_{options.resume_after.has_value(), options.resume_after.value_or(0)},
       on_answer_(std::move(options.on_answer)) {
@@ -60,6 +61,7 @@ wire::Open PublisherChannel::open_message() const {
   wire::Open open = Channel::open_message();
   open.advertisement = advertisement_;
   open.sequence = sequence_;
+  open.key = key_;
   open.is_standby = is_standby_;
   // It does not cover a loss that comes later.
   if (!search.ever_opened) open.resume_after = resume_after_;

@@ -42,7 +42,7 @@ class PublisherChannel final : public Channel {
   }
   void answer(const Request& request, std::uint64_t number, Code code, Bytes message) override;
 
-  std::string advertisement_, sequence_, id_name_;
+  std::string advertisement_, sequence_, key_, id_name_;
   bool is_standby_;
   Filter standby_advertisement_;  ///< For the events that a standby answers by itself.
   wire::LastSequence last_sequence_, resume_after_;

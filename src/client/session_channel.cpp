@@ -1,5 +1,7 @@
 #include "client/session_channel.h"
 
+#include "protocol/source.h"
+
 namespace weir::client {
 
 static_assert(raw(ChangeOp::subscribe) == raw(wire::Op::subscribe) && raw(ChangeOp::modify) == raw(wire::Op::modify) &&
@@ -9,15 +11,70 @@ static_assert(raw(OpenMode::either) == raw(wire::OpenMode::either) &&
               raw(OpenMode::create) == raw(wire::OpenMode::create) &&
               raw(OpenMode::resume) == raw(wire::OpenMode::resume));
 
+namespace {
+
+using OnDelivery = std::function<void(const Delivery&)>;
+
+/// Brokers begin a replay at an entry of each stream, which may have a few earlier events too.
+OnDelivery starting_at(const std::optional<ReplayStart>& from, OnDelivery on_delivery) {
+  if (!from || !on_delivery) return on_delivery;
+  return [from = *from, on_delivery = std::move(on_delivery)](const Delivery& delivery) {
+    const bool is_early = from.publisher.empty()
+                              ? delivery.time < from.time
+                              : delivery.publisher == from.publisher && delivery.number < from.number;
+    if (!is_early) on_delivery(delivery);
+  };
+}
+
+Delivery delivery_of(Bytes source, std::uint64_t number, Bytes event, std::span<const SubscriptionId> ids) {
+  return {wire::Source(source).name(), number, event, ids, Time(wire::Source(source).time() * 1ns)};
+}
+
+}  // namespace
+
 SessionChannel::SessionChannel(SessionOptions options, bool temporary, Inbox& inbox, Identity identity,
                                DirtyChannels& dirty_channels)
     : Channel(options, options.window_changes, identity, dirty_channels),
-      listener_(inbox.add(std::move(options.on_event))),
+      listener_(inbox.add(starting_at(options.from, std::move(options.on_event)))),
       temporary_(temporary),
-      mode_(options.mode),
+      mode_(options.from && options.mode == OpenMode::either ? OpenMode::create : options.mode),
       accept_gap_(options.accept_gap),
       on_answer_(std::move(options.on_answer)),
-      on_waiting_(std::move(options.on_waiting)) {}
+      on_waiting_(std::move(options.on_waiting)),
+      inbox_(inbox),
+      wants_times_(options.wants_times),
+      conflate_(options.conflate),
+      from_(std::move(options.from)),
+      on_snapshot_(std::move(options.on_snapshot)),
+      on_left_(starting_at(from_, std::move(options.on_left))),
+      on_snapshot_end_(std::move(options.on_snapshot_end)) {}
+
+void SessionChannel::on(const wire::SnapshotRow& row) { wire::write(snapshots_[row.change].rows, row); }
+
+void SessionChannel::on(const wire::SnapshotIncomplete& notice) {
+  snapshots_[notice.change].incomplete = {notice.code, std::string(notice.message)};
+}
+
+/// A leave has its place directly after its event, whether or not that was delivered.
+void SessionChannel::on(const wire::Left& left) {
+  const Delivery delivery = delivery_of(left.source, left.number, left.key, left.subscriptions);
+  std::uint64_t& highest = inbox_.highest(listener_, delivery.publisher, left.number);
+  if (left.number < highest || std::exchange(last_left_[std::string(delivery.publisher)], left.number) == left.number)
+    return;
+  highest = left.number;
+  if (on_left_) on_left_(delivery);
+}
+
+void SessionChannel::give_snapshot(SubscriptionId id, std::uint64_t change) {
+  const Snapshot snapshot = std::move(snapshots_[change]);
+  snapshots_.erase(change);
+  Bytes rows = snapshot.rows.view();
+  for (Bytes frame; listening() && wire::split_frame(rows, frame, rows.size()) == wire::Split::frame;)
+    wire::dispatch<wire::SnapshotRow>(frame, [&](const wire::SnapshotRow& row) {
+      on_snapshot_(delivery_of(row.source, row.number, row.event, {&id, 1}));
+    });
+  if (listening() && on_snapshot_end_) on_snapshot_end_(id, snapshot.incomplete);
+}
 
 void SessionChannel::report_wait(Bytes waiting_for) {
   if (!on_waiting_ || !listening() || waiting_for == reported_wait_) return;
@@ -25,9 +82,12 @@ void SessionChannel::report_wait(Bytes waiting_for) {
   on_waiting_(waiting_for);
 }
 
-Queued SessionChannel::change(ChangeOp op, SubscriptionId id, Bytes filter, Tag tag) {
+Queued SessionChannel::change(ChangeOp op, SubscriptionId id, Bytes filter, Tag tag, ChangeOptions options) {
   if (room() != Queued::yes) return room();
-  const Request request{.tag = tag, .id = id, .op = op};
+  if (op == ChangeOp::unsubscribe) options = {};
+  const Request request{.tag = tag, .id = id, .op = op, .options = options};
+  if (options.snapshot && !on_snapshot_)
+    return refuse({Code::invalid_request, "a snapshot needs on_snapshot"}, request);
   if (op == ChangeOp::unsubscribe) filter = {};
   if (filter.size() > kMaxFilterBytes) {
     return refuse({Code::filter_too_large, "the filter has " + std::to_string(filter.size()) + " bytes"}, request);
@@ -53,6 +113,8 @@ std::optional<Error> SessionChannel::check_options() const {
   // Such a session leaves no trace when it expires, so the next process to make it would never hear of the gap.
   if (!temporary_ && name().starts_with(wire::kTemporaryMark) && mode_ != OpenMode::resume && !search.erasing)
     return Error{Code::invalid_name, "only generated names may begin with ~"};
+  if (conflate_ < 0s || conflate_ > 1h) return Error{Code::invalid_request, "conflate may be at most an hour"};
+  if (from_ && from_->subscriptions == 0) return Error{Code::invalid_request, "a replay needs at least one filter"};
   return Channel::check_options();
 }
 
@@ -62,12 +124,22 @@ wire::Open SessionChannel::open_message() const {
   open.is_own_name = open.erase && is_own_name_ && open.name.find('/') != open.name.npos;
   open.mode = wire::OpenMode{raw(mode_)};
   open.accept_gap = accept_gap_ && !search.ever_opened;  // It does not cover a gap that comes later.
+  open.takes_leaves = on_left_ != nullptr;
+  open.conflate_ms = conflate_.count();
+  open.wants_sources = wants_times_ || open.takes_leaves || open.conflate_ms > 0 || from_;
+  if (from_) {
+    open.replayed_changes = from_->subscriptions;
+    open.from_time = std::max<wire::EventTime>(from_->time.time_since_epoch() / 1ns, 1);
+    open.from_publisher = from_->publisher;
+    open.from_number = from_->number;
+  }
   return open;
 }
 
 bool SessionChannel::on_opened(const wire::Opened& opened) {
   close_sent_ = false;
   takes_bookmark_ = opened.takes_bookmark;
+  snapshots_.erase(snapshots_.upper_bound(opened.taken), snapshots_.end());
   if (!search.ever_opened) earlier_bookmark_ = opened.bookmark;
   return Channel::on_opened(opened);
 }
@@ -76,8 +148,8 @@ void SessionChannel::send(Buffer& out, wire::Channel number) {
   while (bookmark_.empty() && outbox_.can_send(wire::kMaxUnansweredChanges)) {
     const Outbox::Run run = outbox_.take_one();
     const Request& request = outbox_.request(run.first);
-    wire::write(out,
-                wire::Change{number, run.first, outbox_.answered(), wire::Op{raw(request.op)}, request.id, run.bytes});
+    wire::write(out, wire::Change{number, run.first, outbox_.answered(), wire::Op{raw(request.op)}, request.id,
+                                  run.bytes, request.options.snapshot, request.options.leaves});
   }
   if (intent() == Intent::close && (unanswered() == 0 || !bookmark_.empty()) && !close_sent_) {
     close_sent_ = true;
@@ -85,9 +157,10 @@ void SessionChannel::send(Buffer& out, wire::Channel number) {
   }
 }
 
-void SessionChannel::answer(const Request& request, std::uint64_t, Code code, Bytes message) {
+void SessionChannel::answer(const Request& request, std::uint64_t number, Code code, Bytes message) {
   reported_wait_.clear();
   if (on_answer_) on_answer_({request.tag, code, message, request.op, request.id});
+  if (request.options.snapshot && code == Code::ok) give_snapshot(request.id, number);
 }
 
 }  // namespace weir::client

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "client/channel.h"
 #include "client/inbox.h"
 
@@ -13,7 +15,7 @@ class SessionChannel final : public Channel {
                  DirtyChannels& dirty_channels);
 
   /// `filter` is ignored when unsubscribing.
-  Queued change(ChangeOp op, SubscriptionId id, Bytes filter, Tag tag = 0);
+  Queued change(ChangeOp op, SubscriptionId id, Bytes filter, Tag tag = 0, ChangeOptions options = {});
   /// Stops delivering, and deletes the session from the brokers. It then ends with Code::closed.
   void erase() { set_intent(Intent::erase); }
   /// The same, but an administrator's name for the session may be TENANT/NAME.
@@ -36,6 +38,10 @@ class SessionChannel final : public Channel {
   /// Tells the application, unless it was told the same last, and has had no answer since.
   void report_wait(Bytes waiting_for);
 
+  void on(const wire::SnapshotRow& row);
+  void on(const wire::SnapshotIncomplete& notice);
+  void on(const wire::Left& left);
+
   void set_intent(Intent intent) override;
   std::optional<Error> check_options() const override;
   wire::Open open_message() const override;
@@ -47,6 +53,12 @@ class SessionChannel final : public Channel {
   void send(Buffer& out, wire::Channel number) override;
 
  private:
+  struct Snapshot {
+    Buffer rows;  ///< Frames.
+    Error incomplete;
+  };
+
+  void give_snapshot(SubscriptionId id, std::uint64_t change);
   void answer(const Request& request, std::uint64_t number, Code code, Bytes message) override;
 
   Listener& listener_;
@@ -59,6 +71,15 @@ class SessionChannel final : public Channel {
   std::function<void(const ChangeAnswer&)> on_answer_;
   std::function<void(std::string_view)> on_waiting_;
   std::string reported_wait_;
+
+  Inbox& inbox_;
+  bool wants_times_;
+  std::chrono::milliseconds conflate_;
+  std::optional<ReplayStart> from_;
+  std::function<void(const Delivery&)> on_snapshot_, on_left_;
+  std::function<void(SubscriptionId, const Error&)> on_snapshot_end_;
+  std::map<std::uint64_t, Snapshot> snapshots_;                  ///< By the numbers of unanswered changes.
+  std::map<std::string, std::uint64_t, std::less<>> last_left_;  ///< By publisher.
 };
 
 }  // namespace weir::client

@@ -40,6 +40,9 @@ enum class ClientType : std::uint8_t {
   part,
   pong,
   standing_by,
+  snapshot_row,
+  snapshot_incomplete,
+  left,
 };
 
 /// Chosen by the client, and not reused on a connection, not even when a channel is opened again after a Redirect.
@@ -60,6 +63,7 @@ constexpr bool is_temporary(Bytes name, bool is_secure) {
 /// A client never has more requests than this unanswered on a channel.
 inline constexpr std::uint64_t kMaxUnansweredEvents = 1'000'000;
 inline constexpr std::uint64_t kMaxUnansweredChanges = 4096;
+inline constexpr std::uint32_t kMaxReplayedChanges = 256;
 inline constexpr std::size_t kMaxEventsInAFrame = 65'536;
 /// A client starts no Publish while this many bytes of the channel's events are unanswered. A broker can then keep all
 /// that a slowed publisher sends, and go on reading the connection for its other channels.
@@ -149,6 +153,17 @@ struct Open {
   bool is_standby = false;
   /// The name has got at least this far. Without it, a publisher whose last sequence number may be lost is refused.
   LastSequence resume_after;
+  Bytes key;  ///< The attributes of a publisher's key (event_key.h), with commas.
+  /// From now on, the connection's events have their whole Source (source.h) in the place of their publisher's name.
+  bool wants_sources = false;
+  bool takes_leaves = false;      ///< The session's process understands Left. This and the next need `wants_sources`.
+  std::uint32_t conflate_ms = 0;  ///< It is sent only the latest event of each key in that time.
+  /// So many of a new session's first changes take effect together, at `from_time`. If `from_publisher` is given, they
+  /// do so at the time of its event `from_number`. A few earlier events may come too.
+  std::uint32_t replayed_changes = 0;
+  std::int64_t from_time = 0;
+  Bytes from_publisher;
+  std::uint64_t from_number = 0;
 
   bool is_first_of_a_session() const { return role == Role::subscriber && !resuming && !erase; }
   bool must_be_new() const { return is_first_of_a_session() && mode == OpenMode::create; }
@@ -188,6 +203,8 @@ struct Change {
   Op op = Op::subscribe;
   SubscriptionId id = 0;
   Bytes selector;
+  bool wants_snapshot = false;  ///< Any number of SnapshotRow come before the answer.
+  bool wants_leaves = false;    ///< Until its next change, the subscription is sent Left.
 };
 
 /// The application has finished with everything that came before that Checkpoint, on every channel still open.
@@ -312,6 +329,40 @@ struct Refused {
 //   a zero, which is no channel
 // After a channel is reopened, events may come again. The client drops any whose number is not above the highest that
 // the session has had from that publisher.
+
+/// A last value that an unanswered change's filter accepts, as of the point at which that takes effect. The client
+/// keeps these until the answer comes. It discards them if the change is beyond the `taken` of a later Opened.
+struct SnapshotRow {
+  static constexpr auto kType = ClientType::snapshot_row;
+  static constexpr std::size_t kRequiredFields = 5;
+  Channel channel = 0;
+  std::uint64_t change = 0;
+  Bytes source;
+  std::uint64_t number = 0;
+  Bytes event;
+};
+
+/// That change's snapshot may lack some rows. The client keeps this as it does those.
+struct SnapshotIncomplete {
+  static constexpr auto kType = ClientType::snapshot_incomplete;
+  static constexpr std::size_t kRequiredFields = 4;
+  Channel channel = 0;
+  std::uint64_t change = 0;
+  Code code = Code::ok;
+  Bytes message;
+};
+
+/// That event has deleted its key, or has replaced a value that these subscriptions accepted with one that they reject.
+/// It comes directly after any delivery of the event, and may come again as that may.
+struct Left {
+  static constexpr auto kType = ClientType::left;
+  static constexpr std::size_t kRequiredFields = 5;
+  Channel channel = 0;
+  Bytes source;
+  std::uint64_t number = 0;
+  Bytes key;  ///< An event that has only the key's attributes.
+  std::vector<SubscriptionId> subscriptions;
+};
 
 /// Asks for a Confirm. The client should send that without delay, because its changes wait for it.
 struct Checkpoint {

@@ -43,6 +43,9 @@ void for_each_message(Visit&& visit) {
   visit("weir.replication.Fetched", replication::Fetched{});
   visit("weir.flow.Attach", flow::Attach{});
   visit("weir.flow.RelayReplay", flow::RelayReplay{});
+  visit("weir.flow.ReadValues", flow::ReadValues{});
+  visit("weir.flow.FindStart", flow::FindStart{});
+  visit("weir.flow.QueryAnswer", flow::QueryAnswer{});
   visit("weir.flow.Pause", flow::Pause{});
   visit("weir.flow.Streams", flow::Streams{});
   visit("weir.flow.MoveStream", flow::MoveStream{});
@@ -60,6 +63,7 @@ void for_each_message(Visit&& visit) {
   visit("weir.session_log.OffsetsReached", SessionTable::OffsetsReached{});
   visit("weir.session_log.FilterPut", SessionTable::FilterPut{});
   visit("weir.session_log.FilterRemoved", SessionTable::FilterRemoved{});
+  visit("weir.session_log.LeavesWanted", SessionTable::LeavesWanted{});
   visit("weir.session_log.Refused", SessionTable::Refused{});
   visit("weir.session_log.RequestsTaken", SessionTable::RequestsTaken{});
   visit("weir.session_log.Ended", SessionTable::Ended{});
@@ -76,6 +80,9 @@ void for_each_message(Visit&& visit) {
   visit("weir.stream_log.AppliedEntry", PublisherTable::AppliedEntry{});
   visit("weir.stream_log.EventsLost", PublisherTable::EventsLost{});
   visit("weir.stream_log.Takeover", PublisherTable::Takeover{});
+  visit("weir.stream_log.Stamp", PublisherTable::Stamp{});
+  visit("weir.stream_log.LastValue", PublisherTable::LastValue{});
+  visit("weir.stream_log.ValuesChanged", PublisherTable::ValuesChanged{});
   visit("weir.journal.Record", Record{});
   visit("weir.journal.Update", directory::LocalCopy::Update{});
   visit("weir.directory.Root", directory::Root{});

@@ -12,6 +12,9 @@ namespace weir::python {
 // The arguments of the library's callbacks, copied so that they outlive the call.
 
 struct Delivered {
+  enum class Kind { event, snapshot, left };
+  Kind kind;
+  Time time;
   std::string publisher;
   std::uint64_t number;
   std::string event;
@@ -26,6 +29,9 @@ struct Changed {
   ChangeOp op;
   SubscriptionId id;
 };
+struct SnapshotEnded {
+  Changed change;  ///< With the reason why rows may be missing, if there is one.
+};
 struct StatusChanged {
   bool connected;
   std::string broker, reason;
@@ -34,7 +40,8 @@ struct StatusChanged {
 struct Waiting {
   std::string reason;
 };
-using Notification = std::variant<Delivered, Published, Changed, StatusChanged, Waiting, Checkpoint, Ending>;
+using Notification =
+    std::variant<Delivered, Published, Changed, SnapshotEnded, StatusChanged, Waiting, Checkpoint, Ending>;
 
 /// A native client on a thread of its own, and the queue from that thread to Python. The thread never needs the GIL,
 /// so a failover goes ahead however busy the interpreter is.

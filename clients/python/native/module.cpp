@@ -15,6 +15,8 @@ namespace weir::python {
 namespace {
 
 namespace py = pybind11;
+/// The members of a ReplayStart.
+using Start = std::tuple<std::int64_t, std::string, std::uint64_t, std::uint32_t>;
 using Servers = std::vector<std::string>;
 
 // ---- To Python ----
@@ -45,8 +47,9 @@ class EventMaker {
     py::tuple subscriptions(delivered.subscriptions.size());
     for (std::size_t at = 0; const SubscriptionId id : delivered.subscriptions) subscriptions[at++] = object_of(id);
     const std::string_view payload = event.payload();
-    return type_(object_of(delivered.publisher), delivered.number, attributes,
-                 py::bytes(payload.data(), payload.size()), subscriptions);
+    return types_[static_cast<int>(delivered.kind)](object_of(delivered.publisher), delivered.number, attributes,
+                                                    py::bytes(payload.data(), payload.size()), subscriptions,
+                                                    delivered.time.time_since_epoch().count());
   }
 
  private:
@@ -57,7 +60,8 @@ class EventMaker {
     shape_ = event.shape();
   }
 
-  py::object type_ = py::module_::import("weir._values").attr("Event");
+  py::object values_ = py::module_::import("weir._values");
+  py::object types_[3] = {values_.attr("Event"), values_.attr("Snapshot"), values_.attr("Left")};
   std::string shape_;
   std::vector<py::object> names_;
 };
@@ -68,6 +72,9 @@ py::tuple tuple_of(const Published& answer) {
 }
 py::tuple tuple_of(const Changed& answer) {
   return py::make_tuple("changed", object_of(answer.outcome), static_cast<int>(answer.op), answer.id);
+}
+py::tuple tuple_of(const SnapshotEnded& end) {
+  return py::make_tuple("snapshot_end", object_of(end.change.outcome), static_cast<int>(end.change.op), end.change.id);
 }
 py::tuple tuple_of(const StatusChanged& status) {
   return py::make_tuple("status", status.connected, object_of(status.broker), object_of(status.reason), status.resumed);
@@ -144,7 +151,7 @@ class Channel {
 class PublisherChannel : public Channel {
  public:
   PublisherChannel(Servers servers, std::string credential, std::string ca, std::string name, std::string advertisement,
-                   std::string sequence, bool is_standby, std::optional<std::int64_t> resume_after)
+                   std::string sequence, bool is_standby, std::optional<std::int64_t> resume_after, std::string key)
       : Channel({servers, credential, ca}, /*holds_checkpoints=*/false) {
     const auto on_answer = [this](const PublishAnswer& answer) {
       mailbox_.post(Published{
@@ -156,7 +163,8 @@ class PublisherChannel : public Channel {
                                                                                     .on_answer = on_answer,
                                                                                     .sequence = sequence,
                                                                                     .is_standby = is_standby,
-                                                                                    .resume_after = resume_after}));
+                                                                                    .resume_after = resume_after,
+                                                                                    .key = key}));
   }
 
   const std::string& name() const { return publisher_.name(); }
@@ -192,26 +200,45 @@ class SessionChannel : public Channel {
  public:
   /// Nobody can resume a session without a name, so its changes need not wait for the application.
   SessionChannel(Servers servers, std::string credential, std::string ca, std::string name, std::uint8_t mode,
-                 bool accept_gap)
+                 bool accept_gap, std::int64_t conflate_ms, std::optional<Start> start)
       : Channel({servers, credential, ca}, /*holds_checkpoints=*/!name.empty()) {
-    const auto on_event = [this](const Delivery& delivery) {
-      const auto& [publisher, number, event, ids] = delivery;
-      mailbox_.post(Delivered{std::string(publisher), number, std::string(event.bytes()), {ids.begin(), ids.end()}},
-                    event.bytes().size() + ids.size_bytes());
+    const auto post_as = [this](Delivered::Kind kind) {
+      return [this, kind](const Delivery& delivery) {
+        const auto& [publisher, number, event, ids, time] = delivery;
+        mailbox_.post(
+            Delivered{kind, time, std::string(publisher), number, std::string(event.bytes()), {ids.begin(), ids.end()}},
+            event.bytes().size() + ids.size_bytes());
+      };
     };
     const auto on_answer = [this](const ChangeAnswer& answer) {
+      last_op_ = answer.op;
       mailbox_.post(Changed{{answer.code, std::string(answer.message)}, answer.op, answer.id});
     };
     const auto on_waiting = [this](std::string_view reason) { mailbox_.post(Waiting{std::string(reason)}); };
+    const auto on_snapshot_end = [this](SubscriptionId id, const Error& error) {
+      mailbox_.post(SnapshotEnded{{error, last_op_, id}});
+    };
+    std::optional<ReplayStart> from;
+    if (start) {
+      const auto& [time_ns, publisher, number, subscriptions] = *start;
+      from = {Time(std::chrono::nanoseconds(time_ns)), publisher, number, subscriptions};
+    }
     // Python keeps the limit on changes, since one counts until the application has read its answer.
-    session_ = mailbox_.client().session(with_status_callbacks(SessionOptions{.name = name,
-                                                                              .window_changes = SIZE_MAX,
-                                                                              .window_bytes = SIZE_MAX,
-                                                                              .on_event = on_event,
-                                                                              .on_answer = on_answer,
-                                                                              .mode = OpenMode{mode},
-                                                                              .accept_gap = accept_gap,
-                                                                              .on_waiting = on_waiting}));
+    session_ = mailbox_.client().session(
+        with_status_callbacks(SessionOptions{.name = name,
+                                             .window_changes = SIZE_MAX,
+                                             .window_bytes = SIZE_MAX,
+                                             .on_event = post_as(Delivered::Kind::event),
+                                             .on_answer = on_answer,
+                                             .mode = OpenMode{mode},
+                                             .accept_gap = accept_gap,
+                                             .on_waiting = on_waiting,
+                                             .on_snapshot = post_as(Delivered::Kind::snapshot),
+                                             .on_snapshot_end = on_snapshot_end,
+                                             .on_left = post_as(Delivered::Kind::left),
+                                             .wants_times = true,
+                                             .conflate = std::chrono::milliseconds(conflate_ms),
+                                             .from = from}));
   }
 
   const std::string& name() const { return session_.name(); }
@@ -231,12 +258,13 @@ class SessionChannel : public Channel {
     return events;
   }
 
-  bool try_change(std::uint8_t op, SubscriptionId id, std::string_view filter) {
-    return count(session_.try_change(ChangeOp{op}, id, filter));
+  bool try_change(std::uint8_t op, SubscriptionId id, std::string_view filter, bool snapshot, bool leaves) {
+    return count(session_.try_change(ChangeOp{op}, id, filter, 0, {snapshot, leaves}));
   }
 
  private:
   EventMaker event_maker_;
+  ChangeOp last_op_{};  ///< Only the client's thread uses it.
   Session session_;
 };
 
@@ -265,13 +293,13 @@ PYBIND11_MODULE(_native, module) {
       .def("peek", &Channel::peek)
       .def("requests", &Channel::requests);
   py::class_<PublisherChannel, Channel>(module, "Publisher")
-      .def(py::init<Servers, string, string, string, string, string, bool, std::optional<std::int64_t>>())
+      .def(py::init<Servers, string, string, string, string, string, bool, std::optional<std::int64_t>, string>())
       .def("name", &PublisherChannel::name)
       .def("last_sequence", &PublisherChannel::last_sequence)
       .def("try_publish", &PublisherChannel::try_publish)
       .def("receipt", &PublisherChannel::receipt);
   py::class_<SessionChannel, Channel>(module, "Session")
-      .def(py::init<Servers, string, string, string, std::uint8_t, bool>())
+      .def(py::init<Servers, string, string, string, std::uint8_t, bool, std::int64_t, std::optional<Start>>())
       .def("name", &SessionChannel::name)
       .def("events", &SessionChannel::events)
       .def("try_change", &SessionChannel::try_change)

@@ -8,6 +8,7 @@ moved, and makes no call between that check and its assignments: Python runs no 
 """
 
 import logging
+import math
 import os
 from typing import Any, Generic, TypeVar, cast
 from weakref import WeakSet, ref
@@ -15,7 +16,7 @@ from weakref import WeakSet, ref
 from . import _native
 from ._attributes import Attributes, flattened
 from ._refusals import Refusals
-from ._values import Answer, Cluster, Ended, Event, Op, OpenMode, Receipt, Refused
+from ._values import Answer, Cluster, Ended, Event, Op, OpenMode, Receipt, Refused, Replay, SnapshotEnd
 
 SUBSCRIBE, MODIFY, UNSUBSCRIBE, ENSURE = range(4)  # As in weir::ChangeOp.
 OP_NAMES: tuple[Op, ...] = ("subscribe", "modify", "unsubscribe", "modify")
@@ -115,14 +116,15 @@ os.register_at_fork(after_in_child=_leave_channels_to_parent)
 
 class PublisherChannel(Channel[_native.Publisher]):
     def __init__(self, cluster: Cluster | str = "", name: str = "", *, advertisement: str = "", sequence: str = "",
-                 standby: bool = False, resume_after: int | None = None) -> None:
+                 standby: bool = False, resume_after: int | None = None, key: str = "") -> None:
         """A later publisher with the same name fences this one out. Without a name, one is generated.
 
         `advertisement` is a filter that all its events satisfy: others are refused. `sequence` names an int attribute that
         rises with each event: one that the name has got beyond is not published again. A `standby` waits until no living
         process has the name, instead of fencing it out. `resume_after` gives the name's last number, if a recovery may have lost it.
+        `key` names attributes, with commas: the brokers keep the last event for each value of those.
         """
-        super().__init__(_native.Publisher(*connection_args(cluster), name, advertisement, sequence, standby, resume_after))
+        super().__init__(_native.Publisher(*connection_args(cluster), name, advertisement, sequence, standby, resume_after, key))
         self._refusals = Refusals()
 
     @property
@@ -194,41 +196,49 @@ class PublisherChannel(Channel[_native.Publisher]):
 
 class SessionChannel(Channel[_native.Session]):
     def __init__(self, cluster: Cluster | str = "", name: str = "", *, mode: OpenMode = "either",
-                 accept_gap: bool = False) -> None:
+                 accept_gap: bool = False, conflate: float = 0, replay: Replay | None = None) -> None:
         """A session with a name outlives the process, with its subscriptions and the events it has yet to receive.
 
         One without is deleted when it is closed. With the `mode` "create" it ends with `session_exists` if it exists, and
         with "resume" it ends with `no_such_session` unless it does. `accept_gap` lets one that ended with `data_lost`
-        go on after the lost events.
+        go on after the lost events. With `conflate` it gets only the latest event of each key in so many seconds.
         """
         if mode not in OPEN_MODES:
             raise ValueError(f"mode must be one of {', '.join(OPEN_MODES)}")
-        super().__init__(_native.Session(*connection_args(cluster), name, OPEN_MODES.index(mode), accept_gap))
+        super().__init__(_native.Session(*connection_args(cluster), name, OPEN_MODES.index(mode), accept_gap, math.ceil(conflate * 1000),
+                                         replay._arguments() if replay else None))
         self._is_durable = bool(name)
         self._has_dropped_a_change = False
         self._refusal_while_closing: Refused | None = None
         self._peeked: Event | Answer | list[Event] | None = None  # What the latest read found, at `_peeked_at`, until it is confirmed.
         self._peeked_at = self._position
+        if replay:
+            for id, filter in replay.filters.items():
+                self.subscribe(id, filter, leaves=replay.leaves)
 
     @property
     def resumed(self) -> bool | None:
         """Whether an earlier process made the session. It is known by the first event or answer, and None until then."""
         return self._resumed
 
-    def subscribe(self, id: int, filter: str) -> None:
-        """Like the other changes this only queues the request. Its `Answer` comes among the events."""
-        self._change(SUBSCRIBE, id, filter)
+    def subscribe(self, id: int, filter: str, *, snapshot: bool = False, leaves: bool = False) -> None:
+        """Like the other changes this only queues the request. Its `Answer` comes among the events.
 
-    def modify(self, id: int, filter: str) -> None:
+        With `snapshot`, that is followed by a `Snapshot` for each key whose last value the filter accepts, and a `SnapshotEnd`.
+        With `leaves`, the subscription gets a `Left` whenever a key leaves it.
+        """
+        self._change(SUBSCRIBE, id, filter, snapshot, leaves)
+
+    def modify(self, id: int, filter: str, *, snapshot: bool = False, leaves: bool = False) -> None:
         """Swaps the filter with no gap and no overlap."""
-        self._change(MODIFY, id, filter)
+        self._change(MODIFY, id, filter, snapshot, leaves)
 
     def unsubscribe(self, id: int) -> None:
         self._change(UNSUBSCRIBE, id, "")
 
-    def ensure(self, id: int, filter: str) -> None:
+    def ensure(self, id: int, filter: str, *, snapshot: bool = False, leaves: bool = False) -> None:
         """Subscribes, or modifies if a resumed session has that id already. Its one `Answer` says "modify"."""
-        self._change(ENSURE, id, filter)
+        self._change(ENSURE, id, filter, snapshot, leaves)
 
     def confirm(self) -> None:
         """Says that the event or batch taken last has been handled, as asking for the next would. Call it before leaving a loop.
@@ -245,11 +255,11 @@ class SessionChannel(Channel[_native.Session]):
         """Whether the application has taken an event and not confirmed it, so that the next process must get it."""
         return self._is_durable and isinstance(self._peeked, (Event, list)) and self._position != self._peeked_at
 
-    def _change(self, op: int, id: int, filter: str) -> None:
+    def _change(self, op: int, id: int, filter: str, snapshot: bool = False, leaves: bool = False) -> None:
         self._check_open()
         if self._unanswered >= MOST_UNANSWERED_CHANGES:  # Waiting would be no use: answers come by reading.
             raise Refused("quota_exceeded", "too many changes are unanswered: read the session")
-        if not self._native.try_change(op, id, filter):
+        if not self._native.try_change(op, id, filter, snapshot, leaves):
             self._check_open()  # Another thread, or a signal handler, may have begun to close it just now.
             self._has_dropped_a_change = True  # The session has ended, and reading will say so.
 
@@ -272,9 +282,9 @@ class SessionChannel(Channel[_native.Session]):
                 if not (events := native.events(position[0], 1)):
                     continue
                 item = events[0]
-            elif notification[0] == "changed":
-                _, error, op, id = notification
-                item = Answer(OP_NAMES[op], id, error and Refused(*error))
+            elif notification[0] in ("changed", "snapshot_end"):
+                kind, error, op, id = notification
+                item = (Answer if kind == "changed" else SnapshotEnd)(OP_NAMES[op], id, error and Refused(*error))
             else:
                 if notification[0] == "checkpoint":
                     native.confirm(notification[1])
@@ -322,7 +332,7 @@ class SessionChannel(Channel[_native.Session]):
         Python looks for signals when a function begins, a loop repeats or a native call returns, and not when a Python
         function returns. So either the application gets the item, or it stays in the queue.
         """
-        is_answer, count = isinstance(item, Answer), len(item) if isinstance(item, list) else 1
+        is_answer, count = type(item) is Answer, len(item) if isinstance(item, list) else 1
         if self._peeked is not item:
             raise Ended(*self._ending) if self._ending else RuntimeError("a signal handler read the session during a read")
         handled, answers = before = self._position

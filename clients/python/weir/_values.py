@@ -1,13 +1,15 @@
 """What an application gives the client, and what it gets back."""
 
 import os
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
+from datetime import UTC, datetime, timedelta
 from typing import Literal
 
 Value = str | int | float | bool
 Op = Literal["subscribe", "modify", "unsubscribe"]
 OpenMode = Literal["either", "create", "resume"]
+EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 
 
 @dataclass(frozen=True)
@@ -49,6 +51,12 @@ class Event:
     attributes: dict[str, Value]
     payload: bytes
     subscriptions: tuple[int, ...]
+    time_ns: int = 0
+
+    @property
+    def time(self) -> datetime:
+        """When its stream saved it."""
+        return EPOCH + timedelta(microseconds=self.time_ns // 1000)
 
     @property
     def id(self) -> str:
@@ -58,6 +66,38 @@ class Event:
         return self.attributes[name]
 
 
+class Snapshot(Event):
+    """A key's last value. These follow the `Answer` of a change that asked for a snapshot."""
+
+    __slots__ = ()
+
+
+class Left(Event):
+    """That event has taken its key out of those subscriptions, or deleted it. The attributes are only the key's."""
+
+    __slots__ = ()
+
+
+@dataclass(frozen=True)
+class Replay:
+    """Where in the past a new session begins, and its filters by their ids."""
+
+    start: datetime | str
+    """A time with a zone, or an event's ID."""
+    filters: Mapping[int, str]
+    leaves: bool = False
+
+    def _arguments(self) -> tuple[int, str, int, int]:
+        if isinstance(self.start, datetime):
+            if self.start.utcoffset() is None:
+                raise ValueError("the start of a replay needs a time zone")
+            return min(max((self.start - EPOCH) // timedelta(microseconds=1) * 1000, 0), 2**63 - 1), "", 0, len(self.filters)
+        publisher, _, number = self.start.rpartition(":")
+        if not publisher or not number.isdecimal():
+            raise ValueError("an event's ID is NAME:NUMBER")
+        return 0, publisher, int(number), len(self.filters)
+
+
 @dataclass(frozen=True, slots=True)
 class Answer:
     """The outcome of a change. Without an `error`, it marks the point among the events where that takes effect."""
@@ -65,6 +105,12 @@ class Answer:
     op: Op
     id: int
     error: Refused | None
+
+
+class SnapshotEnd(Answer):
+    """Follows the last `Snapshot` of a change. With an `error`, the change is in force, but some values may be missing."""
+
+    __slots__ = ()
 
 
 @dataclass(slots=True, weakref_slot=True)

@@ -15,7 +15,7 @@ from . import _blocking, _native
 from ._blocking import CLEANUP_TIMEOUT_SECONDS, Handler
 from ._attributes import Attributes
 from ._channels import Channel, Native, PublisherChannel, SessionChannel
-from ._values import Answer, Cluster, Ended, Event, OpenMode, Receipt
+from ._values import Answer, Cluster, Ended, Event, OpenMode, Receipt, Replay
 
 __all__ = ["Publisher", "Session", "delete_session"]
 
@@ -66,8 +66,8 @@ class Publisher(PublisherChannel):
     """See `weir.Publisher`. Any number of tasks on one loop may share it, and their calls take effect in the order made."""
 
     def __init__(self, cluster: Cluster | str = "", name: str = "", *, advertisement: str = "", sequence: str = "",
-                 standby: bool = False, resume_after: int | None = None) -> None:
-        super().__init__(cluster, name, advertisement=advertisement, sequence=sequence, standby=standby, resume_after=resume_after)
+                 standby: bool = False, resume_after: int | None = None, key: str = "") -> None:
+        super().__init__(cluster, name, advertisement=advertisement, sequence=sequence, standby=standby, resume_after=resume_after, key=key)
         self._waiters = _Waiters()
         self._queue: tuple[asyncio.AbstractEventLoop, asyncio.Lock] | None = None
 
@@ -131,8 +131,8 @@ class Session(SessionChannel):
     """See `weir.Session`. One task reads or closes it, and any may make changes. A `handle` may be a coroutine."""
 
     def __init__(self, cluster: Cluster | str = "", name: str = "", *, mode: OpenMode = "either",
-                 accept_gap: bool = False) -> None:
-        super().__init__(cluster, name, mode=mode, accept_gap=accept_gap)
+                 accept_gap: bool = False, conflate: float = 0, replay: Replay | None = None) -> None:
+        super().__init__(cluster, name, mode=mode, accept_gap=accept_gap, conflate=conflate, replay=replay)
         self._waiters = _Waiters()
 
     async def receive(self) -> Event | Answer:

@@ -40,6 +40,21 @@ bool normalise_number(std::string& text, bool has_decimal_comma) {
   return !has_other_mark;
 }
 
+std::optional<Value> read_as(ColumnType type, const std::string& text) {
+  if (type == ColumnType::time) return read_time(text);
+  const std::optional<Value> reading = read_untyped(text);
+  if (!reading) return std::nullopt;
+  const auto* integer = std::get_if<std::int64_t>(&*reading);
+  if (type == ColumnType::boolean && integer && (*integer == 0 || *integer == 1)) return *integer == 1;
+  if (type == ColumnType::boolean) return type_of(*reading) == Type::boolean ? reading : std::nullopt;
+  if (type == ColumnType::integer) return integer ? reading : std::nullopt;
+  if (type_of(*reading) == Type::boolean) return std::nullopt;
+  const double real = integer ? static_cast<double>(*integer) : std::get<double>(*reading);
+  return loses_whole_digits(text, real) ? std::nullopt : std::optional<Value>(real);
+}
+
+}  // namespace
+
 std::optional<std::int64_t> read_time(std::string text) {
   if (text.size() > 10 && (text[10] == ' ' || text[10] == 't')) text[10] = 'T';
   std::tm fields{};
@@ -62,21 +77,6 @@ std::optional<std::int64_t> read_time(std::string text) {
           seconds(fields.tm_sec - fields.tm_gmtoff) + fraction)
       .count();
 }
-
-std::optional<Value> read_as(ColumnType type, const std::string& text) {
-  if (type == ColumnType::time) return read_time(text);
-  const std::optional<Value> reading = read_untyped(text);
-  if (!reading) return std::nullopt;
-  const auto* integer = std::get_if<std::int64_t>(&*reading);
-  if (type == ColumnType::boolean && integer && (*integer == 0 || *integer == 1)) return *integer == 1;
-  if (type == ColumnType::boolean) return type_of(*reading) == Type::boolean ? reading : std::nullopt;
-  if (type == ColumnType::integer) return integer ? reading : std::nullopt;
-  if (type_of(*reading) == Type::boolean) return std::nullopt;
-  const double real = integer ? static_cast<double>(*integer) : std::get<double>(*reading);
-  return loses_whole_digits(text, real) ? std::nullopt : std::optional<Value>(real);
-}
-
-}  // namespace
 
 std::optional<ColumnType> column_type_named(std::string_view name) {
   using enum ColumnType;

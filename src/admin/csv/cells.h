@@ -24,4 +24,7 @@ std::optional<ColumnType> column_type_named(std::string_view name);
 [[nodiscard]] std::optional<std::string> set_cell(Event& event, std::string_view name, ColumnType type,
                                                   std::string text, bool has_decimal_comma);
 
+/// Reads RFC 3339 with a zone, as nanoseconds since 1970.
+std::optional<std::int64_t> read_time(std::string text);
+
 }  // namespace weir::csv

@@ -183,6 +183,10 @@ ChangeLine read_change(std::string_view line) {
   if (change.op == ChangeOp::unsubscribe) return change;
   if (!fields["filter"].is_string()) return invalid("\"filter\" must be a string");
   change.filter = fields["filter"].get_string();
+  for (const char* option : {"snapshot", "leaves"})
+    if (!fields[option].is_null() && !fields[option].is_bool())
+      return invalid(R"("snapshot" and "leaves" must be true or false)");
+  change.options = {.snapshot = fields["snapshot"] == true, .leaves = fields["leaves"] == true};
   return change;
 }
 

@@ -36,6 +36,7 @@ struct ChangeLine {
   std::optional<SubscriptionId> id;
   std::string filter;
   Error error;
+  ChangeOptions options;
 };
 
 ChangeLine read_change(std::string_view line);

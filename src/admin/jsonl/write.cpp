@@ -1,5 +1,7 @@
 #include "admin/jsonl/write.h"
 
+#include <fmt/format.h>
+
 #include <charconv>
 #include <cmath>
 
@@ -43,8 +45,8 @@ void write_double(std::string& out, double number) {
   if (out.find_first_of(".e", start) == std::string::npos) out += ".0";
 }
 
-void write_id(std::string& out, std::string_view publisher, std::uint64_t number) {
-  out += ", \"id\": \"";
+void write_id(std::string& out, std::string_view publisher, std::uint64_t number, std::string_view key = "id") {
+  out.append(", \"").append(key).append("\": \"");
   write_escaped(out, publisher);
   out += ':';
   write_number(out, number);
@@ -100,8 +102,8 @@ void write_attributes(std::string& out, const EventView& event) {
   out += '}';
 }
 
-void write_line(std::string& out, const Delivery& delivery) {
-  begin_line(out, "event");
+static void begin_line(std::string& out, std::string_view type, const Delivery& delivery) {
+  begin_line(out, type);
   write_id(out, delivery.publisher, delivery.number);
   out += ", \"subscriptions\": [";
   const char* separator = "";
@@ -110,8 +112,50 @@ void write_line(std::string& out, const Delivery& delivery) {
     separator = ", ";
     write_number(out, id);
   }
-  out += "], \"attributes\": ";
+  out += ']';
+}
+
+static void end_line(std::string& out, const Delivery& delivery) {
+  using namespace std::chrono;
+  out += ", \"attributes\": ";
   write_attributes(out, delivery.event);
+  const sys_days midnight = floor<days>(delivery.time);
+  const year_month_day date(midnight);
+  const hh_mm_ss clock(floor<microseconds>(delivery.time - midnight));
+  fmt::format_to(std::back_inserter(out), R"(, "time": "{}-{:02}-{:02}T{:02}:{:02}:{:02}.{:06}+00:00")",
+                 int(date.year()), unsigned(date.month()), unsigned(date.day()), clock.hours().count(),
+                 clock.minutes().count(), clock.seconds().count(), clock.subseconds().count());
+  end_line(out);
+}
+
+void write_line(std::string& out, const Delivery& delivery) {
+  begin_line(out, "event", delivery);
+  end_line(out, delivery);
+}
+
+void write_snapshot_line(std::string& out, const Delivery& row) {
+  begin_line(out, "snapshot");
+  out += ", \"id\": ";
+  write_number(out, row.subscriptions.front());
+  write_id(out, row.publisher, row.number, "event");
+  end_line(out, row);
+}
+
+void write_snapshot_end_line(std::string& out, SubscriptionId id, const Error& incomplete) {
+  begin_line(out, "snapshot_end");
+  out += ", \"id\": ";
+  write_number(out, id);
+  if (incomplete.code != Code::ok) {
+    out += ", \"incomplete\": true";
+    write_error(out, incomplete.code, incomplete.message);
+  }
+  end_line(out);
+}
+
+void write_left_line(std::string& out, const Delivery& left) {
+  begin_line(out, "left", left);
+  out += ", \"key\": ";
+  write_attributes(out, left.event);
   end_line(out);
 }
 

@@ -13,6 +13,9 @@ void write_value(std::string& out, const Value& value);
 void write_attributes(std::string& out, const EventView& event);
 
 void write_line(std::string& out, const Delivery& delivery);
+void write_snapshot_line(std::string& out, const Delivery& row);
+void write_snapshot_end_line(std::string& out, SubscriptionId id, const Error& incomplete);
+void write_left_line(std::string& out, const Delivery& left);
 void write_line(std::string& out, std::string_view publisher, const PublishAnswer& answer);
 /// The answer to a change: an ack unless it has an error.
 void write_line(std::string& out, const ChangeLine& change);

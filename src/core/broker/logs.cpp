@@ -92,7 +92,11 @@ void Logs::work() {
   create_own_replicas();
   for (auto& [log, stream] : streams_) stream.stream_writer.work();
   for (const auto& [log, replica] : replicas_) replica->work();
-  for (auto& [log, stream] : streams_) stream.stream_sender.work();
+  for (auto& [log, stream] : streams_) {
+    if (services_.context.clock.housekeeping) stream.stream_sender.set_trim_limit(stream.query_server.trim_limit());
+    stream.stream_sender.work();
+    stream.query_server.work();
+  }
   keep_warm_backups();
   if (!services_.context.clock.housekeeping) return;
   for (const LogId log : services_.placements.take_unanswered()) ask_holders(log);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/edge/edge.h"
+#include "core/transit/stream/query_server.h"
 #include "core/transit/stream/stream_sender.h"
 #include "core/transit/stream/stream_writer.h"
 
@@ -13,9 +14,11 @@ class Logs {
   struct Stream {
     Stream(LogServices& services, Network& network, MembershipWatcher& membership_watcher, Replica& replica)
         : stream_writer(services.context, network, replica),
-          stream_sender(services.context, services.peers, membership_watcher, replica) {}
+          stream_sender(services.context, services.peers, membership_watcher, replica),
+          query_server(services.context, services.peers, replica) {}
     StreamWriter stream_writer;
     StreamSender stream_sender;
+    QueryServer query_server;
   };
   using Found = std::map<LogId, std::unique_ptr<LocalLog>>;
 

@@ -45,6 +45,7 @@ class ChildEnd {
   virtual void on(const flow::Advertisement&) {}
   virtual void on(const flow::ShortOfRoom&) {}
   virtual void on(const flow::MoveStream&) {}
+  virtual void on(const flow::QueryAnswer&) {}
   void on(const flow::FlowEnded&);
 
  protected:

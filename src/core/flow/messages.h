@@ -22,6 +22,8 @@ using StreamSet = std::vector<bool>;
 
 /// How many batches of a replay may be on their way at once, unless the child allows more.
 inline constexpr std::uint32_t kReplayWindow = 8;
+/// The same for the pages of the answer to a query.
+inline constexpr std::uint32_t kQueryWindow = 4;
 
 // ---- From the child ----
 
@@ -44,6 +46,29 @@ struct RelayReplay {
   std::uint32_t tier;
   Stream stream;
   Offset from, until;
+};
+
+/// A query for a stream's last values as of an offset. It is answered by QueryAnswer, a page for each ReplayCredit.
+struct ReadValues {
+  static constexpr auto kType = PeerType::read_values;
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
+  Id flow;
+  Stream stream;
+  Offset at;
+  Bytes filters;  ///< Each a varint length and its encoded terms.
+};
+
+/// A query for the offset from which to replay a stream's events of `time` and later. With a publisher, it is for the
+/// time of that one's event `number` instead.
+struct FindStart {
+  static constexpr auto kType = PeerType::find_start;
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6};
+  Id flow;
+  Stream stream;
+  Offset through;  ///< The log has got at least this far.
+  std::int64_t time;
+  Bytes publisher;
+  std::uint64_t number;
 };
 
 /// From a relay whose children cannot keep up, to a primary: the log is a better place to wait than their links.
@@ -94,12 +119,14 @@ struct ReplayCredit {
   Id flow;
 };
 
-/// No session of the group is owed anything at or before the offset, or ever will be.
+/// No session of the group is owed anything at or before the offset. It falls only for a new session that replays the
+/// past.
 struct LowWatermark {
-  static constexpr int kFieldNumbers[] = {1, 2, 3};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
   LogId group;
   Stream stream;
   Offset offset;
+  Offset as_of = 0;  ///< How far the group's own log was saved, which tells the later of two reports.
 };
 
 struct LowWatermarks {
@@ -131,6 +158,18 @@ struct Batch {
   std::uint32_t count = 0;
   /// About how many events of the range were left out, on this flow or above it. It is only for the FloodPolicy.
   std::uint64_t withheld = 0;
+};
+
+struct QueryAnswer {
+  static constexpr auto kType = PeerType::query_answer;
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7};
+  Id flow;
+  bool is_last;
+  bool is_too_old;       ///< The stream no longer has what was asked for.
+  Bytes rows;            ///< Each the varint index of a filter that may accept it, a varint length and a publication.
+  bool may_lack_values;  ///< The stream has been started afresh.
+  Offset start;
+  std::int64_t time;  ///< Zero if the stream has no such event.
 };
 
 /// Every event that the stream has ever taken satisfies one of these terms. It only grows.

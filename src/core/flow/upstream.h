@@ -25,6 +25,7 @@ class Upstream {
   void set_streams(const flow::StreamSet& streams);
   void pause(bool is_paused) { uplinks_.pause(is_paused); }
 
+  FlowTable& flows() { return flows_; }
   Summary& summary() { return summary_; }
   const Summary& summary() const { return summary_; }
   /// Whether it asks its parents for every event. See FloodPolicy.

@@ -11,7 +11,7 @@ namespace weir::cli {
 namespace {
 
 struct PubFlags : ClientFlags {
-  std::string name, advertisement, types, sequence;
+  std::string name, advertisement, types, sequence, key;
   bool is_csv = false, has_decimal_comma = false, is_standby = false;
   std::vector<std::string> events;
   std::string resume_after_text;
@@ -33,6 +33,7 @@ class Pub {
         .sequence = flags.sequence,
         .is_standby = flags.is_standby,
         .resume_after = flags.resume_after,
+        .key = flags.key,
     });
   }
 
@@ -133,6 +134,8 @@ int run_pub(PubFlags& flags) {
   }
   if (flags.name.empty() && (flags.is_standby || !flags.sequence.empty()))
     return fail({Code::invalid_request, "--sequence and --standby need --name, which a later process must share"});
+  if (flags.name.empty() && !flags.key.empty())
+    return fail({Code::invalid_request, "--key needs --name, since only that name can replace or delete its values"});
   const auto types = csv::read_column_types(flags.types);
   if (!types) return fail(types.error());
   if (flags.is_csv) return Pub(flags, csv::EventReader(*types, flags.has_decimal_comma)).run();
@@ -159,6 +162,10 @@ const Registration pub(
           .option("--resume-after", flags.resume_after_text,
                   "The name's last sequence number, if a recovery of its stream may have lost that")
           .value_name("NUMBER");
+      command
+          .option("--key", flags.key,
+                  "Keep the last event for each value of these, for snapshots, leaves and conflation")
+          .value_name("ATTRIBUTE,...");
       command.flag("--csv", flags.is_csv, "The input is a table, whose first row names the attributes");
       command
           .option("--types", flags.types,

@@ -1,12 +1,15 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <charconv>
 #include <deque>
 
+#include "admin/csv/cells.h"
 #include "admin/jsonl/write.h"
 #include "base/time.h"
 #include "tools/cli/client_flags.h"
 #include "tools/cli/terminal.h"
+#include "tools/deploy/tuning.h"
 
 namespace weir::cli {
 namespace {
@@ -17,6 +20,10 @@ struct SubFlags : ClientFlags {
   std::uint64_t count = 0;
   std::vector<std::string> filters;
   bool create = false, resume = false, accept_gap = false;
+  ChangeOptions of_arguments;
+  std::string conflate_text, from_text;
+  std::chrono::milliseconds conflate{};
+  std::optional<ReplayStart> from;
 
   OpenMode mode() const { return create ? OpenMode::create : resume ? OpenMode::resume : OpenMode::either; }
 };
@@ -36,7 +43,8 @@ void write_name(std::string& out, std::string_view name) {
     jsonl::write_string(out, name);
 }
 
-void write_for_people(std::string& out, const Delivery& delivery) {
+void write_for_people(std::string& out, const Delivery& delivery, std::string_view label = "") {
+  out += label;
   fmt::format_to(std::back_inserter(out), "{}:{} [{}]", delivery.publisher, delivery.number,
                  fmt::join(delivery.subscriptions, ","));
   for (const auto [name, value] : delivery.event) {
@@ -52,6 +60,31 @@ void write_for_people(std::string& out, const Delivery& delivery) {
   out += '\n';
 }
 
+/// An ID is NAME:NUMBER, and a name has no spaces. A time that lacks its zone must not pass for one.
+std::optional<ReplayStart> read_start(const std::string& text) {
+  if (const auto time = csv::read_time(text)) return ReplayStart{.time = Time(*time * 1ns)};
+  const std::size_t colon = text.rfind(':');
+  if (colon == text.npos || colon == 0 || csv::read_time(text + "Z") || csv::read_time(text + ":00Z"))
+    return std::nullopt;
+  ReplayStart start{.publisher = text.substr(0, colon)};
+  const auto [end, error] = std::from_chars(text.data() + colon + 1, text.data() + text.size(), start.number);
+  return error == std::errc() && end == text.data() + text.size() ? std::optional(start) : std::nullopt;
+}
+
+/// Returns what is wrong, or null.
+const char* read_times(SubFlags& flags) {
+  if (!flags.conflate_text.empty()) {
+    const auto conflate = deploy::read_duration(flags.conflate_text, 1ms, 1h);
+    if (!conflate) return "--conflate takes a time from 1ms to 1h, such as 200ms";
+    flags.conflate = std::chrono::ceil<std::chrono::milliseconds>(*conflate);
+  }
+  if (flags.from_text.empty()) return nullptr;
+  flags.from = read_start(flags.from_text);
+  if (!flags.from) return "--from takes a time with a zone, such as 2027-01-08T09:30:00Z, or an event's ID";
+  flags.from->subscriptions = flags.filters.size();
+  return flags.of_arguments.snapshot ? "--from and --snapshot exclude each other" : nullptr;
+}
+
 /// Runs `weir sub`. It confirms a checkpoint only after everything before it has been written to standard output.
 class Sub {
  public:
@@ -65,6 +98,12 @@ class Sub {
         .mode = flags.mode(),
         .accept_gap = flags.accept_gap,
         .on_waiting = [this](std::string_view waiting_for) { on_waiting(waiting_for); },
+        .on_snapshot = [this](const Delivery& row) { print_state(row, "snapshot ", jsonl::write_snapshot_line); },
+        .on_snapshot_end = [this](SubscriptionId id, const Error& incomplete) { on_snapshot_end(id, incomplete); },
+        .on_left = [this](const Delivery& left) { print_state(left, "left ", jsonl::write_left_line); },
+        .wants_times = true,
+        .conflate = flags.conflate,
+        .from = flags.from,
     });
   }
 
@@ -75,7 +114,8 @@ class Sub {
     const ChangeOp op = flags_.json || temporary() ? ChangeOp::subscribe : ChangeOp::ensure;
     for (const std::string& filter : flags_.filters) {
       ++id;
-      while (session_.try_change(op, id, filter, kArgument) == Queued::full) loop_.poll(std::chrono::seconds(1));
+      while (session_.try_change(op, id, filter, kArgument, flags_.of_arguments) == Queued::full)
+        loop_.poll(std::chrono::seconds(1));
     }
     while (true) {
       loop_.poll(Timeout::zero());
@@ -114,7 +154,7 @@ class Sub {
       jsonl::ChangeLine change = jsonl::read_change(line->text);
       if (line->too_long) change.error = {Code::filter_too_large, "the line is too long"};
       if (change.error.code == Code::ok) {
-        static_cast<void>(session_.try_change(*change.op, *change.id, change.filter, kLine));
+        static_cast<void>(session_.try_change(*change.op, *change.id, change.filter, kLine, change.options));
       } else {
         session_.refuse(change.error, kMalformedLine);
         malformed_.push_back(std::move(change));
@@ -158,6 +198,21 @@ class Sub {
       write_for_people(terminal_.output(), delivery);
     has_progressed_ = true;
     if (++printed_ == flags_.count) leave();
+  }
+
+  void print_state(const Delivery& state, std::string_view label, void (*write_json)(std::string&, const Delivery&)) {
+    if (discarding_) return;
+    has_progressed_ = true;
+    if (flags_.json) return write_json(terminal_.output(), state);
+    write_for_people(terminal_.output(), state, label);
+  }
+
+  void on_snapshot_end(SubscriptionId id, const Error& incomplete) {
+    if (discarding_) return;
+    if (flags_.json) return jsonl::write_snapshot_end_line(terminal_.output(), id, incomplete);
+    terminal_.flush();
+    print_note(incomplete.code == Code::ok ? fmt::format("snapshot {} is complete", id)
+                                           : fmt::format("snapshot {} may be incomplete: {}", id, incomplete.message));
   }
 
   void on_answer(const ChangeAnswer& answer) {
@@ -232,12 +287,21 @@ const Registration sub("sub", "Subscribe, and print the events that match", [](C
   command.flag("--create", flags.create, "Fail if the session exists already");
   command.flag("--resume", flags.resume, "Fail unless the session exists already");
   command.flag("--accept-gap", flags.accept_gap, "Let a session that was told data_lost go on after the lost events");
+  command.flag("--snapshot", flags.of_arguments.snapshot, "Begin with the last values that each FILTER accepts");
+  command.flag("--leaves", flags.of_arguments.leaves, "Tell of each key whose value leaves a FILTER, or is deleted");
+  command
+      .option("--conflate", flags.conflate_text, "Print only the latest event of each key in this time, such as 200ms")
+      .value_name("TIME");
+  command.option("--from", flags.from_text, "Have a new session replay what has been kept since this time or event")
+      .value_name("TIME_OR_ID");
   command.flag("--stdin", flags.from_stdin, "Read changes from standard input, one JSON object to a line");
   command.option("-c,--count", flags.count,
                  "Exit after this many events; if more were due, some may come again next time");
   command.option("FILTER", flags.filters, "Filters to subscribe, as ids 1, 2, ...");
   command.examples(R"x(weir sub "room = 'lab' AND celsius > 30"
 weir sub --session alarms "celsius NOT BETWEEN 5 AND 30" "door IN ('open', 'forced')"
+weir sub --snapshot --leaves --conflate 200ms "price > 100"
+weir sub --from 2027-01-08T09:30:00Z "symbol = 'AAB'"
 weir sub --session alarms    # resumes it, with all that it missed
 echo '{"op": "subscribe", "id": 7, "filter": "celsius > 40"}' | weir sub --session alarms --stdin --json)x");
   command.run([&] {
@@ -245,6 +309,10 @@ echo '{"op": "subscribe", "id": 7, "filter": "celsius > 40"}' | weir sub --sessi
       return fail({Code::invalid_request, "give a FILTER, --stdin or a --session to resume; see weir sub --help"});
     }
     if (flags.create && flags.resume) return fail({Code::invalid_request, "--create and --resume exclude each other"});
+    if (const char* wrong = read_times(flags)) return fail({Code::invalid_request, wrong});
+    if (flags.filters.empty() && (flags.from || flags.of_arguments.snapshot || flags.of_arguments.leaves))
+      return fail(
+          {Code::invalid_request, "--snapshot, --leaves and --from apply to FILTER arguments, and there are none"});
     return Sub(flags).run();
   });
 });

@@ -16,6 +16,7 @@
 #include "core/flow/settings.h"
 #include "core/log/settings.h"
 #include "core/transit/relay/settings.h"
+#include "core/transit/stream/settings.h"
 #include "server/settings.h"
 
 namespace weir::deploy {
@@ -211,6 +212,11 @@ Result<Settings> tuning_with(const Overrides& overrides) {
   }
   if (const Complaint complaint = check_together(tuning)) return Error{Code::invalid_config, *complaint};
   return tuning;
+}
+
+std::optional<Duration> read_duration(std::string_view text, Duration least, Duration most) {
+  const auto amount = Range{std::uint64_t(least / 1ns), std::uint64_t(most / 1ns), kTimeUnits}.parse(text);
+  return amount ? std::optional(Duration(*amount)) : std::nullopt;
 }
 
 }  // namespace weir::deploy

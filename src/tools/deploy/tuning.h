@@ -19,6 +19,9 @@ std::string to_toml(const Overrides& overrides);
 /// The defaults with these overrides, unless they contradict each other.
 Result<Settings> tuning_with(const Overrides& overrides);
 
+/// Reads a time as a setting would be, such as "200ms".
+std::optional<Duration> read_duration(std::string_view text, Duration least, Duration most);
+
 std::vector<std::string_view> setting_names();
 /// The table of docs/settings.md.
 std::string settings_table();

@@ -44,6 +44,14 @@ Violations check_fencing(const History& history);
 /// had every number that was answered, provided that each process published consecutive ones.
 Violations check_sequence(const History& history, bool finished);
 
+/// "snapshot": each has the last values that its filter accepts, and is followed by exactly the later events.
+/// "leaves": a subscription is told of each key that leaves it, once and in order, and of no other.
+/// "last_value": if `finished`, a subscription that has both knows every key's last value, even if it conflates.
+Violations check_keys(const History& history, bool finished);
+
+/// "times": an event has one time, and unless a clock was wrong, a publisher's times never fall.
+Violations check_times(const History& history);
+
 /// "progress": every request sent by then, by a process that is still there, has its answer.
 Violations check_answered(const History& history, LogicalTime sent_by = kNotYet);
 /// The same for changes alone.

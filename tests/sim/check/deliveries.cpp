@@ -165,7 +165,10 @@ class SessionChecker {
       grounds_ = explanation.grounds(change.id);
       return complain(change.answered, "exact", fmt::format("{} deserved {}", change.describe(), name_of(deserved)));
     }
-    if (change.acknowledged()) explanation.versions[change.id].push_back({&change, change.answered, incarnation});
+    const bool is_first = incarnation == 0 && &change == &session_.incarnations[0].changes[0];
+    const LogicalTime effective =
+        std::min(change.answered, is_first && !history_.clock_was_wrong ? session_.replays_from : kNotYet);
+    if (change.acknowledged()) explanation.versions[change.id].push_back({&change, effective, incarnation});
     return true;
   }
 
@@ -204,18 +207,34 @@ class SessionChecker {
   /// accepts it, and falls due at the acknowledgement of the next.
   bool arrived_if_owed(const Publication& event, const std::vector<Version>& versions, std::size_t first) {
     std::size_t next = first;
-    for (; next < versions.size() && versions[next].change->sent < event.answered; ++next)
+    for (; next < versions.size() && (next == first || versions[next].change->sent < event.answered); ++next)
       if (!versions[next].change->filter.accepts(event.content)) return true;
     const LogicalTime due = next < versions.size() ? versions[next].change->answered : kNotYet;
     if (due == kNotYet && !finished_) return true;
     ++owed_;
     const auto received = first_received_.find(event.serial);
     if (received != first_received_.end() && received->second < due) return true;
+    if (session_.conflate > 0s && was_replaced(event, due)) return true;
     return complain(
         kNotYet, "no_loss",
         fmt::format("{} {}, owed under {}{}", received == first_received_.end() ? "never got" : "got too late",
                     event.describe(), versions[first].change->describe(),
                     next < versions.size() ? " until " + versions[next].change->describe() : ""));
+  }
+
+  /// Whether the session had a later event of the same key by then, or heard that the key had left.
+  bool was_replaced(const Publication& event, LogicalTime due) const {
+    for (const SessionIncarnation& incarnation : session_.incarnations) {
+      for (const Receipt& later : incarnation.receipts)
+        if (later.intact && later.at < due && later.number > event.number &&
+            event.shares_key_with(history_.events[later.serial]))
+          return true;
+      for (const Leave& leave : incarnation.leaves)
+        if (leave.at < due && leave.number > event.number && leave.publisher == event.publisher &&
+            leave.topic == event.content.topic)
+          return true;
+    }
+    return false;
   }
 
   bool complain(LogicalTime at, std::string promise, std::string detail) {

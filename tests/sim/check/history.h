@@ -42,7 +42,13 @@ struct Publication : Request {
   EventContent content;
   Code deserves = Code::ok;  ///< The refusal that it must get, if any.
   std::uint64_t number = 0;  ///< From its acknowledgement.
+  bool is_keyed = false;     ///< By its topic.
 
+  /// A restarted publisher's events follow all of its predecessor's.
+  auto order() const { return std::pair(incarnation, serial); }
+  bool shares_key_with(const Publication& other) const {
+    return is_keyed && other.is_keyed && publisher == other.publisher && content.topic == other.content.topic;
+  }
   std::string describe() const;
 };
 
@@ -51,6 +57,7 @@ struct Change : Request {
   SubscriptionId id = 0;
   Predicate filter;
   bool malformed = false;
+  ChangeOptions options;
 
   std::string describe() const;
 };
@@ -63,11 +70,28 @@ struct Receipt {
   std::uint64_t serial = 0;
   bool intact = false;  ///< Its bytes are those of the event with that serial.
   std::vector<SubscriptionId> subscriptions;
+  Time time{};
+};
+
+struct Snapshot {
+  const Change* change;
+  std::vector<Receipt> rows;
+  std::optional<Code> ending;
+};
+
+struct Leave {
+  LogicalTime at = 0;
+  std::string publisher;
+  std::uint64_t number = 0;
+  std::string topic;  ///< Empty unless that was all that it showed.
+  std::vector<SubscriptionId> subscriptions;
 };
 
 struct SessionIncarnation : Incarnation {
   std::deque<Change> changes;
   std::vector<Receipt> receipts;
+  std::vector<Snapshot> snapshots;
+  std::vector<Leave> leaves;
 };
 
 /// A session from its creation until it is deleted or ended. The same name may then begin another.
@@ -78,6 +102,10 @@ struct SessionLife {
   /// of its changes was acknowledged.
   std::optional<Code> may_end_with;
   bool over = false;
+  bool uses_keys = false;  ///< Its processes take snapshots and leaves.
+  Duration conflate{};
+  /// If its first process replays the past, that one's first change applies from then on.
+  LogicalTime replays_from = kNotYet;
   bool wants_every_sequence = false;  ///< It has taken every event that has a sequence number, from before the first.
   /// For how long in all its application was missing, inattentive or out of the brokers' reach.
   Duration time_at_fault{};
@@ -89,6 +117,7 @@ struct History {
   std::map<std::string, std::deque<Incarnation>> publishers;
   std::deque<SessionLife> sessions;
   bool disk_was_full = false;
+  bool clock_was_wrong = false;
   std::set<std::string> lost_publishers;  ///< The test has destroyed their stream, so they may end with `data_lost`.
   /// For each time that a broker was short of memory: when that began, and when the broker had seen it end.
   std::vector<std::pair<LogicalTime, LogicalTime>> memory_shortages;

@@ -13,12 +13,13 @@ Event EventContent::encode(std::uint64_t serial) const {
   event.set("level", level == std::floor(level) ? Value(static_cast<std::int64_t>(level)) : Value(level));
   if (key) event.set("key", *key);
   if (sequence) event.set("sequence", *sequence);
+  if (deletes) event.set("$delete", true);
   return event.set_payload(std::string(payload_bytes, static_cast<char>('a' + serial % 26)));
 }
 
 std::string EventContent::describe() const {
-  return fmt::format("{{{} {}{}{}}}", topic, level, key ? fmt::format(" key {}", *key) : "",
-                     sequence ? fmt::format(" sequence {}", *sequence) : "");
+  return fmt::format("{{{} {}{}{}{}}}", topic, level, deletes ? " deletes" : "",
+                     key ? fmt::format(" key {}", *key) : "", sequence ? fmt::format(" sequence {}", *sequence) : "");
 }
 
 bool Clause::accepts(const EventContent& content) const {

@@ -16,6 +16,7 @@ struct EventContent {
   std::optional<std::int64_t> key;  ///< Absent from most, so that filters meet unknowns.
   std::size_t payload_bytes = 0;
   std::optional<std::int64_t> sequence;
+  bool deletes = false;
 
   /// Builds the real event. `serial` distinguishes it from all others.
   Event encode(std::uint64_t serial) const;

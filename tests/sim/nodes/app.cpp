@@ -131,7 +131,8 @@ Publisher::Publisher(App& app, std::string name, std::optional<Predicate> advert
                      PublisherOptions options)
     : Actor(app, name, app.history().publishers[name].emplace_back()),
       advertisement_(std::move(advertisement)),
-      incarnation_index_(app.history().publishers[name].size() - 1) {
+      incarnation_index_(app.history().publishers[name].size() - 1),
+      is_keyed_(!options.key.empty()) {
   options.advertisement = advertisement_ ? advertisement_->selector() : "";
   options.sequence = sequencing == Sequencing::none ? "" : "sequence";
   options.is_standby = sequencing == Sequencing::standby;
@@ -150,6 +151,7 @@ const Publication& Publisher::publish(EventContent content, Then then) {
       events.emplace_back(Publication{{}, events.size(), name_, incarnation_index_, std::move(content)});
   if (advertisement_ && !advertisement_->accepts(event.content)) event.deserves = Code::outside_advertisement;
   if (std::isnan(event.content.level)) event.deserves = Code::invalid_event;
+  event.is_keyed = is_keyed_;
   sent_.push_back(&event);
   const Tag tag = expect(event, std::move(then));
   app_.world().note(name_, "@{} publishes e{} {}", event.sent, event.serial, event.content.describe());
@@ -169,12 +171,13 @@ void Publisher::on_answer(const PublishAnswer& answer) {
 
 // ---- Subscriber ----
 
-Subscriber::Subscriber(App& app, SessionLife& life, OpenMode mode, bool accept_gap)
+Subscriber::Subscriber(App& app, SessionLife& life, SessionOptions options)
     : Actor(app, life.name, life.incarnations.emplace_back()), life_(life), record_(life.incarnations.back()) {
-  SessionOptions options{.mode = mode, .accept_gap = accept_gap};
+  if (life.uses_keys) listen_for_keys(options);
+  options.conflate = std::chrono::ceil<std::chrono::milliseconds>(life.conflate);
   listen(options);
   if (name_.starts_with(wire::kTemporaryMark)) options.name.clear();
-  options.on_event = [this](const Delivery& delivery) { on_event(delivery); };
+  options.on_event = [this](const Delivery& delivery) { record_.receipts.push_back(receipt_of(delivery, "gets")); };
   options.on_answer = [this](const ChangeAnswer& answer) { on_answer(answer); };
   options.on_waiting = [this](std::string_view waiting_for) { waits.emplace_back(waiting_for); };
   options.on_ended = [this, record = options.on_ended](const Ending& ending) {
@@ -207,7 +210,7 @@ const Change& Subscriber::send(Change wanted, Then then) {
   const Tag tag = expect(change, std::move(then));
   if (app_.world().tracing()) app_.world().note(name_, "asks {}", change.describe());
   const std::string selector = change.malformed ? "level >= AND" : change.filter.selector();
-  WEIR_CHECK(channel().change(change.op, change.id, selector, tag) == Queued::yes);
+  WEIR_CHECK(channel().change(change.op, change.id, selector, tag, change.options) == Queued::yes);
   return change;
 }
 
@@ -219,25 +222,50 @@ void Subscriber::erase() {
   app_.wake();
 }
 
-void Subscriber::on_event(const Delivery& delivery) {
+void Subscriber::listen_for_keys(SessionOptions& options) {
+  options.on_snapshot = [this](const Delivery& row) {
+    record_.snapshots.back().rows.push_back(receipt_of(row, "has a row"));
+    app_.world().count("client.snapshot_rows");
+  };
+  options.on_snapshot_end = [this](SubscriptionId, const Error& error) {
+    record_.snapshots.back().ending = error.code;
+  };
+  options.on_left = [this](const Delivery& left) {
+    const Bytes topic =
+        left.event.size() == 1 && left.event.payload().empty() ? left.event.find_text("topic").value_or("") : "";
+    record_.leaves.push_back({app_.history().now(),
+                              std::string(left.publisher),
+                              left.number,
+                              std::string(topic),
+                              {left.subscriptions.begin(), left.subscriptions.end()}});
+    app_.world().note(name_, "@{} is left by {} ({}:{}) for {}", app_.history().latest, topic, left.publisher,
+                      left.number, fmt::join(left.subscriptions, " "));
+    app_.world().count("client.leaves");
+  };
+}
+
+Receipt Subscriber::receipt_of(const Delivery& delivery, std::string_view verb) {
   History& history = app_.history();
   const std::optional<Value> attribute = delivery.event.find("serial");
   const std::uint64_t serial = attribute && type_of(*attribute) == Type::integer ? get<std::int64_t>(*attribute) : -1;
   const bool intact =
       serial < history.events.size() && history.events[serial].content.encode(serial).bytes() == delivery.event.bytes();
-  record_.receipts.push_back({history.now(),
-                              std::string(delivery.publisher),
-                              delivery.number,
-                              serial,
-                              intact,
-                              {delivery.subscriptions.begin(), delivery.subscriptions.end()}});
-  app_.world().note(name_, "@{} gets e{} ({}:{}) for {}", history.latest, serial, delivery.publisher, delivery.number,
+  const LogicalTime now = history.now();
+  app_.world().note(name_, "@{} {} e{} ({}:{}) for {}", now, verb, serial, delivery.publisher, delivery.number,
                     fmt::join(delivery.subscriptions, " "));
+  return {now,
+          std::string(delivery.publisher),
+          delivery.number,
+          serial,
+          intact,
+          {delivery.subscriptions.begin(), delivery.subscriptions.end()},
+          delivery.time};
 }
 
 void Subscriber::on_answer(const ChangeAnswer& answer) {
   Change& change = record_.changes.at(answer.tag);
   const Then then = record_answer(answer.tag, change, answer.code);
+  if (change.options.snapshot && answer.code == Code::ok) record_.snapshots.push_back({&change});
   if (app_.world().tracing()) app_.world().note(name_, "done {}", change.describe());
   if (then) then();
 }

@@ -83,13 +83,14 @@ class Publisher final : public Actor {
 
   std::optional<Predicate> advertisement_;
   std::size_t incarnation_index_;
+  bool is_keyed_;
   std::vector<Publication*> sent_;
 };
 
 /// One incarnation of a session's subscriber.
 class Subscriber final : public Actor {
  public:
-  Subscriber(App& app, SessionLife& life, OpenMode mode, bool accept_gap);
+  Subscriber(App& app, SessionLife& life, SessionOptions options);
 
   SessionLife& life() { return life_; }
   /// The serials of the events that this process has had, in order.
@@ -100,12 +101,14 @@ class Subscriber final : public Actor {
   const Change& unsubscribe(SubscriptionId id, Then then = {});
   const Change& send(Change change, Then then = {});
   void erase();
+  const SessionIncarnation& record() const { return record_; }
 
   std::vector<std::string> waits;  ///< What it has been told that it is waiting for.
 
  private:
   client::SessionChannel& channel() { return static_cast<client::SessionChannel&>(*channel_); }
-  void on_event(const Delivery& delivery);
+  Receipt receipt_of(const Delivery& delivery, std::string_view verb);
+  void listen_for_keys(SessionOptions& options);
   void on_answer(const ChangeAnswer& answer);
 
   SessionLife& life_;
@@ -124,7 +127,10 @@ class App final : public Process {
   Publisher& publisher(std::string name, std::optional<Predicate> advertisement = {},
                        Sequencing sequencing = Sequencing::none, PublisherOptions options = {});
   Subscriber& subscriber(SessionLife& life, OpenMode mode = OpenMode::either, bool accept_gap = false) {
-    return subscribers_.emplace_back(*this, life, mode, accept_gap);
+    return subscriber(life, SessionOptions{.mode = mode, .accept_gap = accept_gap});
+  }
+  Subscriber& subscriber(SessionLife& life, SessionOptions options) {
+    return subscribers_.emplace_back(*this, life, std::move(options));
   }
 
   /// Makes the application take up to this long to process what it was given, and so to confirm a checkpoint.

@@ -1,6 +1,7 @@
 #include "core/cluster/settings.h"
 #include "core/flow/settings.h"
 #include "core/log/settings.h"
+#include "core/transit/stream/settings.h"
 #include "tests/sim/nodes/status.h"
 #include "tests/sim/run/plan.h"
 #include "tests/sim/run/rounds.h"
@@ -107,7 +108,7 @@ void finish(Run& run, bool has_broken_link) {
     return entries == 0 ? "" : fmt::format("{} remain", entries);
   });
   run.await_copies_apart();
-  run.await("logs_trimmed", [&] { return untrimmed(run); });
+  if (run.cluster.plan().settings[setting::keep] == 0s) run.await("logs_trimmed", [&] { return untrimmed(run); });
   if (has_broken_link) {
     run.nemesis.heal();
     run.world.run_for(3s);  // Until the link is back, an alarm about it is true.

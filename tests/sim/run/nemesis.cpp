@@ -244,6 +244,7 @@ Nemesis::Undo Nemesis::power_cut() {
     // It may come back with any time of day. The clock decides that, which takes no random draw.
     constexpr Duration kErrors[] = {0s, 0s, 0s, 20s, -20s, 24h, -1'800'000'000s};
     machine->time_of_day_error = kErrors[(world_.now() / 1us + undos_.size()) % std::size(kErrors)];
+    cluster_.history().clock_was_wrong |= machine->time_of_day_error != 0s;
     undo_later([machine] { machine->start(); });
   }
   return {};

@@ -1,6 +1,7 @@
 #include "tests/sim/run/run.h"
 
 #include "core/edge/sessions/settings.h"
+#include "core/transit/stream/settings.h"
 #include "tests/sim/run/plan.h"
 #include "tests/sim/run/rounds.h"
 
@@ -125,10 +126,12 @@ Outcome run(const RunOptions& options) {
   ClusterPlan plan = draw_plan(world, /*has_three_sites=*/options.loses_sites);
   plan.settings.planted = options.planted;
   if (options.has_small_disks) shrink_disks(world, plan);
+  if (options.uses_keys && world.random("run.keep").percent(40) && !has_little_room(plan))
+    plan.settings[setting::keep] = 1h;
   world.note("plan", "{}", describe(plan));
   for (const auto& sizes : plan.brokers_on_host)
     world.note("plan", "a site's hosts have {} brokers in turn", fmt::join(sizes, ", "));
-  Run state(world, std::move(plan));
+  Run state(world, std::move(plan), options.uses_keys);
   Violations violations = play(state, options);
   return {std::move(violations), world.counts(), world.digest()};
 }

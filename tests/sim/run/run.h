@@ -13,6 +13,7 @@ struct RunOptions {
   bool has_small_disks = false;
   bool forks_etcd = false;   ///< In every round.
   bool loses_sites = false;  ///< In half of the rounds.
+  bool uses_keys = false;    ///< Clients also use keys, sequence numbers, snapshots, leaves, conflation and replay.
 };
 
 struct Outcome {

@@ -14,7 +14,8 @@ constexpr Duration kPatience = 30s;
 /// faults that it adds loses saved data.
 class Run {
  public:
-  Run(World& its_world, ClusterPlan plan) : world(its_world), cluster(world, std::move(plan)) {}
+  Run(World& its_world, ClusterPlan plan, bool uses_keys = false)
+      : world(its_world), cluster(world, std::move(plan)), workload(cluster, uses_keys) {}
 
   Machine& any_machine() { return *world.random("run.machine").pick(cluster.machines()); }
   Crash any_crash() { return world.random("run.crash").one_of({Crash::killed, Crash::power_cut}); }
@@ -46,7 +47,7 @@ class Run {
   World& world;
   Cluster cluster;
   const Duration heartbeat_timeout = cluster.plan().settings[setting::heartbeat_timeout];
-  Workload workload{cluster};
+  Workload workload;
   Nemesis nemesis{cluster, workload};
   std::optional<Violation> stuck;  ///< The wait that timed out, after which no more rounds are played.
   bool has_lost_one_of_two_hosts = false;

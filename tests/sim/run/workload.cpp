@@ -5,6 +5,7 @@
 
 #include "core/cluster/settings.h"
 #include "core/edge/sessions/settings.h"
+#include "core/transit/stream/settings.h"
 #include "ports/name_keys.h"
 
 namespace weir::sim {
@@ -17,8 +18,8 @@ constexpr SubscriptionId kStandingIds = 5, kFloodId = kStandingIds + 1;
 
 }  // namespace
 
-Workload::Workload(Cluster& cluster)
-    : cluster_(cluster), advertising_percent_(random("advertising").one_of({0, 50, 100})) {
+Workload::Workload(Cluster& cluster, bool uses_keys)
+    : cluster_(cluster), uses_keys_(uses_keys), advertising_percent_(random("advertising").one_of({0, 50, 100})) {
   for (auto client_hosts = random("hosts").between(2, 4); client_hosts > 0; --client_hosts)
     client_hosts_.push_back({&cluster.network().add_host(fmt::format("host{}", client_hosts),
                                                          random("sites").below(cluster.plan().shape.sites))});
@@ -33,6 +34,7 @@ Workload::Workload(Cluster& cluster)
   repeat(random("publish_some.pace").scaled(10ms, 200ms), &Workload::publish_some);
   repeat(random("change_some.pace").scaled(30ms, 500ms), &Workload::change_some);
   repeat(random("race.pace").scaled(100ms, 1s), &Workload::race);
+  if (cluster.plan().settings[setting::keep] > 0s) repeat(2s, &Workload::add_replaying_session);
   if (random("bulk").percent(4))
     cluster.world().after(random("bulk").scaled(10ms, 2s),
                           [this] { subscribe_in_bulk(random("bulk").pick(sessions_)); });
@@ -50,7 +52,38 @@ void Workload::repeat(Duration mean_gap, void (Workload::*action)()) {
 void Workload::add_session() {
   SessionLife& life = cluster_.new_session(fmt::format("desk{}", sessions_.size() + 1));
   if (can_expire(cluster_.plan())) life.may_end_with = Code::session_expired;
+  life.uses_keys = uses_keys_ && random("keys").percent(80);
+  if (uses_keys_ && random("keys").percent(30))
+    life.conflate = random("keys").scaled(1ms, can_expire(cluster_.plan()) ? 8ms : 1s);
   sessions_.push_back({&life, &random("add_session").pick(client_hosts_)});
+}
+
+/// A little later, a new session asks for everything from now on.
+void Workload::add_replaying_session() {
+  constexpr std::size_t kMostSessions = 12;
+  const LogicalTime from = cluster_.history().now();
+  const Time time(1'800'000'000s + cluster_.world().now());
+  cluster_.world().after(random("replay").scaled(10ms, 5s), [=, this] {
+    ClientHost& client_host = random("replay").pick(client_hosts_);
+    if (!running_ || !client_host.app->alive() || sessions_.size() >= kMostSessions ||
+        cluster_.history().clock_was_wrong)
+      return;
+    add_session();
+    Session& session = sessions_.back();
+    session.client_host = &client_host;
+    session.life->replays_from = from;
+    session.subscriber = &client_host.app->subscriber(*session.life, SessionOptions{.from = ReplayStart{time}});
+    session.believed[1] = draw_filter(random("replay"));
+    session.maybe_live.insert(1);
+    session.subscriber->send(
+        {{}, ChangeOp::subscribe, 1, session.believed[1], false, {.leaves = session.life->uses_keys}});
+  });
+}
+
+EventContent Workload::content_for(PublisherSlot& slot, EventContent content) {
+  if (slot.last_sequence) content.sequence = ++*slot.last_sequence;
+  content.deletes = slot.is_keyed && random("keys").percent(8);
+  return content;
 }
 
 void Workload::add_names() {
@@ -61,8 +94,22 @@ void Workload::add_names() {
 
 void Workload::open(PublisherSlot& slot) {
   const bool advertises = random("open").percent(advertising_percent_);
+  if (uses_keys_ && !slot.publisher) {
+    slot.is_keyed = random("keys").percent(80);
+    if (random("keys").percent(40)) slot.last_sequence = 0;
+  }
+  Sequencing sequencing = Sequencing::none;
+  PublisherOptions options{.key = slot.is_keyed ? "topic" : ""};
+  if (slot.last_sequence) {
+    const bool stands_by = (!slot.publisher || slot.publisher->left()) && random("keys").percent(50);
+    sequencing = stands_by ? Sequencing::standby : Sequencing::sequenced;
+    // After a rebuild of etcd, a new name must say where it begins.
+    const auto& earlier = cluster_.history().publishers[slot.name];
+    if (std::ranges::count(earlier, kNotYet, &Incarnation::opened) == std::ssize(earlier)) options.resume_after = 0;
+    *slot.last_sequence -= std::min(*slot.last_sequence, random("keys").between(0, 20));
+  }
   slot.publisher = &slot.client_host->app->publisher(
-      slot.name, advertises ? std::optional(draw_advertisement(random("open"))) : std::nullopt);
+      slot.name, advertises ? std::optional(draw_advertisement(random("open"))) : std::nullopt, sequencing, options);
 }
 
 void Workload::open(Session& session) {
@@ -192,8 +239,9 @@ void Workload::usurp_one() {
       });
   };
   if (PublisherSlot& slot = random("usurp_one").pick(publishers_); random("usurp_one").percent(40))
-    return usurp(slot, slot.publisher,
-                 [this, first = slot.publisher] { first->publish(draw_content(random("usurp_one"))); });
+    return usurp(slot, slot.publisher, [this, &slot, first = slot.publisher] {
+      first->publish(content_for(slot, draw_content(random("usurp_one"))));
+    });
   Session& session = random("usurp_one").pick(sessions_);
   usurp(session, session.subscriber, [this, &session, first = session.subscriber] {
     session.maybe_live.insert(1);
@@ -241,11 +289,12 @@ bool Workload::unsubscribe_all() {
 // ---- Publishes and changes ----
 
 void Workload::publish(EventContent content, Then then) {
-  Publisher* publisher = random("publish").pick(publishers_).publisher;
+  PublisherSlot& slot = random("publish").pick(publishers_);
+  Publisher* publisher = slot.publisher;
   if (!running_ || !publisher->active() || publisher->unanswered() >= kMaxUnansweredEvents) return;
   for (int tries = 0; !then && tries < 3 && publisher->advertisement(); ++tries)
     if (!publisher->advertisement()->accepts(content)) content = draw_content(random("publish"));
-  publisher->publish(std::move(content), std::move(then));
+  publisher->publish(content_for(slot, std::move(content)), std::move(then));
 }
 
 void Workload::publish_some() {
@@ -264,7 +313,10 @@ Workload::Session* Workload::free_session() {
 void Workload::change(Session& session, ChangeOp op, SubscriptionId id, Predicate filter, Then then) {
   if (!running_ || !session.subscriber->active()) return;
   session.maybe_live.insert(id);
-  session.subscriber->send({{}, op, id, std::move(filter)}, std::move(then));
+  ChangeOptions options;
+  if (session.life->uses_keys && op != ChangeOp::unsubscribe)
+    options = {random("keys").percent(60), random("keys").percent(60)};
+  session.subscriber->send({{}, op, id, std::move(filter), false, options}, std::move(then));
 }
 
 /// Subscribes to so many filters at once that the broker must take them, and after a failover install them, over

@@ -17,7 +17,7 @@ class Workload {
     bool was_idle = false;  ///< The application had no connection when this round began.
   };
 
-  explicit Workload(Cluster& cluster);
+  explicit Workload(Cluster& cluster, bool uses_keys = false);
 
   void set_running(bool running) { running_ = running; }
   std::deque<ClientHost>& client_hosts() { return client_hosts_; }
@@ -57,6 +57,8 @@ class Workload {
     std::string name;
     ClientHost* client_host;
     Publisher* publisher = nullptr;
+    bool is_keyed = false;
+    std::optional<std::int64_t> last_sequence;  ///< If it numbers its events.
   };
   /// A session, and its current subscriber.
   struct Session {
@@ -73,6 +75,8 @@ class Workload {
   void add_session();
   void open(PublisherSlot& slot);
   void open(Session& session);
+  void add_replaying_session();
+  EventContent content_for(PublisherSlot& slot, EventContent content);
   Session* free_session();
   /// Keeps each session's `time_at_fault` up to date from now on.
   void watch_for_faults();
@@ -90,6 +94,7 @@ class Workload {
   std::pair<Predicate, EventContent> private_pair();
 
   Cluster& cluster_;
+  const bool uses_keys_;
   bool running_ = false;
   std::int64_t bulk_filters_ = 0;
   unsigned advertising_percent_;

@@ -7,6 +7,7 @@
 #include "core/cluster/known_write.h"
 #include "core/tenant/credential.h"
 #include "protocol/directory_value.h"
+#include "protocol/event_key.h"
 
 namespace weir {
 namespace {
@@ -50,6 +51,20 @@ bool needs_invitation(const wire::Open& open, NameResolver::Binding binding) {
   return open.role == wire::Role::subscriber && !open.erase && !open.resuming && !binding.predates_loss;
 }
 
+Error check_options(const wire::Open& open) {
+  if (open.sequence.size() > kMaxAttributeNameBytes)
+    return {Code::invalid_request, "the name of the sequence attribute is too long"};
+  if ((open.takes_leaves || open.conflate_ms > 0) && !open.wants_sources)
+    return {Code::invalid_request, "leaves and conflation need wants_sources"};
+  if (open.replayed_changes > wire::kMaxReplayedChanges)
+    return {Code::invalid_request, "a replay may begin with at most 256 filters"};
+  if (open.replayed_changes > 0 && open.mode != wire::OpenMode::create)
+    return {Code::invalid_request, "only a new session can replay the past"};
+  if (open.from_publisher.size() > wire::kMaxQualifiedNameBytes)
+    return {Code::invalid_request, "the ID to replay from is too long"};
+  return wire::check_key_attributes(open.key);
+}
+
 }  // namespace
 
 wire::Open NameResolver::Request::open() const {
@@ -57,6 +72,8 @@ wire::Open NameResolver::Request::open() const {
   whole.name = name;
   whole.advertisement = advertisement;
   whole.sequence = sequence;
+  whole.key = key_attributes;
+  whole.from_publisher = from_publisher;
   return whole;
 }
 
@@ -86,8 +103,7 @@ void NameResolver::open(ConnectionId connection, const wire::Open& open) {
   const Account* account = connections_.account_of(connection);
   if (!has_valid_name(account, open))
     return refuse(key, {Code::invalid_name, "a name is 1 to 128 printable ASCII characters, without spaces"});
-  if (open.sequence.size() > kMaxAttributeNameBytes)
-    return refuse(key, {Code::invalid_request, "the name of the sequence attribute is too long"});
+  if (const Error error = check_options(open); error.code != Code::ok) return refuse(key, error);
   if (!account) return route(key, open);
   const auto name = cluster_name(*account, open);
   if (!name) return refuse(key, name.error());

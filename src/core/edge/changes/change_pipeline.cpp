@@ -94,6 +94,8 @@ ChangePipeline::ChangePipeline(Context& context, Network& network, Upstream& ups
       quotas_(quotas),
       load_pacer_(load_pacer),
       arrivals_linger_(context.settings[setting::linger]),
+      queries_(upstream.flows(), network, sessions, dispatcher, checkpoints,
+               std::bind_front(&ChangePipeline::wake, this)),
       compile_jobs_(context.workers, filters_.load_markers()) {}
 
 // ---- A session's beginning and end ----
@@ -108,6 +110,10 @@ void ChangePipeline::start(Session& session, std::uint64_t client_has) {
     if (refusal.last > client_has) changes.unheard_refusal_bytes += refusal_bytes(refusal.message);
   changes.answered = outcomes.taken;
   changes.client_has = std::min(client_has, outcomes.taken);
+  changes.may_need_queries = StreamQueries::starts_replay(session, changes.answered);
+  if (session.options.conflate > 0s) writer_.divert(session);
+  if (session.options.takes_leaves)
+    for (const wire::SubscriptionId id : session.record().wanting_leaves) writer_.divert(session).set_leaves(id, true);
 }
 
 void ChangePipeline::add_stored_filter(Session& session, wire::SubscriptionId id, CompiledFilter& compiled) {
@@ -193,6 +199,8 @@ void ChangePipeline::receive(ChannelKey channel_key, const wire::Change& request
   ChangeRef change = make_change();
   change->op = request.op;
   change->id = request.id;
+  change->wants_snapshot = request.wants_snapshot && request.op != wire::Op::unsubscribe;
+  change->wants_leaves = request.wants_leaves && request.op != wire::Op::unsubscribe;
   change->arrived = context_.clock.now;
   // One byte too many is enough for the parser to refuse the selector, so the rest need not be kept.
   change->selector = request.selector.substr(0, kMaxTranslatedBytes + 1);
@@ -221,6 +229,7 @@ void ChangePipeline::take(Session& session, Arrival& arrival) {
   if (changes.client_has == changes.answered && !session.batch_size()) changes.unheard_refusal_bytes = 0;
   if (Error error = quotas_.reserve(session, *arrival.change); error.code != Code::ok)
     return sessions_.end(session, std::move(error));
+  changes.may_need_queries |= arrival.change->wants_snapshot || arrival.change->wants_leaves;
   changes.pending.push_back(std::move(arrival.change));
   queue_to_admit(session);
 }
@@ -385,6 +394,8 @@ bool ChangePipeline::admit(Session& session, Change& change) {
   if (change.op == wire::Op::subscribe && exists) return refuse(Code::duplicate_subscription, " already exists");
   if (change.op != wire::Op::subscribe && !exists) return refuse(Code::unknown_subscription, " does not exist");
   if (change.is_invalid) return true;
+  if (change.wants_leaves && !session.options.takes_leaves)
+    return refuse(Code::invalid_request, " asks for leaves, but the session was not opened to take them");
 
   if (change.op == wire::Op::unsubscribe) {
     ++session.changes.edit().unsaved_removals;
@@ -397,6 +408,7 @@ bool ChangePipeline::admit(Session& session, Change& change) {
       return true;
     }
     if (!exists && session.changes().unsaved_removals > 0) --session.changes.edit().unsaved_removals;
+    if (change.wants_snapshot) change.snapshot_filter = change.compiled.filter;
     change.adds = filters_.add(session, change.id, change.compiled, current);
     change.cost_added = filters_.cost_to_log(change.adds);
     session.changes.edit().record_growth += change.record_growth;
@@ -479,7 +491,8 @@ void ChangePipeline::open_batch(Session& session, flow::FenceNumber passed, cons
   std::uint16_t& batch_size = session.batch_size.edit();
   WEIR_CHECK(batch_size == 0 && changes.admitted <= changes.pending.size());
   WEIR_CHECK(session.state == State::live || session.is_behind());
-  const std::size_t most = std::min<std::size_t>(changes.admitted, kMostChangesInABatch);
+  std::size_t most = std::min<std::size_t>(changes.admitted, kMostChangesInABatch);
+  if (changes.may_need_queries) most = queries_.openable(session, most, passed);
   std::size_t bytes = 0, refused_bytes = 0;
   while (batch_size < most && bytes < kMostBytesInABatch && refused_bytes < kMostRefusalBytes) {
     Change& change = *changes.pending[batch_size];
@@ -502,6 +515,7 @@ void ChangePipeline::open_batch(Session& session, flow::FenceNumber passed, cons
   budget -= batch_size * (session.state == State::live ? 1 : kWeightOfAChangeBehind);
   if (!session.logged()) changes.first_batch_at = at;
   catch_up_.note_sent(session, at);
+  if (changes.may_need_queries && queries_.begin(session, at)) return;
   checkpoints_.add(session, CheckpointItem::Kind::change_batch, at);
   if (must_prove_refusals_heard(session)) checkpoints_.insist(*session.connection);
 }
@@ -532,6 +546,8 @@ void ChangePipeline::on_batch_confirmed(Session& session, const OffsetVector& of
       group.write(SessionTable::FilterRemoved{number, change.id});
     else
       group.write(SessionTable::FilterPut{number, change.id, change.selector});
+    if (change.wants_leaves && change.error.code == Code::ok)
+      group.write(SessionTable::LeavesWanted{number, change.id});
   }
   group.write_cost(session, cost);
   const std::uint64_t heard = must_prove_refusals_heard(session) ? changes.answered : changes.client_has;
@@ -579,6 +595,8 @@ void ChangePipeline::acknowledge(Session& session) {
     context_.telemetry.timings[metric::change].record(context_.clock.now - change.arrived);
     if (change.replaces != kNoVersion) retire(session, change.replaces);
     if (change.adds != kNoVersion) filters_.set_phase(change.adds, Phase::steady);
+    if (session.is_diverted() && change.error.code == Code::ok)
+      session.diversion()->set_leaves(change.id, change.wants_leaves);
     recycle(std::move(changes.pending[index]));
   }
   if (must_prove_refusals_heard(session)) changes.unheard_refusal_bytes = 0;
@@ -588,6 +606,8 @@ void ChangePipeline::acknowledge(Session& session) {
   changes.pending.erase(changes.pending.begin(), changes.pending.begin() + count);
   refund_saved_removals(session);
   release_spare_room(changes);
+  if (changes.may_need_queries && StreamQueries::starts_replay(session, answered_before))
+    return sessions_.redirect(session);
   writer_.release(session);
   wake(session);
 }

@@ -3,6 +3,7 @@
 #include "base/linger.h"
 #include "core/edge/catch_up/catch_up.h"
 #include "core/edge/changes/compile_jobs.h"
+#include "core/edge/changes/stream_queries.h"
 #include "core/edge/delivery/checkpoints.h"
 #include "core/edge/quotas/quota_keeper.h"
 
@@ -60,6 +61,8 @@ class ChangePipeline final : public Checkpoints::Listener {
   void admit(int& budget);
   /// Step 3. Every live batch so far must have been delivered.
   void open_batches();
+  /// Between steps 3 and 4, a batch may wait for StreamQueries.
+  void advance_queries() { queries_.work(); }
   /// Step 5.
   void on_batch_confirmed(Session& session, const OffsetVector& offsets) override;
   /// The batches of these sessions have been saved.
@@ -134,6 +137,7 @@ class ChangePipeline final : public Checkpoints::Listener {
   QuotaKeeper& quotas_;
   LoadPacer& load_pacer_;
   Linger arrivals_linger_;
+  StreamQueries queries_;
 
   // The queues, in the order in which a change passes through them.
   std::vector<Arrival> arrivals_;

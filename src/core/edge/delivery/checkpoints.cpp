@@ -56,6 +56,7 @@ Checkpoints::Checkpoints(const Settings& settings, const TurnClock& clock, Netwo
       offsets_(offsets) {}
 
 void Checkpoints::add(Session& session, Kind kind, OffsetVector offsets) {
+  if (session.is_diverted() && kind != Kind::routine) writer_.flush(session);
   ClientConnection::CheckpointQueue& queue = session.connection->checkpoints.edit();
   if (queue.next.empty()) to_send_.push_back(session.connection->id);
   if (queue.next.capacity() == 0) queue.next.reserve(kFewItems);
@@ -100,8 +101,9 @@ void Checkpoints::add_routine_items(ClientConnection& connection) {
     if (session->group->log().is_congested()) continue;  // While a disk hangs, the offsets would pile up in memory.
     if (session->was_refused() && session->changes().pending.empty()) ask_if_refusals_were_heard(*session);
     if (!session->logged()) continue;
-    if (OffsetVector reached = offsets_.reached(*session); is_short_of(*session->logged(), *reached))
-      add(*session, Kind::routine, std::move(reached));
+    OffsetVector reached = offsets_.reached(*session);
+    if (session->is_diverted()) reached = session->diversion()->take_confirmable(std::move(reached));
+    if (reached && is_short_of(*session->logged(), *reached)) add(*session, Kind::routine, std::move(reached));
   }
 }
 

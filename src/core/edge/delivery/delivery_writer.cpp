@@ -37,6 +37,7 @@ void DeliveryWriter::note_written(ClientConnection& connection) {
 }
 
 void DeliveryWriter::hold(Session& session, Bytes frames) {
+  if (session.is_diverted() && !session.batch_size()) return pass_on(session, frames);
   session.is_holding.edit() = true;
   if (frames.empty() || session.has_overflowed()) return;
   const Settings& settings = context_.settings;
@@ -51,13 +52,55 @@ void DeliveryWriter::hold(Session& session, Bytes frames) {
 
 void DeliveryWriter::release(Session& session) {
   WEIR_CHECK(session.batch_size() == 0);
-  if (!session.is_holding()) return;
-  WEIR_CHECK(session.held().empty() || session.state != Session::State::behind);
-  if (!session.held().empty()) {
-    note_written(*session.connection);
-    network_.output(session.connection->id).append(session.held().view());
+  if (session.is_holding()) {
+    WEIR_CHECK(session.held().empty() || session.state != Session::State::behind);
+    pass_on(session, session.held().view());
+    discard_held(session);
   }
-  discard_held(session);
+  if (!session.is_diverted() || session.diversion()->is_needed()) return;
+  session.diversion.edit().reset();
+  session.is_diverted.edit() = false;
+}
+
+void DeliveryWriter::pass_on(Session& session, Bytes frames) {
+  if (session.is_diverted()) {
+    Diversion& diversion = *session.diversion();
+    const bool was_empty = diversion.queued_bytes() == 0;
+    edited_.clear();
+    diversion.take(frames, edited_);
+    frames = edited_.view();
+    if (was_empty && diversion.queued_bytes() > 0) to_flush_.insert(Flush::of(session));
+    if (diversion.queued_bytes() > context_.settings[setting::client_backlog_bytes] ||
+        context_.tenants.accounts.checkpoint_bytes_of(session.account) >
+            context_.settings[setting::edge_backlog_bytes] / 2)
+      flush(session);
+  }
+  if (frames.empty()) return;
+  note_written(*session.connection);
+  network_.output(session.connection->id).append(frames);
+}
+
+Diversion& DeliveryWriter::divert(Session& session) {
+  if (!std::exchange(session.is_diverted.edit(), true))
+    session.diversion.edit() = std::make_unique<Diversion>(
+        session.channel, session.options.conflate, context_.tenants.accounts.checkpoint_bytes_of(session.account));
+  return *session.diversion();
+}
+
+void DeliveryWriter::flush(Session& session, OffsetVector reached) {
+  Diversion& diversion = *session.diversion();
+  if (diversion.queued_bytes() > 0) note_written(*session.connection);
+  to_flush_.erase(Flush::of(session));
+  diversion.flush(network_.output(session.connection->id), context_.clock.now, std::move(reached));
+}
+
+void DeliveryWriter::flush_due(LiveOffsets& offsets) {
+  // A session that has gone would otherwise keep its queue for the rest of its interval.
+  if (context_.clock.housekeeping) std::erase_if(to_flush_, [](const Flush& due) { return !due.session->is_active(); });
+  while (next_flush() <= context_.clock.now) {
+    const SessionRef session = to_flush_.extract(to_flush_.begin()).value().session;
+    if (session->is_active()) flush(*session, offsets.reached(*session));
+  }
 }
 
 void DeliveryWriter::discard_held(Session& session) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/cluster/context.h"
+#include "core/edge/delivery/live_offsets.h"
 #include "core/edge/delivery/overflows.h"
 #include "core/edge/delivery/shard.h"
 #include "core/edge/sessions/client_connection.h"
@@ -24,6 +25,16 @@ class DeliveryWriter {
   void release(Session& session);
   void discard_held(Session& session);
 
+  // ---- Sessions with a Diversion. All their events are held while a change batch is open. ----
+
+  /// Gives the session one, until a release() finds that it is not needed. No round may be matching its filters.
+  Diversion& divert(Session& session);
+  /// Sends what a conflating session has queued.
+  void flush(Session& session, OffsetVector reached = nullptr);
+  /// Does so for those whose time has come. Call it between rounds.
+  void flush_due(LiveOffsets& offsets);
+  Instant next_flush() const { return to_flush_.empty() ? kNever : to_flush_.begin()->at; }
+
   // ---- Connections ----
 
   /// Whether anything has been delivered on the connection since the last call.
@@ -37,7 +48,19 @@ class DeliveryWriter {
   void forget(ClientConnection& connection);
 
  private:
+  struct Flush {
+    Instant at;
+    ChannelKey channel;
+    SessionRef session;
+
+    static Flush of(Session& queued) {
+      return {queued.diversion()->next_flush(), {queued.connection->id, queued.channel}, &queued};
+    }
+    bool operator<(const Flush& other) const { return std::tie(at, channel) < std::tie(other.at, other.channel); }
+  };
+
   void hold(Session& session, Bytes frames);
+  void pass_on(Session& session, Bytes frames);
   void note_written(ClientConnection& connection);
 
   Context& context_;
@@ -45,6 +68,8 @@ class DeliveryWriter {
   Overflows& overflows_;
   std::vector<ClientConnection*> written_;
   std::size_t held_bytes_ = 0;
+  std::set<Flush> to_flush_;  ///< One for each session that has something queued.
+  Buffer edited_;
 };
 
 }  // namespace weir

@@ -1,6 +1,7 @@
 #include "core/edge/delivery/shard.h"
 
 #include "protocol/client_messages.h"
+#include "protocol/source.h"
 
 namespace weir {
 namespace {
@@ -37,6 +38,11 @@ constexpr std::size_t most_recipient_bytes(std::size_t matches) { return 3 * mat
   }
   *to = 0;
   return to + 1;
+}
+
+wire::Publication as_sent_to(const Session& session, wire::Publication event) {
+  if (!session.wants_sources) event.publisher = wire::Source(event.publisher).name();
+  return event;
 }
 
 }  // namespace
@@ -154,7 +160,8 @@ void ShardEncoder::encode(Matches matches, std::size_t share, std::size_t most_b
       delta_encoder = {};
     }
     char* to = out.room(wire::DeltaEncoder::most_bytes(event.publication) + most_recipient_bytes(recipients.size()));
-    to = delta_encoder.write(to, event.publication, ids.of(event.publication, event.dictionary_ids));
+    const wire::Publication sent = as_sent_to(any_session, event.publication);
+    to = delta_encoder.write(to, sent, ids.of(sent, event.dictionary_ids));
     out.commit_to(write_recipients(to, recipients, deliveries));
   }
   for (const Match& match : matches)
@@ -198,7 +205,7 @@ void ShardEncoder::hold(Session* session, const flow::Event& event, Matches in_f
   std::uint64_t sessions = 0;
   if (!in_force.empty()) {
     wire::begin_frame(out, wire::ClientType::deliveries);
-    wire::DeltaEncoder::write_alone(out, event.publication);
+    wire::DeltaEncoder::write_alone(out, as_sent_to(*session, event.publication));
     out.commit_to(write_recipients(out.room(most_recipient_bytes(in_force.size())), in_force, sessions));
     wire::end_frame(out, start, wire::ClientType::deliveries);
   }

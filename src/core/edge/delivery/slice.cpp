@@ -1,6 +1,7 @@
 #include "core/edge/delivery/slice.h"
 
 #include "base/prefetch.h"
+#include "protocol/source.h"
 
 namespace weir {
 
@@ -26,13 +27,16 @@ void Slice::match(const Plan& plan, std::size_t first, Matcher& matcher, IsServe
       costs_.work.add_matches(versions.size(), [&](std::size_t one) { return filters.account_of(versions[one]); });
       const flow::Event event = (*events_)[index];
       const std::size_t kept_before = kept_;
+      const bool is_replaced = wire::Source(event.publication.publisher).kind() == wire::Source::Kind::replaced;
       for (const Version version : versions) {
         const FilterTable::Entry& entry = filters[version];
         if (entry.phase == Phase::waiting || entry.phase == Phase::retired || !is_served(*entry.session, event))
           continue;
         Session& session = *entry.session;
+        if (is_replaced && !(session.is_diverted() && session.wants_sources)) continue;
         matches_[shard_of(session.connection_slot, plan.shards)].push_back(
-            {entry.id, &session, index, session.channel, session.connection_slot, entry.phase, session.is_holding()});
+            {entry.id, &session, index, session.channel, session.connection_slot, entry.phase,
+             session.is_holding() || session.is_diverted()});
         ++kept_;
       }
       bytes_ += (kept_ - kept_before) * (event.publication.size() + kBytesOfAMatch);

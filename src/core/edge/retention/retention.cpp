@@ -316,7 +316,7 @@ void Retention::report_low_watermark(SessionGroup& group, GroupState& state, con
   }
   const Offsets& saved = group.saved_low_watermark();
   for (flow::Stream stream = 0; stream < saved.size(); ++stream)
-    upstream_.add_low_watermark({group.id(), stream, saved[stream]});
+    upstream_.add_low_watermark({group.id(), stream, saved[stream], group.log().saved()});
   group.save_low_watermark(std::move(low_watermark));
 }
 

@@ -17,6 +17,7 @@ inline constexpr Version kNoVersion = ~0u;
 struct alignas(64) Change : boost::intrusive_ref_counter<Change, boost::thread_unsafe_counter> {
   wire::Op op = wire::Op::unsubscribe;
   bool is_invalid = false;  ///< `error` is the compiler's.
+  bool wants_snapshot = false, wants_leaves = false;
   wire::SubscriptionId id = 0;
   Instant arrived;
   MemoryReservation reservation;  ///< Counts the change against its tenant's limit on pending bytes.
@@ -34,6 +35,7 @@ struct alignas(64) Change : boost::intrusive_ref_counter<Change, boost::thread_u
   // A worker sets these, and they are not read once it has been admitted.
   Work work_to_compile = 0;
   CompiledFilter compiled;
+  Filter snapshot_filter;  ///< If it wants a snapshot, its filter is kept here until its batch is opened.
 
   /// Fetches all but those.
   void prefetch() const {

@@ -67,7 +67,8 @@ struct alignas(64) ClientConnection {
   OwnedBy<DeliveryWriter, Output> output;
   OwnedBy<Backlogs, Backlog> backlog;
 
-  const std::uint32_t slot;  ///< A small number that no other connection has while this one exists.
+  const std::uint32_t slot;    ///< A small number that no other connection has while this one exists.
+  bool wants_sources = false;  ///< See wire::Open.
   OwnedBy<SessionRegistry, boost::container::flat_map<wire::Channel, SessionRef>> sessions;
   OwnedBy<Checkpoints, CheckpointQueue> checkpoints;
   /// When the broker was last seen not to be reading from the connection.

@@ -9,6 +9,7 @@ inline const Counter events_wanted({"events_wanted", "Events that arrived at thi
 inline const Counter events_replayed({"events_replayed", "Events matched again for sessions that were behind."});
 inline const Counter deliveries({"deliveries", "Events handed to a session."});
 inline const Counter deliveries_held({"deliveries_held", "Deliveries that waited for a change."});
+inline const Counter snapshot_rows({"snapshot_rows", "Last values sent in snapshots."});
 inline const Counter changes({"changes", "Subscribes, modifies and unsubscribes."});
 
 inline const Timing round({"round",

@@ -5,6 +5,7 @@
 #include "base/step_marker.h"
 #include "base/time.h"
 #include "core/edge/sessions/change.h"
+#include "core/edge/sessions/diversion.h"
 #include "core/edge/sessions/owned_by.h"
 #include "core/edge/sessions/session_table.h"
 
@@ -29,9 +30,10 @@ using GroupSuspect = std::atomic<const Suspect*>;
 
 /// A session while a client has it open at this edge. Its durable state is a SessionTable::Session, called its record.
 ///
-/// The SessionRegistry creates it and sets the plain fields, of which only `state` ever changes. Every other field
-/// names the one class that may change it. Work queues hold references that keep a session alive after it has ended, so
-/// whoever takes one from a queue must check its state. `connection` and `group` may dangle once it is `gone`.
+/// The SessionRegistry creates it and sets the plain fields, of which only `state` and `wants_sources` change. Every
+/// other field names the one class that may change it. Work queues hold references that keep a session alive after it
+/// has ended, so whoever takes one from a queue must check its state. `connection` and `group` may dangle once it is
+/// `gone`.
 struct alignas(64) Session {
   /// FilterLoader moves a session to `joining`, CatchUp moves it among the next three states, and SessionRegistry can
   /// end it in any state.
@@ -45,6 +47,15 @@ struct alignas(64) Session {
     gone,
   };
 
+  /// What its process has asked for. See wire::Open.
+  struct Options {
+    bool takes_leaves = false;
+    Duration conflate{};
+    std::uint32_t replayed_changes = 0;
+    std::int64_t from_time = 0;
+    std::string from_publisher;
+    std::uint64_t from_number = 0;
+  };
   struct Changes {
     /// Its subscriptions as they will be when all admitted changes have taken effect.
     boost::unordered_flat_map<wire::SubscriptionId, Version, KeyedHash> versions;
@@ -61,8 +72,9 @@ struct alignas(64) Session {
     std::uint32_t unheard_refusal_bytes = 0;
     std::uint64_t last_fence = 0;  ///< Once it has a gap, it is served up to this fence and then stopped.
     bool wants_to_close = false;
-    bool is_on_its_way = false;   ///< It waits to have changes compiled or admitted, or a worker has them.
-    OffsetVector first_batch_at;  ///< Until `logged` is set, this is where its open change batch takes effect.
+    bool may_need_queries = false;  ///< It replays the past, or a change has asked for a snapshot or for leaves.
+    bool is_on_its_way = false;     ///< It waits to have changes compiled or admitted, or a worker has them.
+    OffsetVector first_batch_at;    ///< Until `logged` is set, this is where its open change batch takes effect.
   };
   /// A fence that has passed, and the edge's offsets at that time. A session that is behind cannot have been sent any
   /// event beyond those offsets, except by its replay.
@@ -86,6 +98,9 @@ struct alignas(64) Session {
 
   // The first cache line holds all that a delivery touches. Workers read it, so a change does not write to it.
   State state = State::opening;
+  bool wants_sources = false;  ///< See wire::Open. It is the same for all the sessions of a connection.
+  /// It has a `diversion`. A round treats it as if it were holding its events.
+  OwnedBy<DeliveryWriter, bool> is_diverted;
   wire::Channel channel = 0;
   ClientConnection* connection = nullptr;
   SessionGroup* group = nullptr;
@@ -124,6 +139,8 @@ struct alignas(64) Session {
   OwnedBy<CatchUp, Progress> progress;
   OwnedBy<DeliveryWriter, Buffer> held;  ///< Whole frames of deliveries.
   std::string name;                      ///< A copy of the name in its record, which a signal handler cannot read.
+  Options options;
+  OwnedBy<DeliveryWriter, std::unique_ptr<Diversion>> diversion;
   const GroupSuspect* group_suspect = nullptr;
   /// While the log says that the session is being loaded here, these are the unfinished attempts before this one.
   OwnedBy<CrashGuard, std::optional<std::vector<Incarnation>>> earlier_loads;

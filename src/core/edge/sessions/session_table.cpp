@@ -13,7 +13,8 @@ constexpr std::size_t kMostUnreadBytes = 128 << 10;
 std::size_t SessionTable::Session::bytes_held() const {
   std::size_t bytes = sizeof *this + selectors.bytes_held() + outcomes.refusals.capacity() * sizeof(Refusal);
   for (const Refusal& refusal : outcomes.refusals) bytes += refusal.message.capacity();
-  return bytes + bookmark.size();
+  constexpr std::size_t kBytesOfANode = 48;
+  return bytes + bookmark.size() + wanting_leaves.size() * kBytesOfANode;
 }
 
 const SessionTable::Session* SessionTable::find(std::string_view name) const {
@@ -66,6 +67,7 @@ void SessionTable::apply(Session& session, const Ended& note) {
   session.cursor = nullptr;
   session.outcomes = {};
   session.selectors = {};
+  session.wanting_leaves.clear();
   std::string().swap(session.bookmark);
   session.cost = {};
 }
@@ -222,8 +224,11 @@ bool SessionTable::write_snapshot_part(Buffer& out, Cursor& cursor) const {
     cursor.number = next->first;
     if (count++ == kSessions || out.size() > end) return false;
     if (!cursor.item) restate(out, next->second);
-    cursor.item =
-        restate_filters(out, next->second, cursor.item.value_or(std::numeric_limits<wire::SubscriptionId>::min()));
+    const wire::SubscriptionId first = cursor.item.value_or(std::numeric_limits<wire::SubscriptionId>::min());
+    cursor.item = restate_filters(out, next->second, first);
+    const auto& leaves = next->second.wanting_leaves;
+    for (auto id = leaves.lower_bound(first); id != leaves.end() && (!cursor.item || *id < *cursor.item); ++id)
+      wire::write(out, LeavesWanted{next->first, *id});
     if (cursor.item) return false;
   }
   return true;

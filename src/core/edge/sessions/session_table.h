@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <exception>
 #include <map>
+#include <set>
 
 #include "core/cluster/incarnation.h"
 #include "core/edge/sessions/offset_vector.h"
@@ -48,6 +49,7 @@ class SessionTable : public StateMachine {
     std::uint64_t log_start = 0;  ///< The latest in which it was opened. See wire::Opened.
     /// See wire::Close. A change drops it, since the offsets then cover all that earlier processes were sent.
     std::string bookmark;
+    std::set<wire::SubscriptionId> wanting_leaves;
 
     /// The memory that the record takes, at the group's primary and again at its backup.
     std::size_t bytes_held() const;
@@ -64,6 +66,7 @@ class SessionTable : public StateMachine {
     requests_taken,
     ended,
     erased,
+    leaves_wanted = 40,
     filter_cost = 32,
     load_attempts,
     crash_reported,
@@ -99,6 +102,13 @@ class SessionTable : public StateMachine {
     Number session;
     wire::SubscriptionId id;
     Bytes selector;
+  };
+  /// It holds until the filter is next put or removed.
+  struct LeavesWanted {
+    static constexpr auto kType = Note::leaves_wanted;
+    static constexpr int kFieldNumbers[] = {1, 2};
+    Number session;
+    wire::SubscriptionId id;
   };
   struct FilterRemoved {
     static constexpr auto kType = Note::filter_removed;
@@ -191,8 +201,9 @@ class SessionTable : public StateMachine {
   std::size_t divide_snapshot(Bytes parts, std::size_t bytes) const override;
 
  private:
-  using Notes = wire::NoteReader<OffsetsReached, FilterPut, RequestsTaken, CurrentOffsets, FilterRemoved, FilterCost,
-                                 SessionOpened, Refused, Ended, Erased, LoadAttempts, CrashReported, StoppedAtGap>;
+  using Notes =
+      wire::NoteReader<OffsetsReached, FilterPut, RequestsTaken, CurrentOffsets, FilterRemoved, FilterCost,
+                       SessionOpened, LeavesWanted, Refused, Ended, Erased, LoadAttempts, CrashReported, StoppedAtGap>;
 
   /// Writes the notes that rebuild all of a session except its filters.
   static void restate(Buffer& out, const Session& session);
@@ -206,8 +217,21 @@ class SessionTable : public StateMachine {
   template <class AboutOne>
   void apply(const AboutOne& note);
   void apply(Session& session, const OffsetsReached& note);
-  void apply(Session& session, const FilterPut& note) { session.selectors.put(note.id, note.selector); }
-  void apply(Session& session, const FilterRemoved& note) { session.selectors.remove(note.id); }
+  void apply(Session& session, const FilterPut& note) {
+    session.selectors.put(note.id, note.selector);
+    forget_leaves(session, note.id);
+  }
+  void apply(Session& session, const FilterRemoved& note) {
+    session.selectors.remove(note.id);
+    forget_leaves(session, note.id);
+  }
+  void apply(Session& session, const LeavesWanted& note) {
+    session.wanting_leaves.insert(note.id);
+    has_had_leaves_ = true;
+  }
+  void forget_leaves(Session& session, wire::SubscriptionId id) const {
+    if (has_had_leaves_) session.wanting_leaves.erase(id);
+  }
   void apply(Session& session, const Refused& note) { session.outcomes.refusals.push_back(note.refusal); }
   void apply(Session& session, const RequestsTaken& note);
   void apply(Session& session, const FilterCost& note);
@@ -229,6 +253,7 @@ class SessionTable : public StateMachine {
   boost::unordered_flat_map<Number, Session*> by_number_;  ///< Every note looks here, and a tree is too slow.
   OffsetVector at_;
   std::uint64_t turnover_ = 0;
+  bool has_had_leaves_ = false;  ///< Until then, a change need not touch that part of its record.
   Buffer being_read_;
   std::exception_ptr failure_;
   std::unique_ptr<Job> job_;

@@ -19,16 +19,19 @@ class GroupLowWatermarks {
 
   void note(const flow::LowWatermark& low_watermark) {
     if (raw(low_watermark.group) < first_group_ || raw(low_watermark.group) - first_group_ >= groups_.size()) return;
-    Offset& offset = groups_[raw(low_watermark.group) - first_group_];
-    offset = std::max(offset, low_watermark.offset);
+    flow::LowWatermark& known = groups_[raw(low_watermark.group) - first_group_];
+    if (low_watermark.as_of > known.as_of) known = low_watermark;
+    known.offset = std::max(known.offset, low_watermark.offset);
   }
 
   /// The stream may be trimmed this far.
-  Offset lowest() const { return groups_.empty() ? 0 : std::ranges::min(groups_); }
+  Offset lowest() const {
+    return groups_.empty() ? 0 : std::ranges::min(groups_, {}, &flow::LowWatermark::offset).offset;
+  }
 
  private:
   std::uint32_t first_group_ = 0;
-  std::vector<Offset> groups_;
+  std::vector<flow::LowWatermark> groups_;
 };
 
 }  // namespace weir

@@ -36,6 +36,19 @@ struct StreamEntry {
     to.append_at(offset, in.rest(), count);
   }
 
+  /// Calls `visit` with each publication. Returns false, and visits none, if they are malformed.
+  template <class Visit>
+  bool for_each_event(Visit visit) const {
+    flow::EventWriter encoded;
+    append_events(1, encoded);
+    const flow::Batch batch{.to = 1, .events = encoded.view(), .count = encoded.count()};
+    if (!flow::is_well_formed(batch)) return false;
+    flow::EventList decoded;
+    decoded.add(batch);
+    for (std::size_t index = 0; index < decoded.size(); ++index) visit(decoded[index].publication);
+    return true;
+  }
+
  private:
   /// Version 0.1.0 stored each event as a varint length and a publication.
   void append_events_of_format_4(Offset offset, flow::EventWriter& to) const {

@@ -1,0 +1,229 @@
+#include "core/edge/changes/stream_queries.h"
+
+#include "core/edge/sessions/metrics.h"
+#include "core/edge/sessions/settings.h"
+
+namespace weir {
+namespace {
+
+constexpr std::ptrdiff_t kMostTasksOfATenant = 32;
+constexpr std::int64_t kWorkOfRowsInATurn = 500'000, kWorkOfARow = 200;
+/// Rows are checked on the broker's loop, and a check cannot be interrupted.
+constexpr Work kMostWorkOfARow = 1'000'000;
+/// Beyond this, a request asks for every value.
+constexpr std::size_t kMostBytesOfTerms = 2 << 20;
+/// A client that leaves its rows unread for this long gives up its place, if another wants that.
+constexpr Duration kPatienceWithAReader = 5s;
+
+const Error kStartIsGone{Code::data_lost, "the start of the replay is no longer kept; see the setting `keep`"};
+
+bool wants_a_snapshot(const Change& change) { return change.wants_snapshot && change.needs_compiling(); }
+
+}  // namespace
+
+StreamQueries::StreamQueries(FlowTable& flows, Network& network, SessionRegistry& sessions, Dispatcher& dispatcher,
+                             Checkpoints& checkpoints, Wake wake)
+    : flows_(flows),
+      network_(network),
+      sessions_(sessions),
+      dispatcher_(dispatcher),
+      checkpoints_(checkpoints),
+      wake_(std::move(wake)) {}
+
+bool StreamQueries::has_place_for(const Account* account) const {
+  return std::ranges::count_if(tasks_, [&](const Task& task) { return task.session->account == account; }) <
+         kMostTasksOfATenant;
+}
+
+std::size_t StreamQueries::openable(Session& session, std::size_t most, flow::FenceNumber passed) {
+  const auto& pending = session.changes().pending;
+  std::size_t without_queries = 0;
+  if (starts_replay(session, session.changes().answered)) {
+    if (most < session.options.replayed_changes) return 0;
+    most = session.options.replayed_changes;
+    const Change& last = *pending[most - 1];
+    if (last.fence > passed || !dispatcher_.filters().is_indexed(last.index_ticket)) return 0;
+  } else {
+    while (without_queries < most && !wants_a_snapshot(*pending[without_queries])) ++without_queries;
+    // The streams soon forget the values that a session which is behind would need.
+    if (without_queries == most || session.state != Session::State::live) return without_queries;
+  }
+  if (has_place_for(session.account)) return most;
+  if (all_waiting_.insert(&session).second) waiting_[tenant_of(session.account)].push_back(&session);
+  return without_queries;
+}
+
+bool StreamQueries::begin(Session& session, const OffsetVector& at) {
+  const Session::Changes& changes = session.changes();
+  const bool is_replay = starts_replay(session, changes.answered);
+  std::vector<Snapshot> snapshots;
+  for (std::size_t index = 0; index < session.batch_size(); ++index) {
+    Change& change = *changes.pending[index];
+    if (change.wants_leaves) dispatcher_.writer().divert(session);
+    if (wants_a_snapshot(change))
+      snapshots.push_back({changes.answered + 1 + index, std::move(change.snapshot_filter)});
+  }
+  if (!is_replay && snapshots.empty()) return false;
+  if (is_replay && (session.batch_size() < session.options.replayed_changes || !snapshots.empty())) {
+    sessions_.end(session, {Code::invalid_request, snapshots.empty() ? "the filters of a replay are too large"
+                                                                     : "a replay cannot begin with a snapshot"});
+    return true;
+  }
+  dispatcher_.writer().divert(session);
+  Task& task = tasks_.emplace_back(Task{&session, at, std::move(snapshots)});
+  const Filter everything = Filter::everything();
+  for (const Snapshot& snapshot : task.snapshots) {
+    const Bytes terms = snapshot.filter.encoded_terms();
+    encode(task.terms, task.terms.size() + terms.size() <= kMostBytesOfTerms ? terms : everything.encoded_terms());
+  }
+  task.is_seeking_id = is_replay && !session.options.from_publisher.empty();
+  task.start_time = task.is_seeking_id ? 0 : session.options.from_time;
+  task.start = *at;
+  task.had_room_at = flows_.context.clock.now;
+  ask_every_stream(task);
+  return true;
+}
+
+void StreamQueries::ask_every_stream(Task& task) {
+  const Session::Options& options = task.session->options;
+  const Bytes publisher = task.is_seeking_id ? Bytes(options.from_publisher) : Bytes();
+  task.queries.clear();
+  for (flow::Stream stream = 0; stream < task.at->size(); ++stream) {
+    const Offset at = (*task.at)[stream];
+    Query::Request request = flow::ReadValues{0, stream, at, task.terms.view()};
+    if (task.snapshots.empty())
+      request = flow::FindStart{0, stream, at, task.start_time, publisher, options.from_number};
+    task.queries.emplace_back(std::make_unique<Query>(flows_, request))->front();
+  }
+}
+
+/// No event tells us when a client has read, so it is polled.
+bool StreamQueries::client_has_room(Task& task) {
+  Context& context = flows_.context;
+  const std::size_t most_unread =
+      std::min(4 * context.settings[setting::chunk_bytes], context.settings[setting::client_backlog_bytes] / 4);
+  if (task.snapshots.empty() || network_.backlog(task.session->connection->id) <= most_unread) {
+    task.had_room_at = context.clock.now;
+    return true;
+  }
+  context.clock.wake_at(context.clock.now + 1ms + std::min<Duration>(context.clock.now - task.had_room_at, 20ms));
+  return false;
+}
+
+bool StreamQueries::advance(Task& task, std::int64_t& budget) {
+  Session& session = *task.session;
+  if (!session.is_active()) return false;
+  for (flow::Stream stream = 0; stream < task.queries.size(); ++stream) {
+    std::unique_ptr<Query>& query = task.queries[stream];
+    while (query && budget > 0 && client_has_room(task)) {
+      Query::Page* page = query->front();
+      if (query->has_failed() || (page && page->answer.is_too_old)) {
+        if (task.snapshots.empty()) {
+          sessions_.end(session, kStartIsGone);
+        } else {
+          flows_.context.telemetry.notice("snapshot_restarted", session.name);
+          sessions_.redirect(session);
+        }
+        return false;
+      }
+      if (!page) break;
+      take_rows(task, *page, budget);
+      if (!page->rows.empty()) break;
+      if (task.is_seeking_id)
+        task.start_time = std::max(task.start_time, page->answer.time);
+      else if (task.snapshots.empty())
+        task.start[stream] = std::min(task.start[stream], page->answer.start);
+      query->pop();
+      if (query->is_done()) query.reset();
+    }
+  }
+  if (flows_.context.clock.now - task.had_room_at > kPatienceWithAReader &&
+      waiting_.contains(tenant_of(session.account))) {
+    sessions_.redirect(session);
+    return false;
+  }
+  if (std::ranges::any_of(task.queries, [](const auto& query) { return query != nullptr; })) return true;
+  if (!task.is_seeking_id || task.start_time == 0) {
+    finish(task);
+    return false;
+  }
+  task.is_seeking_id = false;
+  ask_every_stream(task);
+  return true;
+}
+
+void StreamQueries::take_rows(Task& task, Query::Page& page, std::int64_t& budget) {
+  const Session& session = *task.session;
+  if (page.answer.may_lack_values)
+    for (Snapshot& snapshot : task.snapshots)
+      mark_incomplete(
+          task, snapshot,
+          {Code::data_lost, "a stream has been started afresh, and lacks the keys that have not been published since"});
+  Reader in(page.rows.view());
+  while (!in.empty() && budget > 0) {
+    const std::uint64_t index = in.varint();
+    const wire::Publication row = wire::Publication::read(in.sized_bytes());
+    if (index >= task.snapshots.size() || row.publisher.empty()) {
+      for (Snapshot& snapshot : task.snapshots)
+        mark_incomplete(task, snapshot, {Code::protocol_error, "a stream sent a malformed value"});
+      continue;
+    }
+    Snapshot& snapshot = task.snapshots[index];
+    const Footprint footprint = snapshot.filter.footprint();
+    const Work work =
+        footprint.work_to_check(footprint.scans_strings() ? snapshot.filter.longest_string_searched(row.event) : 0);
+    budget -= kWorkOfARow + std::min(work, kMostWorkOfARow) + row.event.size() / 4;
+    if (work > kMostWorkOfARow) {
+      // Whether it was too costly must not tell the tenant anything of a value that it is not entitled to.
+      if (!session.account || session.account->entitlement.accepts(row.event))
+        mark_incomplete(task, snapshot, {Code::quota_exceeded, "the filter takes too much work for a snapshot"});
+      continue;
+    }
+    if (!snapshot.filter.accepts(row.event)) continue;
+    wire::write(network_.output(session.connection->id),
+                wire::SnapshotRow{session.channel, snapshot.change, row.publisher, row.number, row.event});
+    ++flows_.context.telemetry.counters[metric::snapshot_rows];
+    if (session.account) session.account->delivered.bytes += row.size();
+  }
+  page.rows.consume(page.rows.size() - in.rest().size());
+}
+
+void StreamQueries::mark_incomplete(const Task& task, Snapshot& snapshot, const Error& why) {
+  if (std::exchange(snapshot.is_incomplete, true)) return;
+  wire::write(network_.output(task.session->connection->id),
+              wire::SnapshotIncomplete{task.session->channel, snapshot.change, why.code, why.message});
+}
+
+void StreamQueries::finish(Task& task) {
+  Session& session = *task.session;
+  if (task.is_seeking_id)
+    return sessions_.end(session, {Code::data_lost, "no event with that ID is kept; see the setting `keep`"});
+  checkpoints_.add(session, CheckpointItem::Kind::change_batch,
+                   task.snapshots.empty() ? offset_vector_at(std::move(task.start)) : task.at);
+  checkpoints_.insist(*session.connection);
+}
+
+void StreamQueries::work() {
+  TurnClock& clock = flows_.context.clock;
+  std::int64_t budget = kWorkOfRowsInATurn;
+  for (std::size_t left = tasks_.size(); left > 0 && budget > 0; --left) {
+    if (advance(tasks_.front(), budget))
+      tasks_.splice(tasks_.end(), tasks_, tasks_.begin());
+    else
+      tasks_.pop_front();
+  }
+  if (budget <= 0) clock.wake_at(clock.now);
+  // One is woken in each turn, since it takes its place only in the next.
+  for (auto next = waiting_.begin(); next != waiting_.end();) {
+    std::deque<SessionRef>& sessions = next->second;
+    if (has_place_for(sessions.front()->account)) {
+      all_waiting_.erase(sessions.front().get());
+      if (sessions.front()->is_active()) wake_(*sessions.front());
+      sessions.pop_front();
+      clock.wake_at(clock.now);
+    }
+    next = sessions.empty() ? waiting_.erase(next) : std::next(next);
+  }
+}
+
+}  // namespace weir

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <list>
+
+#include "core/edge/delivery/checkpoints.h"
+#include "core/flow/query.h"
+#include "protocol/source.h"
+
+namespace weir {
+
+/// Asks the streams for what an open change batch needs, before its checkpoint is sent. The ChangePipeline owns it. All
+/// the session's events beyond the batch's offsets are held meanwhile.
+///
+/// For a change that wants a *snapshot*, it sends the client the last values as of those offsets. The confirmation of
+/// the checkpoint then proves that the client has them all, so nothing about a snapshot is logged. If a stream fails,
+/// the session is redirected, and its client sends the change again. tests/model/snapshot.pml checks this.
+///
+/// For the first batch of a session that is to *replay* the past, it finds where that starts in each stream. The batch
+/// is logged with those offsets. The session is then opened again, and catches up like any that has been away.
+class StreamQueries {
+ public:
+  using Wake = std::function<void(Session&)>;
+
+  StreamQueries(FlowTable& flows, Network& network, SessionRegistry& sessions, Dispatcher& dispatcher,
+                Checkpoints& checkpoints, Wake wake);
+
+  /// How many of the first `most` changes may be opened now that the fence has `passed`. If a change has to wait for
+  /// other sessions' queries, the session is woken later.
+  std::size_t openable(Session& session, std::size_t most, flow::FenceNumber passed);
+  /// Call it for a batch that has just been opened. If it returns true, it will add the batch's checkpoint item.
+  bool begin(Session& session, const OffsetVector& at);
+  /// Call it between rounds.
+  void work();
+
+  /// Whether the batch that follows so many answers is the one that takes effect in the past.
+  static bool starts_replay(const Session& session, std::uint64_t answered) {
+    return answered == 0 && session.options.replayed_changes > 0;
+  }
+
+ private:
+  struct Snapshot {
+    std::uint64_t change;
+    Filter filter;
+    bool is_incomplete = false;
+  };
+  /// One session's batch.
+  struct Task {
+    SessionRef session;
+    OffsetVector at;
+    std::vector<Snapshot> snapshots;  ///< If there are none, it is for a replay.
+    Buffer terms;
+    wire::EventTime start_time = 0;
+    bool is_seeking_id = false;
+    Offsets start;
+    std::vector<std::unique_ptr<Query>> queries;  ///< By stream. Each is null once it is done.
+    Instant had_room_at;
+  };
+
+  bool has_place_for(const Account* account) const;
+  void ask_every_stream(Task& task);
+  /// Returns false once the task is over.
+  bool advance(Task& task, std::int64_t& budget);
+  bool client_has_room(Task& task);
+  void take_rows(Task& task, Query::Page& page, std::int64_t& budget);
+  void mark_incomplete(const Task& task, Snapshot& snapshot, const Error& why);
+  void finish(Task& task);
+
+  FlowTable& flows_;
+  Network& network_;
+  SessionRegistry& sessions_;
+  Dispatcher& dispatcher_;
+  Checkpoints& checkpoints_;
+  const Wake wake_;
+  std::list<Task> tasks_;  ///< The first has the next turn.
+  /// By tenant, the sessions that wait for a place among the tasks.
+  std::map<std::string, std::deque<SessionRef>> waiting_;
+  std::set<const Session*> all_waiting_;
+};
+
+}  // namespace weir

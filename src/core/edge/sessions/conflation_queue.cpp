@@ -1,0 +1,45 @@
+#include "core/edge/sessions/conflation_queue.h"
+
+#include "protocol/event_key.h"
+
+namespace weir {
+namespace {
+
+std::size_t bytes_of_update(const Update& update) {
+  return 2 * sizeof update + update.source.size() + update.event.size() + update.ids.capacity() * sizeof update.ids[0];
+}
+
+/// Takes from an earlier update of the same key what the later one makes obsolete. Returns true if nothing is left.
+bool supersede(Update& earlier, const Update& later) {
+  if (!earlier.is_leave) return !later.is_leave || std::ranges::includes(later.ids, earlier.ids);
+  std::erase_if(earlier.ids, [&](wire::SubscriptionId id) { return std::ranges::binary_search(later.ids, id); });
+  return earlier.ids.empty();
+}
+
+}  // namespace
+
+void ConflationQueue::push(Update update) {
+  const auto latest = updates_.insert(updates_.end(), std::move(update));
+  bytes_ += bytes_of_update(*latest);
+  const wire::Source source(latest->source);
+  if (source.kind() == wire::Source::Kind::unkeyed) return;
+  wire::write_key(key_, Bytes(latest->event), source.key_positions());
+  key_.append(source.name()) += static_cast<char>(source.name().size());
+  auto& of_key = by_key_[key_];
+  std::erase_if(of_key, [&](std::list<Update>::iterator earlier) {
+    if (!supersede(*earlier, *latest)) return false;
+    bytes_ -= bytes_of_update(*earlier);
+    updates_.erase(earlier);
+    return true;
+  });
+  of_key.push_back(latest);
+}
+
+std::list<Update> ConflationQueue::take_all() {
+  by_key_.clear();
+  by_key_.rehash(0);
+  bytes_ = 0;
+  return std::exchange(updates_, {});
+}
+
+}  // namespace weir

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <list>
+
+#include "base/keyed_hash.h"
+#include "protocol/client_messages.h"
+
+namespace weir {
+
+/// One event, or one notice of a leave, on its way to one session.
+struct Update {
+  bool is_leave = false;
+  std::string source;
+  std::uint64_t number = 0;
+  std::string event;                      ///< For a leave, the value that was replaced.
+  std::vector<wire::SubscriptionId> ids;  ///< Ascending.
+};
+
+/// The updates that a conflating session has yet to be sent, without those that later ones have made obsolete. They
+/// stay in their order, because a client drops any that comes after a later one of its publisher.
+class ConflationQueue {
+ public:
+  bool empty() const { return updates_.empty(); }
+  std::size_t bytes() const { return bytes_; }
+  void push(Update update);
+  std::list<Update> take_all();
+
+ private:
+  std::list<Update> updates_;
+  /// By publisher and key. Each has at most one event, and at most one leave for each subscription.
+  boost::unordered_flat_map<std::string, std::vector<std::list<Update>::iterator>, KeyedHash> by_key_;
+  std::size_t bytes_ = 0;
+  std::string key_;
+};
+
+}  // namespace weir

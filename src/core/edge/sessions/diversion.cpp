@@ -1,0 +1,91 @@
+#include "core/edge/sessions/diversion.h"
+
+#include "base/check.h"
+#include "protocol/delta_encoding.h"
+#include "protocol/event_key.h"
+
+namespace weir {
+
+void Diversion::set_leaves(wire::SubscriptionId id, bool are_wanted) {
+  if (are_wanted)
+    wanting_leaves_.insert(id);
+  else
+    wanting_leaves_.erase(id);
+}
+
+void Diversion::take(Bytes frames, Buffer& out) {
+  std::string joined;
+  for (Bytes frame; wire::split_frame(frames, frame, frames.size()) == wire::Split::frame;) {
+    std::uint64_t bytes_to_follow = 0;
+    const bool is_part = wire::dispatch<wire::Part>(frame, [&](const wire::Part& part) {
+      joined += part.bytes;
+      bytes_to_follow = part.bytes_to_follow;
+    });
+    if (bytes_to_follow > 0) continue;
+    Reader in((is_part ? Bytes(joined) : frame).substr(1));
+    wire::DeltaDecoder event;
+    const bool is_readable = event.read_next(in) && in.varint() == channel_;
+    WEIR_CHECK(is_readable);
+    Update update{.source = std::string(event.publisher), .number = event.number};
+    update.event.reserve(event.shape.size() + event.values.size());
+    update.event.append(event.shape).append(event.values);
+    decode(in, update.ids);
+    take(std::move(update), out);
+    joined.clear();
+  }
+  reservation_ = MemoryReservation(tenants_bytes_, queue_.bytes());
+}
+
+void Diversion::take(Update update, Buffer& out) {
+  const wire::Source source(update.source);
+  if (source.kind() == wire::Source::Kind::value && !wanting_leaves_.empty()) {
+    last_value_.source = source.name();
+    last_value_.number = update.number;
+    last_value_.ids = update.ids;
+  } else if (source.kind() == wire::Source::Kind::replaced) {
+    const bool has_new_value = last_value_.number == update.number && last_value_.source == source.name();
+    std::erase_if(update.ids, [&](wire::SubscriptionId id) {
+      return (has_new_value && std::ranges::binary_search(last_value_.ids, id)) || !wanting_leaves_.contains(id);
+    });
+    if (update.ids.empty()) return;
+    update.is_leave = true;
+  }
+  if (conflate_ == 0s) return write(update, out);
+  if (!is_repeat(update)) queue_.push(std::move(update));
+}
+
+/// A session that falls behind is replayed some events that it has had. Those must not replace later ones.
+bool Diversion::is_repeat(const Update& update) {
+  auto& last = last_queued_[{std::string(wire::Source(update.source).name()), wire::series_of(update.number)}];
+  const std::pair position(update.number, update.is_leave);
+  if (position <= last) return true;
+  last = position;
+  return false;
+}
+
+void Diversion::write(const Update& update, Buffer& out) const {
+  if (update.is_leave) {
+    const Event key = wire::key_alone(Bytes(update.event), wire::Source(update.source).key_positions());
+    return wire::write(out, wire::Left{channel_, update.source, update.number, key.bytes(), update.ids});
+  }
+  const std::size_t start = wire::begin_frame(out, wire::ClientType::deliveries);
+  wire::DeltaEncoder::write_alone(out, {update.source, update.number, update.event});
+  out.append_varint(channel_);
+  encode(out, update.ids);
+  out.append_varint(0);
+  wire::end_frame(out, start, wire::ClientType::deliveries);
+}
+
+void Diversion::flush(Buffer& out, Instant now, OffsetVector reached) {
+  if (!queue_.empty()) next_flush_ = now + conflate_;
+  for (const Update& update : queue_.take_all()) write(update, out);
+  reservation_ = {};
+  flushed_ = std::move(reached);
+}
+
+OffsetVector Diversion::take_confirmable(OffsetVector reached) {
+  OffsetVector flushed = std::exchange(flushed_, nullptr);
+  return queue_.empty() ? reached : flushed;
+}
+
+}  // namespace weir

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "base/time.h"
+#include "core/edge/sessions/conflation_queue.h"
+#include "core/edge/sessions/offset_vector.h"
+#include "core/tenant/memory_reservation.h"
+
+namespace weir {
+
+/// The last step for the deliveries of a session that is told of leaves, or conflates. Rounds do not write to such a
+/// session's connection, but *divert* its matches here, in order. The Session owns it.
+///
+/// A leave is a subscription that accepted the value which an event replaced, and does not accept the event
+/// (protocol/source.h). tests/model/leaves.pml checks that, together with conflation and failover.
+class Diversion {
+ public:
+  /// `conflate` is zero if the session does not. What is queued is added to `tenants_bytes`.
+  Diversion(wire::Channel channel, Duration conflate, std::uint64_t& tenants_bytes)
+      : channel_(channel), conflate_(conflate), tenants_bytes_(tenants_bytes) {}
+
+  void set_leaves(wire::SubscriptionId id, bool are_wanted);
+  bool is_needed() const { return conflate_ > 0s || !wanting_leaves_.empty(); }
+
+  /// Takes frames of deliveries, each with one event for this session alone. Writes what need not wait.
+  void take(Bytes frames, Buffer& out);
+
+  std::size_t queued_bytes() const { return queue_.bytes(); }
+  /// When what is queued may be sent.
+  Instant next_flush() const { return next_flush_; }
+  /// `reached`, if it is known, is how far the session has then been sent its events.
+  void flush(Buffer& out, Instant now, OffsetVector reached);
+  /// The offsets for a routine checkpoint, which must not pass a queued event. Null if there are no new ones.
+  OffsetVector take_confirmable(OffsetVector reached);
+
+ private:
+  void take(Update update, Buffer& out);
+  bool is_repeat(const Update& update);
+  void write(const Update& update, Buffer& out) const;
+
+  const wire::Channel channel_;
+  const Duration conflate_;
+  std::uint64_t& tenants_bytes_;
+  std::set<wire::SubscriptionId> wanting_leaves_;
+  Update last_value_;  ///< Without its event.
+
+  ConflationQueue queue_;
+  MemoryReservation reservation_;
+  /// For each publisher and series, the number of the last update that was queued, and whether that was a leave.
+  std::map<std::pair<std::string, std::uint16_t>, std::pair<std::uint64_t, bool>> last_queued_;
+  Instant next_flush_;
+  OffsetVector flushed_;
+};
+
+}  // namespace weir

@@ -1,0 +1,88 @@
+#include "core/transit/stream/key_writer.h"
+
+#include "core/transit/stream/settings.h"
+
+namespace weir {
+
+Result<KeyWriter::Key> KeyWriter::key_for(const wire::Open& open) const {
+  const PublisherTable::Publisher* known = table_.find(open.name);
+  if (open.key.empty()) return Key{known ? known->key : ""};
+  if (known && known->key != open.key && table_.last_values().tables().contains(open.name))
+    return Error{Code::invalid_request, "this name's key is '" + known->key + "'; use another name for another key"};
+  return Key{std::string(open.key), /*is_required=*/true};
+}
+
+Error KeyWriter::read(const wire::Publication& event, const Key& key) {
+  using enum wire::Source::Kind;
+  event_ = event;
+  kind_ = unkeyed;
+  if (Error error = wire::find_key(event.event, key.attributes, positions_); error.code != Code::ok) {
+    positions_.clear();
+    return key.is_required ? error : Error{};
+  }
+  wire::write_key(key_, event.event, positions_);
+  if (key_.size() > wire::kMaxKeyBytes) return {Code::invalid_event, "the event's key is longer than about 1 KB"};
+  kind_ = wire::is_deletion(event.event) ? deletion : value;
+  name_and_key_.assign(event.publisher).append(1, ' ').append(key_);
+  const auto found = unapplied_.find(name_and_key_);
+  replaced_ = found != unapplied_.end() ? found->second : table_.last_values().find(event.publisher, key_);
+  return {};
+}
+
+std::int64_t KeyWriter::growth() const {
+  if (kind_ != wire::Source::Kind::value) return 0;
+  const std::size_t trailer_bytes = positions_.size() + sizeof(wire::EventTime) + 1;
+  return LastValues::bytes_of(key_, event_.size() + trailer_bytes) - LastValues::bytes_of(key_, replaced_.size());
+}
+
+std::uint64_t KeyWriter::bytes_of_tenant(Bytes tenant) const {
+  if (applied_bytes_.empty())
+    for (const auto& [name, values] : table_.last_values().tables())
+      if (const PublisherTable::Publisher* known = table_.find(name)) applied_bytes_[known->tenant] += values.bytes;
+  const auto found = applied_bytes_.find(tenant);
+  return found == applied_bytes_.end() ? 0 : found->second;
+}
+
+Error KeyWriter::check_room() const {
+  if (growth() <= 0) return {};
+  std::uint64_t limit = context_.settings[setting::last_value_bytes];
+  if (const std::uint64_t memory = context_.settings[setting::memory_limit]) limit = std::min(limit, memory / 4);
+  // The values of known keys vary a little in size, and should not be refused because new keys have filled the table.
+  if (!replaced_.empty()) limit += limit / 8;
+  const std::uint64_t more = unapplied_growth_ + growth();
+  std::uint64_t needed = table_.last_values().bytes() + more;
+  // A tenant must leave as much free as it has itself, so that none can keep the others out.
+  if (context_.tenants.is_secure() && 2 * needed > limit)
+    needed += bytes_of_tenant(table_.find(event_.publisher)->tenant) + more;
+  if (needed <= limit) return {};
+  return {Code::quota_exceeded, "the stream's table of keys is full; delete keys, or raise `last_value_bytes`"};
+}
+
+std::span<const wire::Publication> KeyWriter::take(wire::EventTime time) {
+  using enum wire::Source::Kind;
+  taken_[0] = {wire::Source::write(sources_[0], event_.publisher, time, kind_, positions_), event_.number,
+               event_.event};
+  if (kind_ == unkeyed) return {taken_, 1};
+  unapplied_growth_ += std::max<std::int64_t>(growth(), 0);
+  stored_.clear();
+  if (kind_ == value) taken_[0].write(stored_);
+  unapplied_[name_and_key_] = stored_.view();
+  if (replaced_.empty()) return {taken_, 1};
+
+  const wire::Publication old = wire::Publication::read(replaced_);
+  const Bytes attributes = old.event.substr(0, old.event.size() - EventView(old.event).payload().size());
+  if (kind_ == value && event_.event.starts_with(attributes)) return {taken_, 1};  // No filter can tell them apart.
+  const Bytes old_positions = wire::Source(old.publisher).key_positions();
+  taken_[1] = {wire::Source::write(sources_[1], event_.publisher, time, replaced, old_positions), event_.number,
+               attributes};
+  return taken_;
+}
+
+void KeyWriter::on_applied() {
+  applied_bytes_.clear();
+  if (unapplied_.empty()) return;
+  unapplied_.clear();
+  unapplied_growth_ = 0;
+}
+
+}  // namespace weir

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <span>
+
+#include "base/keyed_hash.h"
+#include "core/cluster/context.h"
+#include "core/transit/stream/publisher_table.h"
+
+namespace weir {
+
+/// Works out what a stream's log is to hold for each event of a publisher that has a key: the event with its key
+/// marked, and the value that it replaces. It also keeps the last values within their limit. A StreamWriter owns it,
+/// and calls read(), check_room() and take() for each such event, in that order.
+class KeyWriter {
+ public:
+  /// What a publisher's channel knows of its key.
+  struct Key {
+    std::string attributes;
+    /// The process gave the key itself. Otherwise it has that of its name, and may publish events without it.
+    bool is_required = false;
+  };
+
+  KeyWriter(const Context& context, const PublisherTable& table) : context_(context), table_(table) {}
+
+  /// The key of a process that opens the name. Everything that was taken must have been appended.
+  Result<Key> key_for(const wire::Open& open) const;
+
+  /// The bytes must last until take() has been called.
+  Error read(const wire::Publication& event, const Key& key);
+  /// Fails with `quota_exceeded`.
+  Error check_room() const;
+  /// Returns what to add to the entry. It is valid until the next call.
+  std::span<const wire::Publication> take(wire::EventTime time);
+  /// Everything that was taken has now been applied to the table.
+  void on_applied();
+
+ private:
+  std::int64_t growth() const;
+  std::uint64_t bytes_of_tenant(Bytes tenant) const;
+
+  const Context& context_;
+  const PublisherTable& table_;
+  /// Values that the table has yet to be given, by name and key. They are as in LastValues::Value.
+  boost::unordered_flat_map<std::string, std::string, KeyedHash> unapplied_;
+  std::uint64_t unapplied_growth_ = 0;
+  mutable std::map<std::string, std::uint64_t, std::less<>> applied_bytes_;  ///< A cache, by tenant.
+
+  // The event that was last read.
+  wire::Publication event_;
+  wire::Source::Kind kind_{};
+  std::string positions_, key_, name_and_key_, replaced_;
+
+  std::string sources_[2];
+  wire::Publication taken_[2];
+  Buffer stored_;
+};
+
+}  // namespace weir

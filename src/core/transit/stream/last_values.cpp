@@ -1,0 +1,108 @@
+#include "core/transit/stream/last_values.h"
+
+#include "base/check.h"
+#include "base/time.h"
+
+namespace weir {
+namespace {
+
+/// An edge asks for values as of an offset that is a few round trips old.
+constexpr wire::EventTime kHistoryTime = 2s / 1ns;
+constexpr std::uint64_t kMostHistoryBytes = 64 << 20, kMostPinnedHistoryBytes = 256 << 20;
+/// So much is kept however old it is, which lets an edge that lags read a quiet stream.
+constexpr std::uint64_t kLeastHistoryBytes = 64 << 10;
+
+void note_first_attribute(LastValues::Table& table, EventView event, Bytes positions) {
+  int position = -1;
+  for (auto at = event.begin_values(); at != event.end() && !positions.empty(); ++at) {
+    position += !at.is_second_value();
+    if (position > static_cast<std::uint8_t>(positions.front())) return;
+    if (position < static_cast<std::uint8_t>(positions.front())) continue;
+    if (table.first_attribute.empty()) table.first_attribute = at.name();
+    table.has_untyped |= at.is_second_value();
+  }
+}
+
+}  // namespace
+
+Bytes LastValues::find(Bytes publisher, Bytes key) const {
+  const auto table = tables_.find(publisher);
+  if (table == tables_.end()) return {};
+  const auto found = table->second.values.find(key);
+  return found == table->second.values.end() ? Bytes() : found->second.stored;
+}
+
+Bytes LastValues::stored_at(const Value& value, Offset offset) const {
+  WEIR_CHECK(can_read_at(offset));
+  const Value* then = &value;
+  while (then->offset > offset) then = &history_.at(then->previous - first_in_history_).value;
+  return then->stored;
+}
+
+LastValues::Value LastValues::put(const wire::Publication& event, Offset offset, std::uint64_t previous) {
+  const wire::Source source(event.publisher);
+  auto found = tables_.find(source.name());
+  if (found == tables_.end()) found = tables_.try_emplace(std::string(source.name())).first;
+  Table& table = found->second;
+  note_first_attribute(table, event.event, source.key_positions());
+  wire::write_key(key_, event.event, source.key_positions());
+  stored_.clear();
+  if (source.kind() == wire::Source::Kind::value) event.write(stored_);
+  Value old = std::exchange(table.values[key_], {offset, previous, std::string(stored_.view())});
+  const std::uint64_t growth = bytes_of(key_, stored_.size()) - bytes_of(key_, old.stored.size());
+  table.bytes += growth;
+  bytes_ += growth;
+  return old;
+}
+
+void LastValues::apply(Offset offset, const wire::Publication& event) {
+  const wire::Source source(event.publisher);
+  const bool is_deletion = source.kind() == wire::Source::Kind::deletion;
+  changed_at_ = offset;
+  history_.push_back({put(event, offset, first_in_history_ + history_.size()), offset, time_, is_deletion});
+  history_bytes_ += sizeof(Replaced) + history_.back().value.stored.size();
+  if (!is_deletion) return;
+  deletions_.push_back({std::string(source.name()), key_});
+  history_bytes_ += 2 * bytes_of(key_, 1);
+}
+
+void LastValues::restore(const wire::Publication& event) {
+  const wire::Source source(event.publisher);
+  put(event, 0, 0);
+  if (source.kind() != wire::Source::Kind::value) erase_if_deleted_at(0, source.name(), key_);
+}
+
+void LastValues::advance_to(wire::EventTime time) {
+  time_ = time;
+  for (; !history_.empty(); history_.pop_front()) {
+    const Replaced& oldest = history_.front();
+    const bool is_needed = oldest.replaced_at > pinned_, is_recent = oldest.time > time - kHistoryTime;
+    if (history_bytes_ <= (is_needed ? kMostPinnedHistoryBytes : is_recent ? kMostHistoryBytes : kLeastHistoryBytes))
+      return;
+    ++first_in_history_;
+    forgotten_ = oldest.replaced_at;
+    history_bytes_ -= sizeof(Replaced) + oldest.value.stored.size();
+    if (!oldest.was_deleted) continue;
+    erase_if_deleted_at(oldest.replaced_at, deletions_.front().publisher, deletions_.front().key);
+    history_bytes_ -= 2 * bytes_of(deletions_.front().key, 1);
+    deletions_.pop_front();
+  }
+}
+
+void LastValues::erase_if_deleted_at(Offset offset, Bytes publisher, Bytes key) {
+  const auto table = tables_.find(publisher);
+  if (table == tables_.end()) return;
+  auto& values = table->second.values;
+  const auto found = values.find(key);
+  if (found != values.end() && found->second.stored.empty() && found->second.offset == offset) values.erase(found);
+  if (values.empty()) tables_.erase(table);
+}
+
+void LastValues::drop(Bytes publisher) {
+  const auto table = tables_.find(publisher);
+  if (table == tables_.end()) return;
+  bytes_ -= table->second.bytes;
+  tables_.erase(table);
+}
+
+}  // namespace weir

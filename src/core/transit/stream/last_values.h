@@ -1,0 +1,89 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "base/offset.h"
+#include "protocol/event_key.h"
+
+namespace weir {
+
+/// The last event for each key of each of a stream's publishers. It is part of the stream's state machine, so it is
+/// changed only by the log's entries, and both copies agree.
+///
+/// A snapshot is read as of an offset that the log has already passed. So a value that is replaced stays in a *history*
+/// for a few seconds, or for as long as a reader has pinned it. That is in memory only, and has a limit.
+class LastValues {
+ public:
+  struct Value {
+    Offset offset = 0;
+    std::uint64_t previous = 0;  ///< The number in the history of the value that it replaced, or zero.
+    std::string stored;          ///< An encoded wire::Publication. It is empty if the key was deleted.
+  };
+  /// One publisher's values.
+  struct Table {
+    std::map<std::string, Value, std::less<>> values;  ///< By wire::write_key().
+    std::string first_attribute;                       ///< Of the key.
+    bool has_untyped = false;  ///< That attribute has been text which also reads as a number or a boolean.
+    std::uint64_t bytes = 0;
+  };
+  using Tables = std::map<std::string, Table, std::less<>>;
+
+  /// What a value counts for.
+  static std::uint64_t bytes_of(Bytes key, std::size_t stored_bytes) {
+    constexpr std::size_t kOverhead = 144;
+    return stored_bytes == 0 ? 0 : kOverhead + key.size() + stored_bytes;
+  }
+
+  const Tables& tables() const { return tables_; }
+  std::uint64_t bytes() const { return bytes_; }
+  /// The key's present `stored`, which is empty if it has none.
+  Bytes find(Bytes publisher, Bytes key) const;
+  /// The offset of the latest entry that changed a value.
+  Offset changed_at() const { return changed_at_; }
+
+  bool can_read_at(Offset offset) const { return offset >= forgotten_; }
+  /// What the value's key had stored at an offset that can be read.
+  Bytes stored_at(const Value& value, Offset offset) const;
+  /// Asks that this offset stay readable until the next call. It is not part of the replicated state.
+  void pin(Offset offset) const { pinned_ = offset; }
+  static constexpr Offset kNoPin = ~Offset{0};
+
+  /// Takes an event whose source is of the kind `value` or `deletion`.
+  void apply(Offset offset, const wire::Publication& event);
+  /// The same from a snapshot of the stream, which has no history.
+  void restore(const wire::Publication& event);
+  void restore_changed_at(Offset offset) { forgotten_ = changed_at_ = offset; }
+  /// Lets go of old history. The time is that of the entry which is about to be applied.
+  void advance_to(wire::EventTime time);
+  void drop(Bytes publisher);
+
+ private:
+  struct Replaced {
+    Value value;
+    Offset replaced_at;
+    wire::EventTime time;
+    bool was_deleted;  ///< It then has an entry in `deletions_`.
+  };
+  struct Deletion {
+    std::string publisher, key;
+  };
+
+  /// Gives the key, which is left in `key_`, its new value. Returns the old one.
+  Value put(const wire::Publication& event, Offset offset, std::uint64_t previous);
+  void erase_if_deleted_at(Offset offset, Bytes publisher, Bytes key);
+
+  Tables tables_;
+  std::uint64_t bytes_ = 0;
+  Offset changed_at_ = 0, forgotten_ = 0;
+  mutable Offset pinned_ = kNoPin;
+  wire::EventTime time_ = 0;
+  std::deque<Replaced> history_;
+  std::uint64_t first_in_history_ = 1, history_bytes_ = 0;
+  std::deque<Deletion> deletions_;
+  std::string key_;
+  Buffer stored_;
+};
+
+}  // namespace weir

@@ -1,0 +1,171 @@
+#include "core/transit/stream/query_server.h"
+
+#include "core/log/settings.h"
+#include "core/transit/stream/settings.h"
+#include "core/transit/stream/stream_entry.h"
+
+namespace weir {
+namespace {
+
+constexpr std::int64_t kWorkOfQueriesInATurn = 250'000;
+
+LogSearch::Test is_older_than(wire::EventTime time) {
+  return [time](Bytes entry) -> std::optional<bool> {
+    if (StreamEntry::read(entry).events.empty()) return std::nullopt;
+    return PublisherTable::stamp_of(entry).time < time;
+  };
+}
+
+/// Sets `time` when it meets the event itself.
+LogSearch::Test is_before_event(std::string publisher, std::uint64_t number, wire::EventTime& time) {
+  return [publisher = std::move(publisher), number, &time](Bytes entry) {
+    std::optional<bool> is_before;
+    StreamEntry::read(entry).for_each_event([&](const wire::Publication& event) {
+      const wire::Source source(event.publisher);
+      if (source.name() != publisher) return;
+      is_before = event.number < number;
+      if (event.number == number) time = source.time();
+    });
+    return is_before;
+  };
+}
+
+}  // namespace
+
+QueryServer::QueryServer(Context& context, Peers& peers, Replica& replica)
+    : context_(context),
+      peers_(peers),
+      replica_(replica),
+      table_(static_cast<const PublisherTable&>(replica.state_machine())) {}
+
+QueryServer::~QueryServer() {
+  for (const Query& query : queries_) dismiss(query);
+  static_cast<const PublisherTable&>(replica_.state_machine()).last_values().pin(LastValues::kNoPin);
+}
+
+void QueryServer::dismiss(const Query& query) {
+  peers_.send(query.link, flow::FlowEnded{query.flow, replica_.id(), replica_.placement()});
+}
+
+void QueryServer::on(Link from, const flow::ReadValues& request) {
+  queries_.emplace_back(Query{from, request.flow}).scan.emplace(request.at, request.filters);
+}
+
+void QueryServer::on(Link from, const flow::FindStart& request) {
+  // A primary that has been deposed lacks entries that the edge has had.
+  if (request.through > replica_.committed()) return dismiss({from, request.flow});
+  Query& query = queries_.emplace_back(Query{from, request.flow});
+  query.is_for_an_id = !request.publisher.empty();
+  if (query.is_for_an_id) {
+    query.search.emplace(table_.find(request.publisher) ? replica_.committed() : 0,
+                         is_before_event(std::string(request.publisher), request.number, query.time));
+  } else {
+    query.time = request.time;
+    query.search.emplace(replica_.committed(), is_older_than(request.time));
+  }
+}
+
+QueryServer::Queries::iterator QueryServer::find(Link from, flow::Id flow) {
+  return std::ranges::find_if(queries_, [&](const Query& query) { return query.flow == flow && query.link == from; });
+}
+
+bool QueryServer::receive(Link from, const flow::ReplayCredit& credit) {
+  const auto query = find(from, credit.flow);
+  if (query != queries_.end()) ++query->credit;
+  return query != queries_.end();
+}
+
+bool QueryServer::receive(Link from, const flow::Detach& detach) {
+  const auto query = find(from, detach.flow);
+  if (query == queries_.end()) return false;
+  queries_.erase(query);
+  return true;
+}
+
+QueryServer::Outcome QueryServer::advance_scan(Query& query, std::int64_t& budget) {
+  // A primary that has been deposed lacks entries that the edge has had.
+  if (query.scan->at() > replica_.committed()) {
+    dismiss(query);
+    return Outcome::finished;
+  }
+  if (!table_.last_values().can_read_at(query.scan->at())) {
+    peers_.send(query.link, flow::QueryAnswer{.flow = query.flow, .is_last = true, .is_too_old = true});
+    return Outcome::finished;
+  }
+  if (query.credit == 0) return Outcome::waits;
+  const std::size_t page_bytes = context_.settings[setting::chunk_bytes] / 2;
+  const bool is_last = query.scan->run(table_.last_values(), query.rows, page_bytes, budget);
+  if (!is_last && query.rows.size() < page_bytes) return Outcome::has_more;
+  peers_.send(query.link, flow::QueryAnswer{.flow = query.flow,
+                                            .is_last = is_last,
+                                            .rows = query.rows.view(),
+                                            .may_lack_values = replica_.placement().reset_count > 0});
+  budget -= query.rows.size();
+  query.rows.clear();
+  --query.credit;
+  return is_last ? Outcome::finished : Outcome::has_more;
+}
+
+QueryServer::Outcome QueryServer::advance_search(Query& query, std::int64_t& budget) {
+  LocalLog& log = replica_.local_log();
+  const LogSearch::Progress progress = query.search->run(log, budget);
+  if (progress == LogSearch::Progress::awaits_disk) return Outcome::waits;
+  if (progress == LogSearch::Progress::out_of_budget) return Outcome::has_more;
+  flow::QueryAnswer answer{.flow = query.flow, .is_last = true, .time = query.time};
+  if (!query.is_for_an_id) {
+    // Only an older event shows that none from that time on has been trimmed.
+    answer.start = table_.latest_time() < query.time ? replica_.committed() : query.search->last_before();
+    answer.is_too_old = answer.start < log.trimmed();
+    if (!answer.is_too_old)
+      starts_[answer.start] = context_.clock.now + 10s + 4 * context_.settings[setting::watermark_interval];
+  }
+  peers_.send(query.link, answer);
+  return Outcome::finished;
+}
+
+void QueryServer::work() {
+  if (keep_search_ || context_.clock.housekeeping) find_what_to_keep();
+  if (queries_.empty()) return table_.last_values().pin(LastValues::kNoPin);
+  std::int64_t budget = kWorkOfQueriesInATurn;
+  std::size_t left = queries_.size();
+  bool has_more = false;
+  for (; left > 0 && budget > 0; --left) {
+    Query& query = queries_.front();
+    Outcome outcome = Outcome::finished;
+    if (peers_.is_alive(query.link)) outcome = query.scan ? advance_scan(query, budget) : advance_search(query, budget);
+    has_more |= outcome == Outcome::has_more;
+    if (outcome == Outcome::finished)
+      queries_.pop_front();
+    else
+      queries_.splice(queries_.end(), queries_, queries_.begin());
+  }
+  if (has_more || left > 0) context_.clock.wake_at(context_.clock.now);
+  Offset oldest = LastValues::kNoPin;
+  for (const Query& query : queries_)
+    if (query.scan) oldest = std::min(oldest, query.scan->at());
+  table_.last_values().pin(oldest);
+}
+
+/// The newest entry that is too old stays too, since it proves to a replay that no later one is missing.
+void QueryServer::find_what_to_keep() {
+  std::erase_if(starts_, [this](const auto& start) { return start.second <= context_.clock.now; });
+  const Duration keep = context_.settings[setting::keep];
+  if (!keep_search_) {
+    if (keep == 0s || context_.clock.now < next_keep_search_) return;
+    keep_search_.emplace(replica_.committed(), is_older_than((context_.read_time_of_day() - keep) / 1ns));
+  }
+  std::int64_t budget = kWorkOfQueriesInATurn / 4;
+  if (keep_search_->run(replica_.local_log(), budget) != LogSearch::Progress::done) return;
+  if (const Offset last = keep_search_->last_before(); last > replica_.local_log().trimmed())
+    too_old_ = replica_.local_log().after(last - 1)->previous;
+  keep_search_.reset();
+  next_keep_search_ = context_.clock.now + std::clamp<Duration>(keep / 64, 1s, 1min);
+}
+
+Offset QueryServer::trim_limit() const {
+  Offset limit = context_.settings[setting::keep] == 0s ? ~Offset{0} : too_old_;
+  if (!starts_.empty()) limit = std::min(limit, starts_.begin()->first);
+  return std::max(limit, replica_.shortage().trim_soon);
+}
+
+}  // namespace weir

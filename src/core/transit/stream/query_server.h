@@ -1,0 +1,68 @@
+#pragma once
+
+#include <list>
+
+#include "core/cluster/peers.h"
+#include "core/flow/messages.h"
+#include "core/log/replica.h"
+#include "core/transit/stream/log_search.h"
+#include "core/transit/stream/publisher_table.h"
+#include "core/transit/stream/value_scan.h"
+
+namespace weir {
+
+/// Answers edges' queries about a stream: its last values, and where a replay starts. It also says how much of the log
+/// is to be kept for replays. The broker's Logs own one for each stream of which it is the primary.
+///
+/// The queries take turns at a small budget in each turn of the loop, so live events do not wait for a long one.
+class QueryServer {
+ public:
+  QueryServer(Context& context, Peers& peers, Replica& replica);
+  /// Dismisses the queries that are left.
+  ~QueryServer();
+
+  void on(Link from, const flow::ReadValues& request);
+  void on(Link from, const flow::FindStart& request);
+  /// Each returns false unless the message is for one of its queries.
+  bool receive(Link from, const flow::ReplayCredit& credit);
+  bool receive(Link from, const flow::Detach& detach);
+  bool receive(Link, const auto&) { return false; }
+  void work();
+
+  /// The log may be trimmed this far, if no session needs it.
+  Offset trim_limit() const;
+
+ private:
+  struct Query {
+    Link link;
+    flow::Id flow;
+    std::uint32_t credit = flow::kQueryWindow;
+    std::optional<ValueScan> scan;  ///< Either this is set, or `search` is.
+    Buffer rows;
+    std::optional<LogSearch> search;
+    bool is_for_an_id = false;
+    wire::EventTime time = 0;  ///< That which was asked for, or else that of the event once it is found.
+  };
+  enum class Outcome { finished, waits, has_more };
+  using Queries = std::list<Query>;
+
+  Queries::iterator find(Link from, flow::Id flow);
+  Outcome advance_scan(Query& query, std::int64_t& budget);
+  Outcome advance_search(Query& query, std::int64_t& budget);
+  void dismiss(const Query& query);
+  void find_what_to_keep();
+
+  Context& context_;
+  Peers& peers_;
+  Replica& replica_;
+  const PublisherTable& table_;
+  Queries queries_;  ///< The first has the next turn.
+
+  std::optional<LogSearch> keep_search_;
+  Instant next_keep_search_;
+  Offset too_old_ = 0;  ///< The last entry that `keep` does not cover.
+  /// The starts that were given out lately are kept until their sessions' low watermarks have had time to arrive.
+  std::map<Offset, Instant> starts_;
+};
+
+}  // namespace weir
