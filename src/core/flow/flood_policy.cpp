@@ -36,7 +36,10 @@ bool FloodPolicy::decide(Instant now, const Totals& totals, const Situation& sit
       totals.wanted - before_.wanted, totals.added - before_.added,   totals.removed - before_.removed};
   const bool is_spoilt = situation.members == 0 || !situation.is_settled || sample.feed == 0;
   if (!is_spoilt && (now - sample_began_ < timing_.sample || sample.feed < timing_.sample_events)) return floods_;
-  if (!is_spoilt) judge(now, sample, situation);
+  if (is_spoilt)
+    confirmed_at_ += now - sample_began_;  // That time counts for neither side.
+  else
+    judge(now, sample, situation);
   sample_began_ = now;
   before_ = totals;
   return floods_;
@@ -46,19 +49,22 @@ void FloodPolicy::judge(Instant now, const Totals& sample, const Situation& situ
   const double seconds = std::chrono::duration<double>(now - sample_began_).count();
   peak_feed_ = std::max(peak_feed_, sample.feed / seconds);
   const double gain = return_on_precision(seconds, sample, situation);
-  if (!floods_) {
-    if (gain < 1) flood(now);
-  } else if (gain > kReturnWorthGoingBack && now - switched_at_ >= flood_time_.wait(timing_.least_flood)) {
+  if (floods_ ? gain <= kReturnWorthGoingBack || situation.is_behind : gain >= 1) {
+    confirmed_at_ = now;
+  } else if (!floods_) {
+    const bool adds_little = situation.siblings <= kFewSiblings || 2 * sample.pulled >= sample.feed;
+    if (adds_little || now - confirmed_at_ >= timing_.agreement) flood(now);
+  } else if (now - confirmed_at_ >= timing_.agreement && now - switched_at_ >= flood_time_.wait(timing_.agreement)) {
     floods_ = false;
     has_gone_back_ = true;
-    switched_at_ = now;
+    switched_at_ = confirmed_at_ = now;
   }
 }
 
 void FloodPolicy::flood(Instant now) {
-  if (has_gone_back_) flood_time_.on_relapse(now - switched_at_, timing_.least_flood);
+  if (has_gone_back_) flood_time_.on_relapse(now - switched_at_, timing_.agreement);
   floods_ = true;
-  switched_at_ = now;
+  switched_at_ = confirmed_at_ = now;
 }
 
 double FloodPolicy::return_on_precision(double seconds, const Totals& sample, const Situation& situation) const {

@@ -10,8 +10,9 @@ namespace weir {
 /// weighs the unwanted events that a precise summary keeps away against its upkeep and the parents' matching. An
 /// Upstream owns it. journal/summary-precision.md has the measurements behind its prices.
 ///
-/// Flooding begins at once, and a precise summary takes seconds to build. So it goes back only for twice the gain, and
-/// waits twice as long each time that this has turned out not to pay.
+/// A burst or a stall distorts a sample, and a needless switch then makes the overload worse. So it switches only when
+/// the samples of several seconds agree, unless flooding would add little. A precise summary takes seconds to build, so
+/// it goes back only for twice the gain, and waits twice as long each time that this has turned out not to pay.
 class FloodPolicy {
  public:
   /// Running totals.
@@ -30,12 +31,13 @@ class FloodPolicy {
     /// False while events are not chosen by the summary alone, because it is being built or sent.
     bool is_settled = true;
     bool is_merged = false;  ///< Whether its precise summary is boxes.
+    bool is_behind = false;  ///< Its changes are held up, so there is more churn than shows.
   };
   /// A sample needs both so long and so many events.
   struct Timing {
     Duration sample;
     std::uint64_t sample_events;
-    Duration least_flood;
+    Duration agreement;  ///< For how long the samples must agree.
   };
 
   explicit FloodPolicy(Timing timing) : timing_(timing) {}
@@ -55,6 +57,7 @@ class FloodPolicy {
   Totals before_;
   double peak_feed_ = 0;  ///< Events a second. It is zero until there has been a sample.
   Instant switched_at_;
+  Instant confirmed_at_;  ///< When a sample last failed to speak for a switch.
   bool has_gone_back_ = false;
   Backoff<7> flood_time_;
 };

@@ -30,7 +30,7 @@ class FloodPolicyTest : public testing::Test {
     return flooded;
   }
 
-  FloodPolicy policy{{.sample = 1s, .sample_events = 4000, .least_flood = 3s}};
+  FloodPolicy policy{{.sample = 1s, .sample_events = 4000, .agreement = 3s}};
   FloodPolicy::Situation situation{.members = 25'000, .siblings = 27, .share_between_sites = 0.02};
   FloodPolicy::Totals totals;
   Instant now;
@@ -40,10 +40,24 @@ class FloodPolicyTest : public testing::Test {
 TEST_F(FloodPolicyTest, FloodsWhileMostOfTheFeedIsWanted) {
   EXPECT_EQ(run(10, {}), 0);
   EXPECT_EQ(run(10, {.wanted = 0.85, .pulled = 0.9}), 10);
-  EXPECT_EQ(run(10, {}), 0);
+  EXPECT_EQ(run(10, {}), 2);
 }
 
-TEST_F(FloodPolicyTest, FloodsWhenUpkeepCostsMoreThanItSaves) { EXPECT_EQ(run(10, {.changes = 100'000}), 10); }
+TEST_F(FloodPolicyTest, FloodsWhenUpkeepCostsMoreThanItSaves) { EXPECT_EQ(run(10, {.changes = 100'000}), 8); }
+
+TEST_F(FloodPolicyTest, IsNotMovedEitherWayByAFewOddSamples) {
+  for (int round = 0; round < 5; ++round) EXPECT_EQ(run(2, {.changes = 100'000}) + run(1, {}), 0);
+  run(10, {.changes = 100'000});
+  for (int round = 0; round < 5; ++round) EXPECT_EQ(run(2, {.changes = 0}) + run(1, {.changes = 100'000}), 3);
+}
+
+TEST_F(FloodPolicyTest, BuildsNoSummaryWhileItIsBehind) {
+  run(10, {.changes = 100'000});
+  situation.is_behind = true;
+  EXPECT_EQ(run(60, {.changes = 0}), 60);
+  situation.is_behind = false;
+  EXPECT_EQ(run(10, {.changes = 0}), 2);
+}
 
 TEST_F(FloodPolicyTest, StaysAsItIsBetweenTheTwoThresholds) {
   const Load between{.wanted = 0.32, .pulled = 0.4};
@@ -70,7 +84,7 @@ TEST_F(FloodPolicyTest, WithNoEventsToJudgeByOnlyOneOfAFewSiblingsFloods) {
   EXPECT_EQ(run(10, {.feed = 0}), 0);
   situation.siblings = 3;
   EXPECT_EQ(run(10, {.feed = 0}), 10);
-  EXPECT_EQ(run(10, {.wanted = 0.01, .pulled = 0.02, .changes = 100}), 0);
+  EXPECT_EQ(run(10, {.wanted = 0.01, .pulled = 0.02, .changes = 100}), 3);
 }
 
 TEST_F(FloodPolicyTest, NeverFloodsForNobody) {

@@ -28,7 +28,7 @@ Upstream::Upstream(FlowTable& flows, BatchSink& sink, std::uint32_t tier)
       receivers_(flows.context.cluster.membership.shape.streams),
       flood_policy_({.sample = 6 * flows.context.settings[setting::heartbeat],
                      .sample_events = flows.context.settings[setting::flood_sample_events],
-                     .least_flood = flows.context.settings[setting::failback_delay]}) {}
+                     .agreement = flows.context.settings[setting::failback_delay]}) {}
 
 /// A relay's summary stands for a whole site and goes to every stream, so its members are merged into boxes.
 std::unique_ptr<Summary> Upstream::make_policy() const {
@@ -85,7 +85,8 @@ void Upstream::choose_precision(std::uint64_t wanted) {
                                             .siblings = std::max<std::size_t>(siblings, 1),
                                             .share_between_sites = (1 - 1 / sites) / children_in_site,
                                             .is_settled = !summary_.is_switching() && !uplinks_.are_syncing_summary(),
-                                            .is_merged = !is_edge()});
+                                            .is_merged = !is_edge(),
+ .is_behind = behind() > context.settings[setting::heartbeat] + 2 * quickest_fence_});
   if (floods == floods_ || summary_.is_switching()) return;
   floods_ = floods;
   summary_.switch_to(make_policy());
@@ -151,6 +152,7 @@ void Upstream::time_fences() {
   const flow::FenceNumber done = fences_in_flight_.empty() ? 0 : passed();
   for (; !fences_in_flight_.empty() && fences_in_flight_.front().first <= done; fences_in_flight_.pop_front()) {
     last_fence_took_ = context.clock.now - fences_in_flight_.front().second;
+    if (quickest_fence_ == Duration{} || last_fence_took_ < quickest_fence_) quickest_fence_ = last_fence_took_;
     last_fence_passed_at_ = context.clock.now;
     context.telemetry.timings[metric::fence].record(last_fence_took_);
   }

@@ -84,7 +84,7 @@ class Upstream {
   std::deque<std::pair<flow::FenceNumber, Instant>> fences_in_flight_;
   FloodPolicy flood_policy_;
   FloodPolicy::Totals totals_;
-  Duration last_fence_took_{};
+  Duration last_fence_took_{}, quickest_fence_{};
   Instant last_fence_passed_at_;
   Narrowing narrowing_;
   Instant last_narrowing_slice_;
