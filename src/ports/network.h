@@ -45,12 +45,16 @@ class Network {
   /// a buffer that is thrown away.
   virtual Buffer& output(ConnectionId connection) = 0;
 
-  /// Appends whole frames to the output, if possible without copying them. They must not change while `owner` lives,
+  /// Appends bytes to the output, if possible without copying them. They must not change while `owner` lives,
   /// and any thread may be the last to drop it. That happens within a few turns, however slow the other side is.
-  /// output() may not show the bytes, so a frame that was begun there before this call must not be extended after it.
+  /// output() may not show the bytes, so the length of a frame that includes them cannot be read from there.
   virtual void share(ConnectionId connection, Bytes frames, const std::shared_ptr<const void>& /*owner*/) {
     output(connection).append(frames);
   }
+
+  /// Call it while a frame is being reported. Returns an owner that keeps that part of the frame where it is, or null if
+  /// a copy would be better. An owner also keeps the frames that were read with it, so do not hold it for long.
+  virtual std::shared_ptr<const void> retain(Bytes /*input*/) { return nullptr; }
 
   /// How many bytes are waiting because the other side has not taken them.
   virtual std::size_t backlog(ConnectionId connection) const = 0;

@@ -18,6 +18,7 @@ bool is_out_of_proportion(const wire::DeltaDecoder& event) {
 void EventWriter::append(Bytes events, std::uint32_t count, Offset base, Offset last) {
   if (events.empty()) return;
   Reader in(events);
+  bytes_.room(kMaxVarintBytes + events.size());
   bytes_.append_varint(base + in.varint() - offset_);
   bytes_.append(in.rest());
   offset_ = last;

@@ -2,17 +2,12 @@
 
 #include "base/check.h"
 #include "core/cluster/settings.h"
-#include "core/flow/events.h"
+#include "core/flow/batch_frames.h"
 
 namespace weir {
 
 void FlowTable::receive(Link from, flow::Batch batch) {
-  // What this broker sends itself has been checked or made here.
-  const bool is_counted = from == peers.self() && batch.count > 0;
-  if (const auto count = is_counted ? batch.count : flow::count_events(batch)) {
-    batch.count = *count;
-    return receive<flow::Batch>(from, batch);
-  }
+  if (flow::complete(peers, from, batch)) return receive<flow::Batch>(from, batch);
   context.telemetry.notice("malformed_batch", "from " + context.cluster.name_of(from.peer));
   peers.disconnect(from, "it sent a malformed batch");
 }

@@ -2,6 +2,7 @@
 
 // A flow carries events from a parent (a stream's primary, or a relay) to a child (a relay, or an edge).
 
+#include "base/shared_bytes.h"
 #include "base/shortage.h"
 #include "core/cluster/placements.h"
 #include "protocol/frame.h"
@@ -126,7 +127,7 @@ struct Batch {
   Offset from, to;
   FenceNumber marker;  ///< The latest fence whose marker lies at or before `to`.
   bool lost;           ///< The range is no longer in the log.
-  Bytes events;        ///< core/flow/events.h
+  SharedBytes events;        ///< core/flow/events.h
   /// How many events there are in `events`. Another broker counts them again, when it checks them.
   std::uint32_t count = 0;
   /// About how many events of the range were left out, on this flow or above it. It is only for the FloodPolicy.
@@ -172,7 +173,7 @@ struct FlowEnded {
 
 /// A batch that has outlived its frame.
 struct OwnedBatch {
-  explicit OwnedBatch(const Batch& batch) : head(batch), events(batch.events) {}
+  explicit OwnedBatch(const Batch& batch) : head(batch), events(batch.events) { head.events = {}; }
   Batch get() const {
     Batch batch = head;
     batch.events = events;
@@ -180,7 +181,7 @@ struct OwnedBatch {
   }
 
   Batch head;
-  std::string events;
+  std::string events;  ///< A copy, because it may wait for long, and a shared buffer holds more than the events.
 };
 
 }  // namespace weir::flow

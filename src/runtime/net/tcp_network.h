@@ -86,6 +86,7 @@ class TcpNetwork final : public Network {
   ConnectionId dial_for_client(std::string_view address) override;
   Buffer& output(ConnectionId connection) override;
   void share(ConnectionId connection, Bytes frames, const std::shared_ptr<const void>& owner) override;
+  std::shared_ptr<const void> retain(Bytes input) override;
   std::size_t backlog(ConnectionId connection) const override;
   std::size_t partial_bytes(ConnectionId connection) const override;
   std::size_t bytes_held(ConnectionId connection) const override;
@@ -132,6 +133,7 @@ class TcpNetwork final : public Network {
   void resume_input(Connection& connection);
   void read_queued(Port port, Receiver& receiver, Instant stop);
   void read(Connection& connection, Receiver& receiver);
+  void give_up_if_retained(Buffer& input);
 
   // tcp_network_output.cpp
   void touch(Connection& connection);
@@ -150,6 +152,9 @@ class TcpNetwork final : public Network {
   std::atomic<std::size_t> connections_ = 0;
 
   std::vector<pollfd> awaited_;  ///< The inbox, and the agents whose work is with the loop.
+  Bytes reported_frame_;
+  /// The owner that retain() has given out. The input's memory is moved into it when the reading of that stops.
+  std::shared_ptr<Buffer> retained_;
   Buffer discarded_;
   BufferPool pool_;
   Counters counters_;

@@ -137,6 +137,21 @@ void TcpNetwork::read_queued(Port port, Receiver& receiver, Instant stop) {
   }
 }
 
+std::shared_ptr<const void> TcpNetwork::retain(Bytes input) {
+  constexpr std::size_t kLeastBytes = 2 << 10;
+  const bool is_in_frame = std::less_equal()(reported_frame_.begin(), input.begin()) && std::less_equal()(input.end(), reported_frame_.end());
+  if (input.size() < kLeastBytes || !is_in_frame) return nullptr;
+  if (!retained_) retained_ = std::make_shared<Buffer>();
+  return retained_;
+}
+
+void TcpNetwork::give_up_if_retained(Buffer& input) {
+  if (!retained_) return;
+  retained_->swap(input);
+  input.append(retained_->view());
+  retained_.reset();
+}
+
 void TcpNetwork::read(Connection& connection, Receiver& receiver) {
   const Instant stop = connection.port == Port::peer ? kNever : Instant::clock::now() + options_.longest_client_read;
   std::vector<Buffer>& input = connection.input;
@@ -145,12 +160,18 @@ void TcpNetwork::read(Connection& connection, Receiver& receiver) {
     WEIR_CHECK(wire::split_frame(rest, frame, rest.size()) == wire::Split::frame);
     const std::size_t bytes = input.front().size() - rest.size();
     connection.input_bytes -= bytes;
+    reported_frame_ = frame;
     receiver.on_frame(connection.id, frame);
+    reported_frame_ = {};
     reported += bytes;
     input.front().consume(bytes);
-    if (rest.empty()) input.erase(input.begin());
+    if (rest.empty()) {
+ give_up_if_retained(input.front());
+ input.erase(input.begin());
+}
     if ((rest.empty() && reported >= kBytesPerTurn) || (stop != kNever && Instant::clock::now() >= stop)) break;
   }
+  if (!input.empty()) give_up_if_retained(input.front());
   if (connection.is_closed) return;
   if (is_input_suspended(connection) ? connection.status.is_broken : input.empty() && connection.status.has_ended) {
     close(connection.id);

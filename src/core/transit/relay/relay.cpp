@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "core/cluster/settings.h"
+#include "core/flow/batch_frames.h"
 #include "core/transit/relay/settings.h"
 
 namespace weir {
@@ -207,7 +208,7 @@ void Relay::forward(std::span<const flow::Batch> batches) {
 
 std::size_t Relay::forward(RelayChild& child, const flow::Batch& batch, std::size_t place) {
   Progress& progress = child.streams[batch.stream];
-  Bytes events;
+  SharedBytes events;
   std::uint32_t count = 0;
   bool lost = false;
   if (progress.from != 0) {
@@ -219,7 +220,7 @@ std::size_t Relay::forward(RelayChild& child, const flow::Batch& batch, std::siz
       lost = batch.from < batch.to;
     } else {
       const bool is_whole = downstream_.take(child, batch, place, progress.withheld);
-      events = is_whole ? batch.events : child.events.view();
+      events = is_whole ? batch.events : SharedBytes(child.events.view());
       count = is_whole ? batch.count : child.events.count();
     }
   }
@@ -234,13 +235,13 @@ std::size_t Relay::forward(RelayChild& child, const flow::Batch& batch, std::siz
   return events.size();
 }
 
-void Relay::send(RelayChild& child, flow::Stream stream, Bytes events, std::uint32_t count, bool lost) {
+void Relay::send(RelayChild& child, flow::Stream stream, const SharedBytes& events, std::uint32_t count, bool lost) {
   Progress& progress = child.streams[stream];
   const Offset to = forwarded_to_[stream];
   // We send only a range that we have received, and only to a child whose first fence has passed.
   WEIR_CHECK(progress.from != 0 && progress.from <= to);
   WEIR_CHECK(child.streams[stream].is_wanted);
-  peers_.send(child.link, flow::Batch{child.flow, stream, progress.from, to, progress.marker, lost, events, count,
+  flow::send(peers_, child.link, {child.flow, stream, progress.from, to, progress.marker, lost, events, count,
                                       std::exchange(progress.withheld, 0)});
   child.events.clear();
   progress.from = to;

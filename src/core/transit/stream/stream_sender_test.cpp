@@ -75,7 +75,8 @@ class StreamSenderTest : public testing::Test, protected TestPrimary {
     return numbers;
   }
 
-  void on(const flow::Batch& batch) {
+  void on(flow::Batch batch) {
+    ASSERT_TRUE(flow::complete(primary.peers(), primary.peers().self(), batch));
     ASSERT_TRUE(flow::is_well_formed(batch));
     EXPECT_TRUE(cursor == 0 || batch.from == cursor) << "a gap or an overlap";
     cursor = batch.to;
