@@ -5,6 +5,7 @@
 #include "core/cluster/settings.h"
 #include "matching/filter/filter.h"
 #include "protocol/publication.h"
+#include "core/flow/batch_frames.h"
 #include "tests/support/test_primary.h"
 
 namespace weir {
