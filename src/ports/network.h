@@ -52,8 +52,8 @@ class Network {
     output(connection).append(frames);
   }
 
-  /// Call it while a frame is being reported. Returns an owner that keeps that part of the frame where it is, or null if
-  /// a copy would be better. An owner also keeps the frames that were read with it, so do not hold it for long.
+  /// Call it while a frame is being reported. Returns an owner that keeps that part of the frame where it is, or null
+  /// if a copy would be better. An owner also keeps the frames that were read with it, so do not hold it for long.
   virtual std::shared_ptr<const void> retain(Bytes /*input*/) { return nullptr; }
 
   /// How many bytes are waiting because the other side has not taken them.

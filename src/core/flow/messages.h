@@ -127,7 +127,7 @@ struct Batch {
   Offset from, to;
   FenceNumber marker;  ///< The latest fence whose marker lies at or before `to`.
   bool lost;           ///< The range is no longer in the log.
-  SharedBytes events;        ///< core/flow/events.h
+  SharedBytes events;  ///< core/flow/events.h
   /// How many events there are in `events`. Another broker counts them again, when it checks them.
   std::uint32_t count = 0;
   /// About how many events of the range were left out, on this flow or above it. It is only for the FloodPolicy.

@@ -9,6 +9,7 @@
 #include <set>
 #include <thread>
 
+#include "base/shared_bytes.h"
 #include "protocol/frame.h"
 #include "runtime/tls/certificates.h"
 #include "tests/support/no_new_threads.h"
@@ -198,6 +199,30 @@ TEST_P(EventLoopTest, SharedFramesKeepTheirPlaceAndAreLetGoEvenIfNobodyReads) {
   network().pause_input(reader, false);
   ASSERT_TRUE(run_until([&, id = reader] { return frames[id].size() == sent.size(); }));
   EXPECT_TRUE(frames[reader] == sent);
+}
+
+TEST_P(EventLoopTest, RetainedInputOutlivesItsTurnThoughReadingIsPaused) {
+  start();
+  const auto [writer, reader] = connect();
+  std::vector<SharedBytes> kept;
+  std::size_t uncopied = 0;
+  frame_hook = [&](ConnectionId id, Bytes frame) {
+    const SharedBytes retained(frame, network().retain(frame));
+    EXPECT_EQ(network().retain(std::string(frame)), nullptr);
+    uncopied += retained.owner != nullptr;
+    kept.push_back(retained.owned());
+    if (kept.size() % 7 == 0) network().pause_input(id, true);
+  };
+  turn_hook = [&, id = reader] { network().pause_input(id, false); };
+  std::mt19937 random(1);
+  std::vector<std::string> sent;
+  for (int n = 0; n < 1000; ++n) {
+    network().output(writer).append(framed(sent.emplace_back(1 + random() % (2 << random() % 17), 'a' + n % 26)));
+    if (random() % 20 == 0) turn();
+  }
+  ASSERT_TRUE(run_until([&] { return kept.size() == sent.size(); }));
+  EXPECT_TRUE(std::ranges::equal(kept, sent, std::equal_to<Bytes>()));
+  EXPECT_GT(uncopied, 100);
 }
 
 TEST_P(EventLoopTest, AnIdleLinkSendsAtOnceAndABusyOneWhenItIsFullOrAtItsDeadline) {

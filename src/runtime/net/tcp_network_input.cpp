@@ -154,7 +154,8 @@ void TcpNetwork::read_queued(Port port, Receiver& receiver, Instant stop) {
 
 std::shared_ptr<const void> TcpNetwork::retain(Bytes input) {
   constexpr std::size_t kLeastBytes = 2 << 10;
-  const bool is_in_frame = std::less_equal()(reported_frame_.begin(), input.begin()) && std::less_equal()(input.end(), reported_frame_.end());
+  const bool is_in_frame = std::less_equal()(reported_frame_.begin(), input.begin()) &&
+                           std::less_equal()(input.end(), reported_frame_.end());
   if (input.size() < kLeastBytes || !is_in_frame) return nullptr;
   if (!retained_) retained_ = std::make_shared<Buffer>();
   return retained_;
@@ -181,9 +182,9 @@ void TcpNetwork::read(Connection& connection, Receiver& receiver) {
     reported += bytes;
     input.front().consume(bytes);
     if (rest.empty()) {
- give_up_if_retained(input.front());
- input.erase(input.begin());
-}
+      give_up_if_retained(input.front());
+      input.erase(input.begin());
+    }
     if ((rest.empty() && reported >= kBytesPerTurn) || (stop != kNever && Instant::clock::now() >= stop)) break;
   }
   if (!input.empty()) give_up_if_retained(input.front());

@@ -243,8 +243,9 @@ void Relay::send(RelayChild& child, flow::Stream stream, const SharedBytes& even
   // We send only a range that we have received, and only to a child whose first fence has passed.
   WEIR_CHECK(progress.from != 0 && progress.from <= to);
   WEIR_CHECK(child.streams[stream].is_wanted);
-  flow::send(peers_, child.link, {child.flow, stream, progress.from, to, progress.marker, lost, events, count,
-                                      std::exchange(progress.withheld, 0)});
+  flow::send(peers_, child.link,
+             {child.flow, stream, progress.from, to, progress.marker, lost, events, count,
+              std::exchange(progress.withheld, 0)});
   child.events.clear();
   progress.from = to;
   progress.has_unsent_progress = false;

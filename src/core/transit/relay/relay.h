@@ -62,7 +62,8 @@ class Relay : public Parent, private BatchSink {
   void forward(std::span<const flow::Batch> batches);
   /// Returns how many bytes of events it sent.
   std::size_t forward(RelayChild& child, const flow::Batch& batch, std::size_t place);
-  void send(RelayChild& child, flow::Stream stream, const SharedBytes& events = {}, std::uint32_t count = 0, bool lost = false);
+  void send(RelayChild& child, flow::Stream stream, const SharedBytes& events = {}, std::uint32_t count = 0,
+            bool lost = false);
   void send_progress(RelayChild& child);
   bool is_congested(RelayChild& child) const;
   void apply_back_pressure();

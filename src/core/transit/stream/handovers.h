@@ -10,7 +10,7 @@ namespace weir {
 
 /// Lets the ranked processes of one publisher's name take it in the order of their ranks, each once the one before has
 /// finished. Otherwise a STOMP client that sends, hangs up and connects to another broker would fence its own SENDs.
-/// A StreamWriter owns it.
+/// PublisherChannels owns it.
 ///
 /// A process that must wait is redirected, and asks again. A holder that is making progress is waited for however long
 /// that takes. It is told that it is awaited, and its gateway then finishes its backlog and closes.

@@ -11,7 +11,7 @@ namespace weir {
 
 /// Keeps the Publish frames that a stream cannot take yet, because it is congested or because their tenant is over its
 /// rate. Keeping them lets the broker go on reading their connection, which may carry confirmations and changes too.
-/// A StreamWriter owns it, and bounds it by what it does when pressure() rises.
+/// PublisherChannels owns it, and bounds it by what it does when pressure() rises.
 ///
 /// A channel's frames leave in the order in which they came. Tenants are served round-robin, and so are each tenant's
 /// channels. Wherever it takes an account, null stands for all the clients of a cluster without security, who have no

@@ -10,7 +10,7 @@
 namespace weir {
 
 /// The processes that wait for a publisher's name without fencing its holder, and how long a holder that has lost its
-/// channel is given to come back. A StreamWriter owns it.
+/// channel is given to come back. PublisherChannels owns it.
 ///
 /// None of this is logged, and safety does not depend on it: a holder that is given up too soon is fenced, as it would
 /// be by any later process.

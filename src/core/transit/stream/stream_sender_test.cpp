@@ -3,9 +3,9 @@
 #include <gmock/gmock.h>
 
 #include "core/cluster/settings.h"
+#include "core/flow/batch_frames.h"
 #include "matching/filter/filter.h"
 #include "protocol/publication.h"
-#include "core/flow/batch_frames.h"
 #include "tests/support/test_primary.h"
 
 namespace weir {

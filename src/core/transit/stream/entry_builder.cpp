@@ -1,0 +1,48 @@
+#include "core/transit/stream/entry_builder.h"
+
+#include "base/check.h"
+#include "core/log/settings.h"
+#include "core/transit/stream/metrics.h"
+
+namespace weir {
+namespace {
+
+/// An entry costs two flushes, and a packet on every link from here to the edges. Those need not linger again.
+constexpr std::size_t kWritesForAnEntry = 25;
+
+}  // namespace
+
+bool EntryBuilder::is_backed_up() const {
+  const std::size_t waiting_bytes = append_queue_.waiting_bytes();
+  return replica_.is_congested() || waiting_bytes > context_.settings[setting::unsaved_bytes] ||
+         replica_.could_overrun_reserve(waiting_bytes);
+}
+
+void EntryBuilder::append(std::function<void()> saved) {
+  // Events never go into the log without the note that says whose requests they were.
+  WEIR_CHECK(!notes_.empty() || (events_.empty() && answers_.empty()));
+  if (notes_.empty() && !saved) return append_queue_.work();
+  entry_.clear();
+  StreamEntry::write(entry_, notes_.view(), events_);
+  const std::uint64_t events = events_.count();
+  context_.telemetry.timings[metric::entry_wait].record(context_.clock.now - first_event_at_, events);
+  notes_.clear();
+  events_.clear();
+  append_queue_.append(entry_.view(), [this, answers = std::exchange(answers_, {}), saved = std::move(saved),
+                                       began = context_.clock.now, events] {
+    context_.telemetry.timings[metric::publish].record(context_.clock.now - began, events);
+    for (const PendingAnswer& pending : answers) channels_.answer(pending);
+    if (saved) saved();
+    // The stream may no longer be congested.
+    if (!channels_.queue().empty()) context_.clock.wake_at(context_.clock.now);
+  });
+}
+
+void EntryBuilder::work() {
+  if (replica_.can_append() && (notes_.empty() || context_.clock.due(linger_.next()))) {
+    if (!notes_.empty()) linger_.on_batch(context_.clock.now, kWritesForAnEntry);
+    append();
+  }
+}
+
+}  // namespace weir

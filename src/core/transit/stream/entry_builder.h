@@ -1,0 +1,46 @@
+#pragma once
+
+#include "base/linger.h"
+#include "core/log/append_queue.h"
+#include "core/transit/stream/publisher_channels.h"
+#include "core/transit/stream/stream_entry.h"
+
+namespace weir {
+
+/// Gathers a stream's next log entry, appends it, and answers its publishers once it is saved. An entry has the events
+/// of one turn, or of a few if the stream is busy, and the notes that tell the PublisherTable whose requests they were.
+/// The StreamWriter owns it.
+class EntryBuilder {
+ public:
+  EntryBuilder(Context& context, Replica& replica, PublisherChannels& channels)
+      : context_(context), replica_(replica), channels_(channels) {}
+
+  Buffer& notes() { return notes_; }
+  void add_event(const wire::Publication& publication) {
+    if (events_.empty()) first_event_at_ = context_.clock.now;
+    events_.add({0, publication, dictionary_.of(publication)});
+  }
+  void add_answer(const PendingAnswer& answer) { answers_.push_back(answer); }
+  bool is_full() const { return notes_.size() + events_.size() >= context_.settings[setting::chunk_bytes]; }
+  /// Whether the log has so much unsaved that no more events should be added.
+  bool is_backed_up() const;
+
+  /// Appends what has been gathered. If `saved` is given, there is an entry even if that is nothing.
+  void append(std::function<void()> saved = {});
+  /// Does so if it has lingered for long enough.
+  void work();
+
+ private:
+  Context& context_;
+  Replica& replica_;
+  PublisherChannels& channels_;
+  AppendQueue append_queue_{replica_};
+  Buffer notes_, entry_;
+  flow::EventWriter events_;
+  Instant first_event_at_;
+  wire::Dictionary dictionary_;
+  Linger linger_{context_.settings[setting::linger], /*saved_up=*/15};
+  std::vector<PendingAnswer> answers_;
+};
+
+}  // namespace weir

@@ -1,0 +1,65 @@
+#include "core/transit/stream/standby_service.h"
+
+namespace weir {
+
+bool StandbyService::is_held(std::string_view name) const {
+  return channels_.holder_of(name) || context_.clock.now < standbys_.kept_until(name);
+}
+
+void StandbyService::stand_by(ChannelKey key, std::string_view name) {
+  if (!standbys_.add(name, key)) return channels_.redirect(key);
+  channels_.add(key).wanted_name = name;
+  tell_standby(key, name);
+}
+
+/// Only an open holder's channel knows what is saved, as opposed to appended.
+void StandbyService::tell_standby(ChannelKey key, std::string_view name) {
+  const auto holder = channels_.holder_of(name);
+  const auto saved = !holder ? wire::LastSequence{} : channels_.at(*holder).last_saved;
+  channels_.send(key, wire::StandingBy{key.channel, saved});
+}
+
+void StandbyService::work() {
+  if (standbys_.waiting().empty()) return;
+  const bool probes = context_.clock.now >= standbys_.next_probe;
+  if (probes) standbys_.next_probe = context_.clock.now + Standbys::kProbeInterval;
+  context_.clock.wake_at(standbys_.next_probe);
+  std::vector<ChannelKey> released;
+  for (const auto& [name, keys] : standbys_.waiting()) {
+    if (probes) probe_holder(name);
+    if (!is_held(name)) {
+      released.insert(released.end(), keys.begin(), keys.end());
+      continue;
+    }
+    if (!channels_.holder_of(name)) context_.clock.wake_at(standbys_.kept_until(name));
+    if (probes)
+      for (const ChannelKey key : keys) tell_standby(key, name);
+  }
+  // Each asks again, which shows that it is alive. The first gets the name, and the others wait for that one.
+  for (const ChannelKey key : released) {
+    const wire::Claim claim = publisher_table_.find(channels_.at(key).wanted_name)->holder().claim();
+    channels_.send(key, wire::Redirect{key.channel, stream_, {}, claim});
+    channels_.remove(key);
+  }
+}
+
+/// A frozen process or a lost machine leaves its connection open, so a holder that has gone silent is sent away.
+void StandbyService::probe_holder(std::string_view name) {
+  const auto holder = channels_.holder_of(name);
+  if (!holder) return;
+  const ChannelKey key = *holder;
+  PublisherChannel& channel = channels_.at(key);
+  const auto shares_connection = [key](ChannelKey paused) { return paused.connection == key.connection; };
+  if (!channel.answers_probes || !channel.is_open || channel.awaits_room || channel.answered < channel.taken ||
+      channels_.queue().has_frames(key) || std::ranges::any_of(channels_.paused(), shares_connection)) {
+    channel.silent_probes = 0;
+  } else if (channel.silent_probes > Standbys::kMostUnansweredProbes) {
+    context_.telemetry.notice("publisher_silent", name);
+    channels_.send(key, wire::Redirect{key.channel, stream_});
+    channels_.remove(key);
+  } else if (channel.silent_probes++ > 0) {
+    channels_.send(key, wire::Answered{key.channel, channel.answered, false, /*is_probe=*/true});
+  }
+}
+
+}  // namespace weir
