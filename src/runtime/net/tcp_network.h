@@ -6,6 +6,7 @@
 #include <atomic>
 #include <deque>
 
+#include "base/metric.h"
 #include "ports/network.h"
 #include "runtime/accept/acceptor.h"
 #include "runtime/net/buffer_pool.h"
@@ -79,6 +80,8 @@ class TcpNetwork final : public Network {
   /// How many threads are doing I/O just now, besides the loop's.
   std::size_t threads_in_use() const;
   const Counters& counters() const { return counters_; }
+  /// The values of the timings in metrics.h.
+  const metric::Values<DurationHistogram>& timings() const { return timings_; }
   /// Any thread may call this.
   std::size_t connections() const { return connections_; }
 
@@ -86,6 +89,7 @@ class TcpNetwork final : public Network {
   ConnectionId dial_for_client(std::string_view address) override;
   Buffer& output(ConnectionId connection) override;
   void share(ConnectionId connection, Bytes frames, const std::shared_ptr<const void>& owner) override;
+  std::shared_ptr<const void> retain(Bytes input) override;
   std::size_t backlog(ConnectionId connection) const override;
   std::size_t partial_bytes(ConnectionId connection) const override;
   std::size_t bytes_held(ConnectionId connection) const override;
@@ -124,7 +128,7 @@ class TcpNetwork final : public Network {
   void take_accepted(Port port, Receiver& receiver);
 
   // tcp_network_input.cpp
-  void collect_reports(PortState& port, Instant now);
+  void collect_reports(Port which, Instant now);
   void take_report(Report& report);
   static void add_input(Connection& connection, Buffer frames);
   bool is_input_suspended(const Connection& connection) const;
@@ -132,6 +136,7 @@ class TcpNetwork final : public Network {
   void resume_input(Connection& connection);
   void read_queued(Port port, Receiver& receiver, Instant stop);
   void read(Connection& connection, Receiver& receiver);
+  void give_up_if_retained(Buffer& input);
 
   // tcp_network_output.cpp
   void touch(Connection& connection);
@@ -150,9 +155,14 @@ class TcpNetwork final : public Network {
   std::atomic<std::size_t> connections_ = 0;
 
   std::vector<pollfd> awaited_;  ///< The inbox, and the agents whose work is with the loop.
+  Bytes reported_frame_;
+  /// The owner that retain() has given out. The input's memory is moved into it when the reading of that stops.
+  std::shared_ptr<Buffer> retained_;
   Buffer discarded_;
   BufferPool pool_;
   Counters counters_;
+  metric::Values<DurationHistogram> timings_;
+  Instant turn_began_;
   std::array<PortState, 2> ports_;  ///< Last, so that the agents' threads end first.
 };
 

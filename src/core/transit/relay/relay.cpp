@@ -2,6 +2,8 @@
 
 #include "base/check.h"
 #include "core/cluster/settings.h"
+#include "core/flow/batch_frames.h"
+#include "core/flow/metrics.h"
 #include "core/transit/relay/settings.h"
 
 namespace weir {
@@ -150,7 +152,7 @@ void Relay::consume(const flow::Batch& batch) {
   if (pending_batches_ == 0 && std::ranges::none_of(downstream_.children(), needs_matching))
     return forward({&batch, 1});
   while (!pending_[batch.stream].try_add(batch)) forward_pending();
-  ++pending_batches_;
+  if (++pending_batches_ == 1) pending_since_ = context_.clock.now;
   pending_bytes_ += batch.events.size();
   if (pending_bytes_ > 2 * context_.settings[setting::chunk_bytes]) forward_pending();
 }
@@ -174,6 +176,7 @@ void Relay::forward_pending() {
     pending_[batch.stream].head.reset();
     pending_[batch.stream].events.clear();
   }
+  context_.telemetry.timings[metric::relay_wait].record(context_.clock.now - pending_since_, pending_bytes_);
   pending_batches_ = pending_bytes_ = 0;
   linger_.on_batch(context_.clock.now, recipients_.size());
 }
@@ -207,7 +210,7 @@ void Relay::forward(std::span<const flow::Batch> batches) {
 
 std::size_t Relay::forward(RelayChild& child, const flow::Batch& batch, std::size_t place) {
   Progress& progress = child.streams[batch.stream];
-  Bytes events;
+  SharedBytes events;
   std::uint32_t count = 0;
   bool lost = false;
   if (progress.from != 0) {
@@ -219,7 +222,7 @@ std::size_t Relay::forward(RelayChild& child, const flow::Batch& batch, std::siz
       lost = batch.from < batch.to;
     } else {
       const bool is_whole = downstream_.take(child, batch, place, progress.withheld);
-      events = is_whole ? batch.events : child.events.view();
+      events = is_whole ? batch.events : SharedBytes(child.events.view());
       count = is_whole ? batch.count : child.events.count();
     }
   }
@@ -234,14 +237,15 @@ std::size_t Relay::forward(RelayChild& child, const flow::Batch& batch, std::siz
   return events.size();
 }
 
-void Relay::send(RelayChild& child, flow::Stream stream, Bytes events, std::uint32_t count, bool lost) {
+void Relay::send(RelayChild& child, flow::Stream stream, const SharedBytes& events, std::uint32_t count, bool lost) {
   Progress& progress = child.streams[stream];
   const Offset to = forwarded_to_[stream];
   // We send only a range that we have received, and only to a child whose first fence has passed.
   WEIR_CHECK(progress.from != 0 && progress.from <= to);
   WEIR_CHECK(child.streams[stream].is_wanted);
-  peers_.send(child.link, flow::Batch{child.flow, stream, progress.from, to, progress.marker, lost, events, count,
-                                      std::exchange(progress.withheld, 0)});
+  flow::send(peers_, child.link,
+             {child.flow, stream, progress.from, to, progress.marker, lost, events, count,
+              std::exchange(progress.withheld, 0)});
   child.events.clear();
   progress.from = to;
   progress.has_unsent_progress = false;

@@ -62,7 +62,8 @@ class Relay : public Parent, private BatchSink {
   void forward(std::span<const flow::Batch> batches);
   /// Returns how many bytes of events it sent.
   std::size_t forward(RelayChild& child, const flow::Batch& batch, std::size_t place);
-  void send(RelayChild& child, flow::Stream stream, Bytes events = {}, std::uint32_t count = 0, bool lost = false);
+  void send(RelayChild& child, flow::Stream stream, const SharedBytes& events = {}, std::uint32_t count = 0,
+            bool lost = false);
   void send_progress(RelayChild& child);
   bool is_congested(RelayChild& child) const;
   void apply_back_pressure();
@@ -78,6 +79,7 @@ class Relay : public Parent, private BatchSink {
   /// By stream. Batches that must be matched are gathered, because each costs a frame for every child.
   std::vector<Pending> pending_ = std::vector<Pending>(context_.cluster.membership.shape.streams);
   std::size_t pending_batches_ = 0, pending_bytes_ = 0;
+  Instant pending_since_;
   Linger linger_{context_.settings[setting::linger]};
   /// By stream, where the last range that was forwarded ended.
   std::vector<Offset> forwarded_to_ = std::vector<Offset>(context_.cluster.membership.shape.streams);
