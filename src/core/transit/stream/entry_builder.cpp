@@ -18,10 +18,22 @@ bool EntryBuilder::is_backed_up() const {
          replica_.could_overrun_reserve(waiting_bytes);
 }
 
+/// It is the time at which the entry is due to be appended, so that its events can share one. Times do not fall when a
+/// clock is a little behind, but one that was far ahead must not spoil all later ones.
+wire::EventTime EntryBuilder::stamp() {
+  constexpr Duration kMostAhead = 1min;
+  const Duration now = context_.read_time_of_day(),
+                 wait = std::max(linger_.next(), context_.clock.now) - context_.clock.now;
+  if (time_ * 1ns < now || time_ * 1ns > now + kMostAhead)
+    time_ = std::chrono::ceil<std::chrono::microseconds>(now + wait) / 1ns;
+  return time_;
+}
+
 void EntryBuilder::append(std::function<void()> saved) {
   // Events never go into the log without the note that says whose requests they were.
   WEIR_CHECK(!notes_.empty() || (events_.empty() && answers_.empty()));
   if (notes_.empty() && !saved) return append_queue_.work();
+  if (!events_.empty()) wire::write(notes_, PublisherTable::Stamp{time_, std::exchange(has_keys_, false)});
   entry_.clear();
   StreamEntry::write(entry_, notes_.view(), events_);
   const std::uint64_t events = events_.count();
@@ -36,6 +48,7 @@ void EntryBuilder::append(std::function<void()> saved) {
     // The stream may no longer be congested.
     if (!channels_.queue().empty()) context_.clock.wake_at(context_.clock.now);
   });
+  if (append_queue_.waiting_bytes() == 0) keys_.on_applied();
 }
 
 void EntryBuilder::work() {

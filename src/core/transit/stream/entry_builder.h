@@ -20,8 +20,17 @@ class EntryBuilder {
     if (events_.empty()) first_event_at_ = context_.clock.now;
     events_.add({0, publication, dictionary_.of(publication)});
   }
+  /// The time for the events that are added next.
+  wire::EventTime stamp();
+  KeyWriter& keys() { return keys_; }
+  /// Adds the event that keys() has just read.
+  void add_keyed_event() {
+    has_keys_ = true;
+    for (const wire::Publication& publication : keys_.take(time_)) add_event(publication);
+  }
+  std::size_t size() const { return notes_.size() + events_.size(); }
   void add_answer(const PendingAnswer& answer) { answers_.push_back(answer); }
-  bool is_full() const { return notes_.size() + events_.size() >= context_.settings[setting::chunk_bytes]; }
+  bool is_full() const { return size() >= context_.settings[setting::chunk_bytes]; }
   /// Whether the log has so much unsaved that no more events should be added.
   bool is_backed_up() const;
 
@@ -35,6 +44,10 @@ class EntryBuilder {
   Replica& replica_;
   PublisherChannels& channels_;
   AppendQueue append_queue_{replica_};
+  const PublisherTable& table_ = static_cast<const PublisherTable&>(replica_.state_machine());
+  KeyWriter keys_{context_, table_};
+  bool has_keys_ = false;
+  wire::EventTime time_ = table_.latest_time();
   Buffer notes_, entry_;
   flow::EventWriter events_;
   Instant first_event_at_;

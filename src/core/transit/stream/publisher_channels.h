@@ -5,6 +5,7 @@
 #include "core/cluster/settings.h"
 #include "core/log/replica.h"
 #include "core/transit/stream/handovers.h"
+#include "core/transit/stream/key_writer.h"
 #include "core/transit/stream/publish_queue.h"
 #include "core/transit/stream/publisher_table.h"
 #include "core/transit/stream/standbys.h"
@@ -20,6 +21,7 @@ struct PublisherChannel {
   bool is_open = false;           ///< Whether Opened has been sent.
   bool awaits_room = false;       ///< Its frames are dropped unanswered, until the disks have free space.
   bool wants_to_close = false;    ///< It closes once its queued frames have been taken.
+  bool is_ending = false;
   bool is_ranked = false;
   bool is_awaited = false;             ///< A higher rank is waiting for its name.
   std::uint64_t id_base = 0;           ///< See PublisherTable::Publisher.
@@ -30,6 +32,7 @@ struct PublisherChannel {
   std::string sequence;                ///< The attribute that holds its sequence numbers, if it has any.
   /// Of the name, counting the events that have been taken, and those that have been saved.
   wire::LastSequence last_taken, last_saved;
+  KeyWriter::Key key;
   bool answers_probes = false;
   int silent_probes = 0;    ///< How often standbys have been served since its last frame.
   std::string wanted_name;  ///< If it is a standby. It then has no `name`.

@@ -79,6 +79,9 @@ void PublisherOpener::open(ChannelKey key, const wire::Open& open, Account* acco
   }
   if (!open.sequence.empty() && is_sequence_lost(open))
     return refuse_once_saved(key, lost_sequence(known ? known->last_sequence() : wire::LastSequence{}));
+  const Result<KeyWriter::Key> event_key = entry_.keys().key_for(open);
+  if (!event_key) return refuse_once_saved(key, event_key.error());
+  channel.key = *event_key;
   if (const auto holder = channels_.holder_of(open.name)) {
     WEIR_CHECK(known);
     if (known->instance == open.instance) {
@@ -139,10 +142,11 @@ void PublisherOpener::note_holder(const wire::Open& open, const NameHolder& hold
       wire::write(entry_.notes(),
                   PublisherTable::RequestsTaken{name, last_id - known->id_base, last_id - known->id_base});
   }
-  wire::write(entry_.notes(), PublisherTable::PublisherOpened{
-                                  name, holder.instance, least_id, account ? Bytes(account->name) : Bytes(),
-                                  holder.stored_claim, holder.rank, /*edition=*/1 + replica_.record_resets(),
-                                  is_sequence_lost(open), open.resume_after.is_known, open.resume_after.number});
+  wire::write(entry_.notes(),
+              PublisherTable::PublisherOpened{name, holder.instance, least_id, account ? Bytes(account->name) : Bytes(),
+                                              holder.stored_claim, holder.rank,
+                                              /*edition=*/1 + replica_.record_resets(), is_sequence_lost(open),
+                                              open.resume_after.is_known, open.resume_after.number, open.key});
 }
 
 /// Until when the process that has the name open counts as still publishing.

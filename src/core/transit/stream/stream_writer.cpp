@@ -70,17 +70,37 @@ bool StreamWriter::keeps_too_many_refusals(const PublisherChannel& channel) cons
   return usage.refusal_bytes > context_.most_pending_bytes() / 8;
 }
 
-bool StreamWriter::take(PublisherChannel& channel, Bytes events, bool is_full) {
+Error StreamWriter::check_keyed(PublisherChannel& channel, const wire::Publication& event) {
+  // Tiny events can replace large values, which go into the entry too. The rest of the frame is then sent again.
+  constexpr std::size_t kMostEntryBytes = 16 << 20;
+  if (entry_.size() > kMostEntryBytes) return {Code::unavailable};
+  const wire::LastSequence last_taken = channel.last_taken;
+  Error error = entry_.keys().read(event, channel.key);
+  if (error.code == Code::ok && !channel.sequence.empty()) error = check_sequence(channel, event.event);
+  if (error.code == Code::ok) error = entry_.keys().check_room();
+  if (error.code != Code::ok) channel.last_taken = last_taken;
+  return error;
+}
+
+Error StreamWriter::take(PublisherChannel& channel, Bytes events, bool is_full) {
   std::vector<Refusal> refusals;
-  bool stopped_early = false;
+  Error stopped;
+  const Bytes source = wire::Source::write(source_, channel.name, entry_.stamp());
+  const bool has_key = !channel.key.attributes.empty(), has_sequence = !channel.sequence.empty();
   for (Reader in(events); !in.empty();) {
     ++channel.taken;
     const wire::Publication publication{channel.name, channel.id_base + channel.taken, in.sized_bytes()};
     Error error = check_event(channel, publication.event, is_full);
-    if (error.code == Code::ok && !channel.sequence.empty()) error = check_sequence(channel, publication.event);
+    if (error.code == Code::ok && (has_key || has_sequence))
+      error = has_key ? check_keyed(channel, publication) : check_sequence(channel, publication.event);
     if (error.code != Code::ok) {
-      if (refusals.empty() && keeps_too_many_refusals(channel)) {
-        stopped_early = true;
+      // After a refusal for want of room, a later event would take the name's sequence beyond a hole.
+      if (error.code == Code::unavailable || (error.code == Code::quota_exceeded && has_sequence))
+        stopped = error;
+      else if (refusals.empty() && keeps_too_many_refusals(channel))
+        stopped = {Code::quota_exceeded,
+                   "too many of the tenant's refused events have not had their answers collected"};
+      if (stopped.code != Code::ok) {
         --channel.taken;
         break;
       }
@@ -91,11 +111,14 @@ bool StreamWriter::take(PublisherChannel& channel, Bytes events, bool is_full) {
       continue;
     }
     ++context_.telemetry.counters[metric::events_published];
-    entry_.add_event(publication);
+    if (has_key)
+      entry_.add_keyed_event();
+    else
+      entry_.add_event({source, publication.number, publication.event});
   }
   for (Refusal& refusal : refusals)
     wire::write(entry_.notes(), PublisherTable::Refused{channel.name, std::move(refusal)});
-  return !stopped_early;
+  return stopped;
 }
 
 bool StreamWriter::publish(ChannelKey key, const wire::Publish& publish) {
@@ -136,7 +159,7 @@ void StreamWriter::take_frame(ChannelKey key, const wire::Publish& publish) {
     context_.tenants.accounts.has_unreported_usage = true;
     context_.telemetry.counters[metric::publishers_throttled] += account->publishing.allowed_at() > context_.clock.now;
   }
-  if (channel.awaits_room) return;
+  if (channel.awaits_room || channel.is_ending) return;
   if (publish.first != channel.taken + 1 || publish.answered > channel.answered)
     return channels_.end(key, kOutOfSequence);
   if (has_too_many_events(publish)) return channels_.end(key, {Code::protocol_error, "a frame had too many events"});
@@ -146,17 +169,24 @@ void StreamWriter::take_frame(ChannelKey key, const wire::Publish& publish) {
   // A later event would take a name's sequence beyond one that was refused, so those wait too.
   const bool must_not_refuse = !channel.sequence.empty() && !publish.events.empty();
   if (is_full && (must_not_refuse || replica_.is_disk_exhausted())) return channels_.await_room(channel, channel.name);
-  const bool took_all = take(channel, publish.events, is_full);
+  const Error stopped = take(channel, publish.events, is_full);
   wire::write(entry_.notes(), PublisherTable::RequestsTaken{channel.name, channel.taken, publish.answered,
                                                             channel.last_taken.is_known, channel.last_taken.number});
   entry_.add_answer({key, channel.taken, channel.last_taken});
-  if (!took_all)
-    channels_.end(
-        key, {Code::quota_exceeded, "too many of the tenant's refused events have not had their answers collected"});
+  if (stopped.code == Code::unavailable)
+    channels_.redirect(key);
+  else if (stopped.code != Code::ok)
+    end_once_saved(key, stopped);
   else if (channel.taken - publish.answered > wire::kMaxUnansweredEvents)
     channels_.end(key, {Code::protocol_error, "too many events are unanswered"});
 
   if (entry_.is_full()) entry_.append();
+}
+
+/// The events that were taken are answered first, and later frames are dropped.
+void StreamWriter::end_once_saved(ChannelKey key, const Error& why) {
+  channels_.at(key).is_ending = true;
+  entry_.append([this, key, why] { channels_.end(key, why); });
 }
 
 void StreamWriter::close(ChannelKey key, const wire::Close& close) {

@@ -46,11 +46,13 @@ class StreamWriter {
   void finish_closing(ChannelKey key);
   Error check_event(const PublisherChannel& channel, Bytes event, bool is_full) const;
   Error check_sequence(PublisherChannel& channel, Bytes event) const;
+  Error check_keyed(PublisherChannel& channel, const wire::Publication& event);
+  void end_once_saved(ChannelKey key, const Error& why);
   bool keeps_too_many_refusals(const PublisherChannel& channel) const;
   void take_queued();
   void take_frame(ChannelKey key, const wire::Publish& publish);
-  /// Adds each event, or its refusal, to the entry being gathered. Returns false if it had to stop short.
-  bool take(PublisherChannel& channel, Bytes events, bool is_full);
+  /// Adds each event, or its refusal, to the entry being gathered. Returns why, if it had to stop short.
+  Error take(PublisherChannel& channel, Bytes events, bool is_full);
 
   Context& context_;
   Replica& replica_;
@@ -59,6 +61,7 @@ class StreamWriter {
   EntryBuilder entry_{context_, replica_, channels_};
   StandbyService standby_service_{context_, replica_.id(), publisher_table_, channels_};
   PublisherOpener opener_{context_, replica_, publisher_table_, channels_, entry_, standby_service_};
+  std::string source_;
   Instant uncongested_at_ = context_.clock.now;
 };
 

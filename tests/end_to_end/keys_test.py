@@ -1,0 +1,95 @@
+"""Snapshots, leaves, conflation and replay, from the command line and through failovers."""
+
+import json
+import unittest
+from datetime import UTC, datetime
+
+from harness import PATIENCE, Subscriber, WeirTest, wait_until, weir
+
+
+class Keys(WeirTest):
+    def start(self, *options: object) -> None:
+        self.up("--brokers", 4, "--sites", 1, *options)
+        self.servers = ",".join(broker["client"] for broker in self.brokers.values())
+
+    def quote(self, *events: dict, key: str = "symbol") -> list[dict]:
+        result = weir("pub", "--server", self.servers, "--name", "feed", "--json", *(["--key", key] if key else []),
+                      stdin="".join(json.dumps(event) + "\n" for event in events))
+        return [json.loads(line) for line in result.stdout.splitlines()]
+
+    def edge_of(self, subscriber: Subscriber) -> str:
+        while (line := subscriber.lines.get(timeout=PATIENCE)).get("state") != "connected":
+            self.assertEqual(line["type"], "status")
+        return line["broker"]
+
+    def snapshot(self, subscriber: Subscriber, number: int) -> dict[str, dict]:
+        self.assertEqual(subscriber.next()["type"], "ack")
+        rows = {}
+        while (line := subscriber.next())["type"] == "snapshot":
+            self.assertEqual(line["id"], number)
+            rows[line["event"]] = line["attributes"]
+        self.assertEqual(line, {"type": "snapshot_end", "id": number})
+        return rows
+
+    def test_a_band_gets_a_snapshot_and_then_events_and_leaves(self) -> None:
+        self.start()
+        quotes = [{"symbol": "AAB", "price": 101}, {"symbol": "ZZZ", "price": 150}, {"price": 102, "symbol": "AAB"}, {"symbol": "ZZZ", "price": 5}]
+        ids = [answer["id"] for answer in self.quote(*quotes)]
+        desk = self.resume("a4", "desk", "--snapshot", "--leaves", "price > 100")
+        edge = self.edge_of(desk)
+        self.assertEqual(self.snapshot(desk, 1), {ids[2]: quotes[2]})
+        self.kill(edge)
+        fall, rise, deletion = self.quote({"symbol": "AAB", "price": 99}, {"symbol": "ZZZ", "price": 200}, {"symbol": "ZZZ", "$delete": True})
+        self.assertEqual(desk.next(), {"type": "left", "id": fall["id"], "subscriptions": [1], "key": {"symbol": "AAB"}})
+        self.assertEqual(desk.next()["id"], rise["id"])
+        self.assertEqual(desk.next(), {"type": "left", "id": deletion["id"], "subscriptions": [1], "key": {"symbol": "ZZZ"}})
+        print(json.dumps({"op": "modify", "id": 1, "filter": "symbol IN ('AAB', 'ZZZ')", "snapshot": True}), file=desk.process.stdin, flush=True)
+        self.assertEqual(self.snapshot(desk, 1), {fall["id"]: {"symbol": "AAB", "price": 99}})
+
+    def test_a_conflating_session_gets_the_last_of_each_key_and_all_that_have_none(self) -> None:
+        self.start()
+        screen = self.resume("a4", "screen", "--conflate", "1h", "price >= 0")
+        edge = self.edge_of(screen)
+        self.assertEqual(screen.next()["type"], "ack")
+        self.quote({"symbol": "FIRST", "price": 0})
+        screen.events(1)
+        self.quote(*({"symbol": symbol, "price": price} for price in range(500) for symbol in "AB"))
+        self.quote({"price": 1}, {"price": 2}, key="")
+        self.assertEqual(screen.change("subscribe", 2, "FALSE")["attributes"], {"symbol": "A", "price": 499})
+        self.assertEqual(screen.events(3), [{"symbol": "B", "price": 499}, {"price": 1}, {"price": 2}])
+        self.assertEqual(screen.next()["type"], "ack")
+        self.quote({"symbol": "A", "price": 500})
+        self.kill(edge)
+        self.assertEqual(screen.change("unsubscribe", 2)["attributes"], {"symbol": "A", "price": 500})
+
+    def test_a_replay_begins_at_a_time_or_an_id_and_goes_on_live(self) -> None:
+        self.start("--set", "keep=24h")
+        self.quote({"n": 0}, key="")
+        start = datetime.now(UTC)
+        ids = [answer["id"] for answer in self.quote(*({"n": n} for n in range(1, 101)), key="")]
+        self.kill("a1")
+        by_time = self.resume("a2", "by-time", "--from", start.isoformat(), "n < 50", "n >= 50")
+        by_id = self.resume("a3", "by-id", "--from", ids[89], "n >= 0")
+        self.assertEqual([subscriber.next()["type"] for subscriber in (by_time, by_time, by_id)], ["ack"] * 3)
+        self.quote({"n": 101}, key="")
+        self.assertTrue(start <= datetime.fromisoformat(by_time.next()["time"]) <= datetime.now(UTC))
+        self.assertEqual([event["n"] for event in by_time.events(100)], list(range(2, 102)))
+        self.assertEqual([event["n"] for event in by_id.events(12)], list(range(90, 102)))
+        self.assertEqual(self.resume("a3", "by-id", "--from", ids[0], "n >= 0").next()["code"], "session_exists")
+
+    def test_each_mistake_is_refused_clearly(self) -> None:
+        self.start("--set", "last_value_bytes=2KiB")
+        self.assertIn("'symbol' is in the key, but is missing", self.quote({"price": 1})[0]["message"])
+        self.assertIn("table of keys is full", self.quote(*({"symbol": n} for n in range(20)))[-1]["message"])
+        self.assertIn("this name's key is 'symbol'", self.quote({"venue": 1}, key="venue")[0]["message"])
+        self.assertIn("different attributes", self.quote({"venue": 1}, key="venue,venue")[0]["message"])
+        for options, words in [(["--from", "2027-01-08T09:30:00"], "with a zone"), (["--conflate", "200"], "such as 200ms"),
+                               (["--from", "feed:1", "--snapshot"], "exclude each other")]:
+            result = weir("sub", "--server", self.servers, *options, "TRUE")
+            self.assertIn(words, result.stderr)
+        wait_until(lambda: "no longer kept" in weir("sub", "--server", self.servers, "--from", "2020-01-01T00:00:00Z", "-c", 1, "TRUE").stderr,
+                   "the stream to be trimmed")
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,205 @@
+// Tests last values, snapshots, leaves, conflation and replay. `weir_sim --keys` mixes them at random.
+
+#include "core/transit/stream/settings.h"
+#include "tests/sim/stories/story.h"
+
+namespace weir::sim {
+namespace {
+
+class Keyed : public Story {
+ protected:
+  static Predicate level_at_least(double level) { return {{Clause{.at_least = level}}}; }
+  static std::vector<std::uint64_t> serials_of(const std::vector<Receipt>& receipts) {
+    std::vector<std::uint64_t> serials;
+    serials.reserve(receipts.size());
+    for (const Receipt& receipt : receipts) serials.push_back(receipt.serial);
+    std::ranges::sort(serials);
+    return serials;
+  }
+
+  Publisher& keyed(Sequencing sequencing = Sequencing::none) {
+    return app_near("a3").publisher("feed", {}, sequencing, {.key = "topic"});
+  }
+  Subscriber& screen(Duration conflate = {}, std::optional<ReplayStart> from = {}) {
+    SessionLife& life = cluster->new_session(fmt::format("screen{}", ++screens));
+    life.uses_keys = true;
+    life.conflate = conflate;
+    return app_near("b5").subscriber(life, SessionOptions{.from = std::move(from)});
+  }
+  static const Change& watch(Subscriber& subscriber, Predicate filter, ChangeOptions options = {true, true}) {
+    return subscriber.send({{}, ChangeOp::subscribe, 1, std::move(filter), false, options});
+  }
+  std::vector<std::uint64_t> snapshot_of(Predicate filter) {
+    Subscriber& subscriber = screen();
+    acknowledged(watch(subscriber, std::move(filter)));
+    return serials_of(subscriber.record().snapshots.at(0).rows);
+  }
+  std::vector<std::uint64_t> publish_keys(Publisher& feed, int count, std::size_t payload_bytes = 0) {
+    std::vector<std::uint64_t> serials(count);
+    for (int key = 0; key < count; ++key)
+      serials[key] =
+          feed.publish({.topic = fmt::format("k{}", key), .level = 1, .payload_bytes = payload_bytes}).serial;
+    until([&] { return feed.unanswered() == 0; });
+    return serials;
+  }
+  Time time_now() { return Time(1'800'000'000s + world.now()); }
+
+  int screens = 0;
+};
+
+TEST_F(Keyed, LastValuesOutlastTrimmingBothHoldersAndAPowerCut) {
+  begin();
+  Publisher& feed = keyed();
+  publish_keys(feed, 500, 200);
+  std::vector<std::uint64_t> latest = publish_keys(feed, 500, 200);
+  acknowledged(feed.publish({.topic = "k499", .deletes = true}));
+  latest.pop_back();
+  pass(10s);
+  for (Machine* machine : {&primary(), &backup()}) {
+    kill_for_good(*machine);
+    until_replicated();
+  }
+  pass(10s);
+  for (Machine* machine : cluster->machines()) machine->crash(Crash::power_cut);
+  for (Machine* machine : cluster->machines()) machine->start();
+  EXPECT_EQ(snapshot_of(everything()), latest);
+  EXPECT_THAT(snapshot_of(topic_is("k7")), testing::ElementsAre(latest[7]));
+}
+
+class KeyedWithAVictim : public Keyed, public testing::WithParamInterface<const char*> {};
+INSTANTIATE_TEST_SUITE_P(, KeyedWithAVictim, testing::Values("a1", "b3", "b5"));
+
+TEST_P(KeyedWithAVictim, ASnapshotIsWholeThoughABrokerDiesHalfwayThrough) {
+  begin();
+  Publisher& feed = keyed();
+  publish_keys(feed, 600, 4000);
+  Subscriber& subscriber = screen();
+  const Change& change = watch(subscriber, level_at_least(1));
+  until([&] { return cluster->report().totals["snapshot_rows"] > 0; });
+  ASSERT_EQ(change.answered, kNotYet);
+  kill_for_good(broker(GetParam()));
+  for (int key = 0; key < 100; ++key) {
+    feed.publish({fmt::format("k{}", key), 2});
+    pass(10ms);
+  }
+  acknowledged(change);
+  EXPECT_EQ(subscriber.record().snapshots.at(0).rows.size(), 600u);
+}
+
+TEST_F(Keyed, ALaterProcessIsToldOfTheLeavesThatItMissed) {
+  begin();
+  Publisher& feed = keyed();
+  Subscriber &first = screen(), &plain = subscriber();
+  acknowledged(watch(first, level_at_least(5), {.leaves = true}));
+  acknowledged(plain.subscribe(1, level_at_least(5)));
+  first.close();
+  ending_of(first);
+  feed.publish({"oak", 6});
+  feed.publish({"ash", 6});
+  feed.publish({"oak", 7});
+  const Publication& fall = feed.publish({"oak", 1});
+  feed.publish({"oak", 2});
+  const Publication& deletion = acknowledged(feed.publish({.topic = "ash", .deletes = true}));
+  for (const char* name : {"b5", "b1"}) {
+    kill_for_good(broker(name));
+    until_replicated();
+  }
+  Subscriber& second = app_near("b2").subscriber(first.life());
+  until_received(second, feed.publish({"elm", 9}));
+  EXPECT_THAT(second.record().leaves, testing::ElementsAre(testing::Field(&Leave::number, fall.number),
+                                                           testing::Field(&Leave::number, deletion.number)));
+}
+
+TEST_F(Keyed, AConflatingSessionGetsOneEventOfAKeyInEachIntervalAndAllThatHaveNone) {
+  begin();
+  Publisher &feed = keyed(), &unkeyed = publisher("news");
+  Subscriber& subscriber = screen(200ms);
+  acknowledged(watch(subscriber, everything()));
+  for (int tick = 0; tick < 400; ++tick) {
+    feed.publish({"oak", 1.0 * tick});
+    unkeyed.publish({"oak"});
+    pass(5ms);
+  }
+  until_received(subscriber, feed.publish({"oak"}));
+  const auto& receipts = subscriber.record().receipts;
+  EXPECT_THAT(std::ranges::count(receipts, "feed", &Receipt::publisher),
+              testing::AllOf(testing::Ge(9), testing::Le(12)));
+  EXPECT_EQ(std::ranges::count(receipts, "news", &Receipt::publisher), 400);
+}
+
+TEST_F(Keyed, AFullTableRefusesOnlyNewKeysAndLeavesNoHoleInASequence) {
+  plan.settings[setting::last_value_bytes] = 4 << 10;
+  begin();
+  Publisher& feed = keyed();
+  publish_keys(feed, 40);
+  int refused = 0;
+  for (Publication& event : cluster->history().events)
+    if (event.code == Code::quota_exceeded) {
+      event.deserves = event.code;
+      ++refused;
+    }
+  EXPECT_THAT(refused, testing::AllOf(testing::Gt(15), testing::Lt(30)));
+  acknowledged(feed.publish({"k0", 2}));
+  acknowledged(feed.publish({.topic = "k1", .deletes = true}));
+  acknowledged(feed.publish({"z", 1}));
+
+  std::optional<Code> ending;
+  App& app = app_near("a3");
+  auto& numbered = app.core().open_publisher({.name = "numbered",
+                                              .on_ended = [&](const Ending& end) { ending = end.error.code; },
+                                              .sequence = "n",
+                                              .key = "n"});
+  numbered.publish(Event().set("n", 1).set_payload(std::string(1000, 'x')).bytes());
+  app.wake();
+  until([&] { return ending.has_value(); });
+  EXPECT_EQ(ending, Code::quota_exceeded);
+}
+
+TEST_P(KeyedWithAVictim, AReplayHasExactlyTheEventsSinceItsStartThoughABrokerDies) {
+  plan.settings[setting::keep] = 1h;
+  begin();
+  Publisher& feed = publisher();
+  publish_bulk(feed, "oak", 100);
+  pass(1s);
+  const Time start = time_now();
+  std::vector<std::uint64_t> expected = publish_bulk(feed, "oak", 2000);
+  pass(20s);
+  Subscriber& subscriber = screen({}, ReplayStart{.time = start, .subscriptions = 2});
+  subscriber.subscribe(1, topic_is("ash"));
+  pass(1s);
+  subscriber.subscribe(2, topic_is("oak"));
+  until([&] { return !subscriber.received().empty(); });
+  kill_for_good(broker(GetParam()));
+  const Publication& live = feed.publish({"ash"});
+  expected.push_back(live.serial);
+  until_received(subscriber, live);
+  EXPECT_EQ(subscriber.received(), expected);
+}
+
+TEST_F(Keyed, AReplayThatHasBegunKeepsItsEventsAndOneThatIsTooLateIsTold) {
+  plan.settings[setting::keep] = 10s;
+  begin();
+  Publisher& feed = publisher();
+  publish_bulk(feed, "oak", 10);
+  const std::vector<std::uint64_t> expected = publish_bulk(feed, "oak", 10);
+  const ReplayStart start{.publisher = "feed", .number = cluster->history().events[expected[0]].number};
+  const Time too_early = time_now() - 1s;
+  pass(1s);
+  acknowledged(feed.publish({"ash"}));
+  pass(5s);
+  Subscriber& first = screen({}, start);
+  first.subscribe(1, topic_is("oak"), [&] { first.drop(); });
+  pass(60s);
+  for (const ReplayStart& gone : {start, ReplayStart{too_early}}) {
+    Subscriber& late = screen({}, gone);
+    late.life().may_end_with = Code::data_lost;
+    late.subscribe(1, everything());
+    EXPECT_EQ(ending_of(late), Code::data_lost);
+  }
+  Subscriber& second = successor(first);
+  until([&] { return second.received().size() >= expected.size(); });
+  EXPECT_EQ(second.received(), expected);
+}
+
+}  // namespace
+}  // namespace weir::sim
