@@ -16,11 +16,12 @@ namespace {
 using OnDelivery = std::function<void(const Delivery&)>;
 
 /// Brokers begin a replay at an entry of each stream, which may have a few earlier events too.
+/// One that seems much earlier has come from a stream whose clock is wrong, and must not be lost for that.
 OnDelivery starting_at(const std::optional<ReplayStart>& from, OnDelivery on_delivery) {
   if (!from || !on_delivery) return on_delivery;
   return [from = *from, on_delivery = std::move(on_delivery)](const Delivery& delivery) {
     const bool is_early = from.publisher.empty()
-                              ? delivery.time < from.time
+                              ? delivery.time < from.time && delivery.time + 1s > from.time
                               : delivery.publisher == from.publisher && delivery.number < from.number;
     if (!is_early) on_delivery(delivery);
   };

@@ -4,7 +4,7 @@ import json
 import unittest
 from datetime import UTC, datetime
 
-from harness import PATIENCE, Subscriber, WeirTest, wait_until, weir
+from harness import PATIENCE, Subscriber, WeirTest, weir
 
 
 class Keys(WeirTest):
@@ -84,11 +84,9 @@ class Keys(WeirTest):
         self.assertIn("this name's key is 'symbol'", self.quote({"venue": 1}, key="venue")[0]["message"])
         self.assertIn("different attributes", self.quote({"venue": 1}, key="venue,venue")[0]["message"])
         for options, words in [(["--from", "2027-01-08T09:30:00"], "with a zone"), (["--conflate", "200"], "such as 200ms"),
-                               (["--from", "feed:1", "--snapshot"], "exclude each other")]:
+                               (["--from", "feed:1", "--snapshot"], "exclude each other"), (["--from", "2020-01-01T00:00:00Z"], "no longer kept")]:
             result = weir("sub", "--server", self.servers, *options, "TRUE")
             self.assertIn(words, result.stderr)
-        wait_until(lambda: "no longer kept" in weir("sub", "--server", self.servers, "--from", "2020-01-01T00:00:00Z", "-c", 1, "TRUE").stderr,
-                   "the stream to be trimmed")
 
 
 if __name__ == "__main__":

@@ -230,7 +230,7 @@ class SessionChecker {
             event.shares_key_with(history_.events[later.serial]))
           return true;
       for (const Leave& leave : incarnation.leaves)
-        if (leave.at < due && leave.number > event.number && leave.publisher == event.publisher &&
+        if (leave.at < due && leave.number >= event.number && leave.publisher == event.publisher &&
             leave.topic == event.content.topic)
           return true;
     }

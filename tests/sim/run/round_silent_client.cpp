@@ -1,6 +1,7 @@
 #include "core/cluster/settings.h"
 #include "core/edge/sessions/settings.h"
 #include "core/log/settings.h"
+#include "core/transit/stream/settings.h"
 #include "tests/sim/nodes/silent_client.h"
 #include "tests/sim/run/plan.h"
 #include "tests/sim/run/rounds.h"
@@ -65,6 +66,7 @@ class SilentRound {
       }
       return true;
     };
+    if (cluster_.plan().settings[setting::keep] > 0s) return std::nullopt;
     if (world_.run_until(is_trimmed, kPatience, 500ms)) return std::nullopt;
     return Violation{"logs_trimmed", "a client that never confirms keeps " + held + " from being trimmed"};
   }

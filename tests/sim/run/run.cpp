@@ -87,6 +87,7 @@ Violations play(Run& run, const RunOptions& options) {
     run.nemesis.heal();
   }
   for (auto rounds = run.world.random("run.rounds").between(1, 5); rounds > 0 && run.recover(); --rounds) {
+    run.workload.add_replaying_session();
     run.world.run_for(run.world.random("run.pause").scaled(10ms, 500ms));
     if (!run.recover()) break;
     run.has_lost_one_of_two_hosts = false;  // The witnesses have been replaced, so the operator has no more to do.

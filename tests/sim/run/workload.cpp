@@ -34,7 +34,7 @@ Workload::Workload(Cluster& cluster, bool uses_keys)
   repeat(random("publish_some.pace").scaled(10ms, 200ms), &Workload::publish_some);
   repeat(random("change_some.pace").scaled(30ms, 500ms), &Workload::change_some);
   repeat(random("race.pace").scaled(100ms, 1s), &Workload::race);
-  if (cluster.plan().settings[setting::keep] > 0s) repeat(2s, &Workload::add_replaying_session);
+  if (cluster.plan().settings[setting::keep] > 0s) repeat(200ms, &Workload::mark_a_start);
   if (random("bulk").percent(4))
     cluster.world().after(random("bulk").scaled(10ms, 2s),
                           [this] { subscribe_in_bulk(random("bulk").pick(sessions_)); });
@@ -58,26 +58,21 @@ void Workload::add_session() {
   sessions_.push_back({&life, &random("add_session").pick(client_hosts_)});
 }
 
-/// A little later, a new session asks for everything from now on.
+void Workload::mark_a_start() {
+  starts_.emplace_back(cluster_.history().now(), Time(1'800'000'000s + cluster_.world().now()));
+}
+
 void Workload::add_replaying_session() {
-  constexpr std::size_t kMostSessions = 12;
-  const LogicalTime from = cluster_.history().now();
-  const Time time(1'800'000'000s + cluster_.world().now());
-  cluster_.world().after(random("replay").scaled(10ms, 5s), [=, this] {
-    ClientHost& client_host = random("replay").pick(client_hosts_);
-    if (!running_ || !client_host.app->alive() || sessions_.size() >= kMostSessions ||
-        cluster_.history().clock_was_wrong)
-      return;
-    add_session();
-    Session& session = sessions_.back();
-    session.client_host = &client_host;
-    session.life->replays_from = from;
-    session.subscriber = &client_host.app->subscriber(*session.life, SessionOptions{.from = ReplayStart{time}});
-    session.believed[1] = draw_filter(random("replay"));
-    session.maybe_live.insert(1);
-    session.subscriber->send(
-        {{}, ChangeOp::subscribe, 1, session.believed[1], false, {.leaves = session.life->uses_keys}});
-  });
+  if (starts_.empty() || cluster_.history().clock_was_wrong) return;
+  add_session();
+  Session& session = sessions_.back();
+  const auto [logical_time, time] = random("replay").pick(starts_);
+  session.life->replays_from = logical_time;
+  session.subscriber = &session.client_host->app->subscriber(*session.life, SessionOptions{.from = ReplayStart{time}});
+  session.believed[1] = draw_filter(random("replay"));
+  session.maybe_live.insert(1);
+  session.subscriber->send(
+      {{}, ChangeOp::subscribe, 1, session.believed[1], false, {.leaves = session.life->uses_keys}});
 }
 
 EventContent Workload::content_for(PublisherSlot& slot, EventContent content) {
@@ -101,10 +96,10 @@ void Workload::open(PublisherSlot& slot) {
   Sequencing sequencing = Sequencing::none;
   PublisherOptions options{.key = slot.is_keyed ? "topic" : ""};
   if (slot.last_sequence) {
-    const bool stands_by = (!slot.publisher || slot.publisher->left()) && random("keys").percent(50);
+    const auto& earlier = cluster_.history().publishers[slot.name];
+    const bool stands_by = std::ranges::count(earlier, kNotYet, &Incarnation::left) == 0 && random("keys").percent(50);
     sequencing = stands_by ? Sequencing::standby : Sequencing::sequenced;
     // After a rebuild of etcd, a new name must say where it begins.
-    const auto& earlier = cluster_.history().publishers[slot.name];
     if (std::ranges::count(earlier, kNotYet, &Incarnation::opened) == std::ssize(earlier)) options.resume_after = 0;
     *slot.last_sequence -= std::min(*slot.last_sequence, random("keys").between(0, 20));
   }

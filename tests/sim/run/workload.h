@@ -42,6 +42,8 @@ class Workload {
   void usurp_one();
   /// Starts another process under that name. The present one leaves, or is fenced out.
   void hand_over(const std::string& name);
+  /// If the streams keep events, a new session begins at an earlier time. Every application must be alive.
+  void add_replaying_session();
   /// One session is deleted, and a new one begun.
   void erase_one();
   /// For a while, one application is sent more than it can read, so that its sessions fall behind.
@@ -75,7 +77,7 @@ class Workload {
   void add_session();
   void open(PublisherSlot& slot);
   void open(Session& session);
-  void add_replaying_session();
+  void mark_a_start();
   EventContent content_for(PublisherSlot& slot, EventContent content);
   Session* free_session();
   /// Keeps each session's `time_at_fault` up to date from now on.
@@ -99,6 +101,7 @@ class Workload {
   std::int64_t bulk_filters_ = 0;
   unsigned advertising_percent_;
   std::int64_t next_private_ = 100;
+  std::vector<std::pair<LogicalTime, Time>> starts_;
   std::deque<ClientHost> client_hosts_;
   std::deque<PublisherSlot> publishers_;
   std::deque<Session> sessions_;

@@ -15,7 +15,8 @@ constexpr std::size_t kMostBytesOfTerms = 2 << 20;
 /// A client that leaves its rows unread for this long gives up its place, if another wants that.
 constexpr Duration kPatienceWithAReader = 5s;
 
-const Error kStartIsGone{Code::data_lost, "the start of the replay is no longer kept; see the setting `keep`"};
+const Error kStartIsGone{Code::data_lost,
+                         "the start of the replay is no longer kept (see the setting `keep`), or is in the future"};
 
 bool wants_a_snapshot(const Change& change) { return change.wants_snapshot && change.needs_compiling(); }
 

@@ -54,6 +54,9 @@ void QueryServer::on(Link from, const flow::ReadValues& request) {
 void QueryServer::on(Link from, const flow::FindStart& request) {
   // A primary that has been deposed lacks entries that the edge has had.
   if (request.through > replica_.committed()) return dismiss({from, request.flow});
+  const Duration now = context_.read_time_of_day(), time = request.time * 1ns;
+  if (request.publisher.empty() && (time < now - context_.settings[setting::keep] || time > now + 1s))
+    return peers_.send(from, flow::QueryAnswer{.flow = request.flow, .is_last = true, .is_too_old = true});
   Query& query = queries_.emplace_back(Query{from, request.flow});
   query.is_for_an_id = !request.publisher.empty();
   if (query.is_for_an_id) {
