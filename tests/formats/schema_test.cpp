@@ -205,7 +205,8 @@ TEST(GoldenBytes, AreStillWhatIsWritten) {
 
 TEST(GoldenBytes, OfABatchOfEventsArePositional) {
   Buffer out;
-  wire::write(out, flow::Batch{.flow = 1, .stream = 2, .from = 3, .to = 4, .marker = 5, .lost = false, .events = "e"});
+  wire::write(
+      out, flow::Batch{.flow = 1, .stream = 2, .from = 3, .to = 4, .marker = 5, .lost = false, .events = Bytes("e")});
   EXPECT_EQ(hex(out.view()), "09000000800102030405000165");
 }
 

@@ -86,7 +86,8 @@ TEST(Deliveries, HaveTheDocumentedShape) {
   const SubscriptionId ids[] = {7, 9};
   std::string out;
   write_line(out, Delivery{"feed1", 42, Event().set("x", 1.25).view(), ids});
-  EXPECT_EQ(out, R"({"type": "event", "id": "feed1:42", "subscriptions": [7, 9], "attributes": {"x": 1.25}})"
+  EXPECT_EQ(out, R"({"type": "event", "id": "feed1:42", "subscriptions": [7, 9], "attributes": {"x": 1.25}, )"
+                 R"("time": "1970-01-01T00:00:00.000000+00:00"})"
                  "\n");
 }
 

@@ -1,0 +1,35 @@
+# Last values and snapshots
+
+**Problem.** An algorithm that starts, or moves its band, saw nothing of a symbol until that next traded. It could not tell a quiet market from a price outside its band.
+
+## Where the extra facts travel
+
+Times, keys, deletions and replaced values all have to get from a stream to an edge, past code whose cost for each event is the main job.
+
+| Option | Why not, or why |
+|---|---|
+| New fields for each event of a batch | Every relay and edge would decode and copy them, whether or not anybody uses keys. Three formats change |
+| Marks in the event's shape | Released clients would be sent them, or each event would be rewritten for them. A time would make every entry a new shape |
+| A trailer on the publisher's name | Chosen. A run of events already shares its name, and every entry already begins a run. No format of a flow changes. It costs 9 bytes for each run, and one comparison to strip |
+
+A run shares one time only if the time is fixed before its events arrive. The time of the entry's first event would do, except that an event could then be older than the moment at which it was sent, and a replay from that
+moment would miss it. So it is the time at which the entry is due to be appended.
+
+## Reading as of an offset
+
+The rows must be as of the change's offsets, which the stream has passed by the time that it is asked.
+
+| Option | Why not, or why |
+|---|---|
+| Read the newest values, and have the edge skip the live events that they cover | A delivery would no longer list exactly the subscriptions that accept it |
+| Read first, and bring the rows up to date at the edge | The edge would have to keep a whole snapshot, and match a filter that is not yet in force |
+| Copy the table's pointers when asked | A million of them would stop the loop for milliseconds |
+| Remember replaced values for two seconds | Chosen. They are in a queue, and each value has its predecessor's number there, so forgetting one touches nothing else. A reader pins its offset, within a limit |
+
+The table is an ordered map, whose keys begin with the matching key of their first attribute. That one order serves the lookup for `symbol IN (...)`, the cursor of a scan and the cursor of the stream's own snapshot, and it never rehashes.
+
+A batch of changes makes one query for each stream. The primary runs only the terms, within a budget for each turn, and the edge runs the whole filter with the entitlement.
+
+## Checks
+
+`snapshot.pml` holds in 1.4 million states, and each of its 7 shortcuts breaks it. `weir_sim --keys` is a mode of its own, so that the other seeds keep their workloads.
