@@ -123,7 +123,7 @@ struct ReplayCredit {
 /// No session of the group is owed anything at or before the offset. It falls only for a new session that replays the
 /// past.
 struct LowWatermark {
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 6};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 5};
   LogId group;
   Stream stream;
   Offset offset;
