@@ -54,16 +54,17 @@ std::size_t StreamQueries::openable(Session& session, std::size_t most, flow::Fe
   return without_queries;
 }
 
-bool StreamQueries::begin(Session& session, const OffsetVector& at) {
+bool StreamQueries::begin(Session& session, const OffsetVector& at, std::vector<Filter>& snapshot_filters) {
   const Session::Changes& changes = session.changes();
   const bool is_replay = starts_replay(session, changes.answered);
   std::vector<Snapshot> snapshots;
   for (std::size_t index = 0; index < session.batch_size(); ++index) {
-    Change& change = *changes.pending[index];
+    const Change& change = *changes.pending[index];
     if (change.wants_leaves) dispatcher_.writer().divert(session);
     if (wants_a_snapshot(change))
-      snapshots.push_back({changes.answered + 1 + index, std::move(change.snapshot_filter)});
+      snapshots.push_back({changes.answered + 1 + index, std::move(snapshot_filters.at(snapshots.size()))});
   }
+  snapshot_filters.erase(snapshot_filters.begin(), snapshot_filters.begin() + snapshots.size());
   if (!is_replay && snapshots.empty()) return false;
   if (is_replay && (session.batch_size() < session.options.replayed_changes || !snapshots.empty())) {
     sessions_.end(session, {Code::invalid_request, snapshots.empty() ? "the filters of a replay are too large"

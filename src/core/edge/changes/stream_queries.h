@@ -8,8 +8,8 @@
 
 namespace weir {
 
-/// Asks the streams for what an open change batch needs, before its checkpoint is sent. The ChangePipeline owns it. All
-/// the session's events beyond the batch's offsets are held meanwhile.
+/// Asks the streams for what an open change batch needs, before its checkpoint is sent. The ChangeCommitter owns it.
+/// All the session's events beyond the batch's offsets are held meanwhile.
 ///
 /// For a change that wants a *snapshot*, it sends the client the last values as of those offsets. The confirmation of
 /// the checkpoint then proves that the client has them all, so nothing about a snapshot is logged. If a stream fails,
@@ -28,7 +28,7 @@ class StreamQueries {
   /// other sessions' queries, the session is woken later.
   std::size_t openable(Session& session, std::size_t most, flow::FenceNumber passed);
   /// Call it for a batch that has just been opened. If it returns true, it will add the batch's checkpoint item.
-  bool begin(Session& session, const OffsetVector& at);
+  bool begin(Session& session, const OffsetVector& at, std::vector<Filter>& snapshot_filters);
   /// Call it between rounds.
   void work();
 

@@ -70,7 +70,8 @@ class SessionTable : public StateMachine {
     filter_cost = 32,
     load_attempts,
     crash_reported,
-    stopped_at_gap
+    stopped_at_gap,
+    filter_run
   };
 
   /// A process opened the session, which is made if it is new.
@@ -109,6 +110,13 @@ class SessionTable : public StateMachine {
     static constexpr int kFieldNumbers[] = {1, 2};
     Number session;
     wire::SubscriptionId id;
+  };
+  /// Does what a FilterPut for each of many filters would. See Selectors::Run.
+  struct FilterRun {
+    static constexpr auto kType = Note::filter_run;
+    static constexpr int kFieldNumbers[] = {1, 2};
+    Number session;
+    Bytes records;
   };
   struct FilterRemoved {
     static constexpr auto kType = Note::filter_removed;
@@ -201,9 +209,9 @@ class SessionTable : public StateMachine {
   std::size_t divide_snapshot(Bytes parts, std::size_t bytes) const override;
 
  private:
-  using Notes =
-      wire::NoteReader<OffsetsReached, FilterPut, RequestsTaken, CurrentOffsets, FilterRemoved, FilterCost,
-                       SessionOpened, LeavesWanted, Refused, Ended, Erased, LoadAttempts, CrashReported, StoppedAtGap>;
+  using Notes = wire::NoteReader<OffsetsReached, FilterPut, RequestsTaken, CurrentOffsets, FilterRemoved, FilterCost,
+                                 SessionOpened, Refused, Ended, Erased, LoadAttempts, CrashReported, StoppedAtGap,
+                                 FilterRun, LeavesWanted>;
 
   /// Writes the notes that rebuild all of a session except its filters.
   static void restate(Buffer& out, const Session& session);
@@ -232,6 +240,7 @@ class SessionTable : public StateMachine {
   void forget_leaves(Session& session, wire::SubscriptionId id) const {
     if (has_had_leaves_) session.wanting_leaves.erase(id);
   }
+  void apply(Session& session, const FilterRun& note);
   void apply(Session& session, const Refused& note) { session.outcomes.refusals.push_back(note.refusal); }
   void apply(Session& session, const RequestsTaken& note);
   void apply(Session& session, const FilterCost& note);
