@@ -74,11 +74,14 @@ void PublisherChannels::await_room(PublisherChannel& channel, std::string_view n
 }
 
 /// Redirects the publishers whose events were dropped unanswered, so that they open again and resend them.
-void PublisherChannels::redirect_those_awaiting_room() {
+void PublisherChannels::redirect_those_awaiting_room(bool is_full) {
   if (!std::exchange(is_anybody_awaiting_room_, false)) return;
   for (auto next = channels_.begin(); next != channels_.end();) {
     const auto& [key, channel] = *next++;
-    if (channel.awaits_room) redirect(key);
+    if (channel.awaits_room && is_full && !channel.sequence.empty())
+      is_anybody_awaiting_room_ = true;
+    else if (channel.awaits_room)
+      redirect(key);
   }
 }
 

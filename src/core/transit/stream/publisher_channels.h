@@ -77,7 +77,8 @@ class PublisherChannels {
   void enqueue(ChannelKey key, const PublisherChannel& channel, const wire::Publish& publish, bool is_over_rate);
   void resume_input();
   void await_room(PublisherChannel& channel, std::string_view name);
-  void redirect_those_awaiting_room();
+  /// While the disk `is_full` there is room only for refusals, so those that have a sequence go on waiting.
+  void redirect_those_awaiting_room(bool is_full);
 
   void end(ChannelKey key, const Error& why);
   void redirect(ChannelKey key);

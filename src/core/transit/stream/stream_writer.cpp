@@ -208,7 +208,7 @@ void StreamWriter::finish_closing(ChannelKey key) {
 
 void StreamWriter::work() {
   if (!replica_.is_congested() && !replica_.could_overrun_reserve(0)) uncongested_at_ = context_.clock.now;
-  if (!replica_.is_disk_nearly_full()) channels_.redirect_those_awaiting_room();
+  if (!replica_.is_disk_exhausted()) channels_.redirect_those_awaiting_room(replica_.is_disk_nearly_full());
   if (!channels_.queue().empty()) take_queued();
   entry_.work();
   if (replica_.is_stuck_without_backup()) channels_.redirect_all();
