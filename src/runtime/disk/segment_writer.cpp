@@ -24,6 +24,8 @@ constexpr std::uint64_t kBallastBytes = 4 << 20;
 constexpr std::uint64_t kSegmentsOfAmpleRoom = 4;
 /// Space is held in whole steps, so that small changes cost no system call.
 constexpr std::uint64_t kStepOfHeldSpace = 64 << 10;
+/// A spare is named after the segment that it held, and a blank one has held none.
+constexpr std::uint64_t kNoSegment = 0;
 
 std::string spare_file_name(std::uint64_t segment) { return fmt::format("{:016x}.spare", segment); }
 
@@ -64,7 +66,10 @@ std::vector<std::uint64_t> segments_among(const std::vector<std::string>& names)
 }
 
 SegmentWriter::SegmentWriter(os::Descriptor folder, std::uint64_t segment_bytes, std::uint64_t reserve_bytes)
-    : folder_(std::move(folder)), segment_bytes_(segment_bytes), reserve_bytes_(reserve_bytes) {
+    : folder_(std::move(folder)),
+      segment_bytes_(segment_bytes),
+      reserve_bytes_(reserve_bytes),
+      blank_(*folder_, spare_file_name(kNoSegment), (segment_bytes / kBlockBytes + 1) * kBlockBytes) {
   const auto names = names_in(*folder_);
   if (!names) throw DiskError(names.error().message);
   for (const std::string& name : *names)
@@ -195,6 +200,16 @@ void SegmentWriter::remove(std::uint64_t segment) {
   }
 }
 
+void SegmentWriter::prepare_spare() {
+  if (spares_.empty() && has_room_for_blank(free_bytes()) && blank_.write_piece())
+    spares_.push_back({kNoSegment, Instant::clock::now()});
+}
+
+/// Many brokers may share the disk.
+bool SegmentWriter::has_room_for_blank(std::uint64_t free) const {
+  return room_for_events(free) / segment_bytes_ >= 4 * kMostSpares;
+}
+
 void SegmentWriter::sync_folder() {
   if (!folder_dirty_) return;
   folder_dirty_ = false;
@@ -208,6 +223,7 @@ void SegmentWriter::delete_oldest_spare() {
 
 void SegmentWriter::free_spare_space() {
   ballast_ = {};
+  blank_.discard();
   while (!spares_.empty()) delete_oldest_spare();
 }
 
@@ -221,6 +237,7 @@ std::uint64_t SegmentWriter::do_housekeeping(Instant now) {
   if (!spares_.empty() && now - spares_.front().since > kSpareLife) delete_oldest_spare();
   // Spares must never be the reason that space is short, so they take only a part of the room for events.
   std::uint64_t free = free_bytes();
+  if (!has_room_for_blank(free)) blank_.discard();
   for (; spares_.size() * segment_bytes_ > room_for_events(free) / 4; free = free_bytes()) delete_oldest_spare();
   sync_folder();
   if (!ballast_ && free - held_.bytes() > 4 * kBallastBytes) {

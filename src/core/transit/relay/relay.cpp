@@ -101,10 +101,19 @@ void Relay::balance_load() {
   }
 }
 
+/// A replay costs more than the live events that it stands for, so skipping a child during a burst prolongs the
+/// overload. Where memory allows, the children may therefore fall much further behind first.
+std::uint64_t Relay::most_backlog() const {
+  constexpr std::uint64_t kShareOfMemory = 32, kMostFactor = 16;
+  const std::uint64_t least = context_.settings[setting::link_backlog_bytes];
+  const std::uint64_t share = context_.settings[setting::memory_limit] / kShareOfMemory / downstream_.children().size();
+  return std::clamp(share, least, kMostFactor * least);
+}
+
 /// A child stays congested until its link has half drained. Every gap costs the child a round trip, so one long gap is
 /// better than many short ones.
 bool Relay::is_congested(RelayChild& child) const {
-  const std::uint64_t limit = context_.settings[setting::link_backlog_bytes];
+  const std::uint64_t limit = most_backlog();
   const bool is_over = peers_.backlog(child.link) > (child.is_skipped ? limit / 2 : limit);
   if (is_over && !child.is_skipped)
     context_.telemetry.notice("child_skipped", context_.cluster.name_of(child.link.peer));

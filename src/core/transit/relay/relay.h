@@ -65,6 +65,7 @@ class Relay : public Parent, private BatchSink {
   void send(RelayChild& child, flow::Stream stream, const SharedBytes& events = {}, std::uint32_t count = 0,
             bool lost = false);
   void send_progress(RelayChild& child);
+  std::uint64_t most_backlog() const;
   bool is_congested(RelayChild& child) const;
   void apply_back_pressure();
   template <class Visit>
