@@ -125,16 +125,17 @@ TEST(SegmentWriter, PreparesOneBlankFileForTheNextSegmentIfRoomIsAmple) {
   constexpr std::uint64_t kSegmentBytes = 2 * BlankFile::kPieceBytes;
   const os::ScratchFolder folder;
   std::optional<SegmentWriter> writer;
+  const auto files = [&] { return std::distance(std::filesystem::directory_iterator(folder.path()), {}); };
   const auto files_after_preparing = [&] {
     for (int piece = 0; piece < 10; ++piece) writer->prepare_spare();
-    return names_in(writer->folder())->size();
+    return files();
   };
   writer.emplace(std::move(*os::lock_folder(folder.path())), kSegmentBytes);
   EXPECT_EQ(files_after_preparing(), 1);
   RecentPages pages(0);
   pages.append(1, "record");
   ASSERT_TRUE(writer->write(pages.take_writes().front(), /*is_busy=*/false));
-  EXPECT_EQ(names_in(writer->folder())->size(), 1);
+  EXPECT_EQ(files(), 1);
   EXPECT_EQ(files_after_preparing(), 2);
   std::ifstream file(folder / segment_file_name(1));
   EXPECT_TRUE(std::string(std::istreambuf_iterator<char>(file), {}) ==
