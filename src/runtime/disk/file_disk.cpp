@@ -85,10 +85,12 @@ void FileDisk::remove_now(std::uint64_t segment) {
 }
 
 void FileDisk::begin_batch() {
+  std::uint64_t batch_bytes = 0;
   for (const auto& [segment, bytes] : appends_) {
     recent_.append(segment, bytes.view());
-    bytes_this_interval_ += bytes.size();
+    batch_bytes += bytes.size();
   }
+  bytes_this_interval_ += batch_bytes;
   appends_.clear();
   current_ = std::exchange(next_, {});
   current_.writes = recent_.take_writes();
@@ -98,12 +100,24 @@ void FileDisk::begin_batch() {
     executor_ = Executor::aio;
   else
     post_batch_to_thread();
+  if (current_.is_busy) keep_ahead_of(batch_bytes);
 
   if (const Instant now = Instant::clock::now(); now > next_housekeeping_) {
     next_housekeeping_ = now + kHousekeepingInterval;
     bytes_last_interval_ = std::exchange(bytes_this_interval_, 0);
     worker_.post([this] { do_housekeeping(); });
   }
+}
+
+/// Prepares the next segment's file while this one fills. That doubles the bytes that are written, which pays only
+/// while a flush is mostly fixed cost. On a disk that is short of bandwidth the batches grow, and then this stops.
+void FileDisk::keep_ahead_of(std::uint64_t batch_bytes) {
+  constexpr std::uint64_t kLargeBatchBytes = 128 << 10;
+  if (batch_bytes >= kLargeBatchBytes) return;
+  bytes_to_prepare_ += 2 * batch_bytes;
+  if (bytes_to_prepare_ < BlankFile::kPieceBytes) return;
+  bytes_to_prepare_ -= BlankFile::kPieceBytes;
+  worker_.post([this] { writer_.prepare_spare(); });
 }
 
 void FileDisk::post_batch_to_thread() {

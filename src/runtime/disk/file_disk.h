@@ -62,6 +62,7 @@ class FileDisk final : public Disk {
 
   void begin_batch();
   void post_batch_to_thread();
+  void keep_ahead_of(std::uint64_t batch_bytes);
   bool has_batch_ended();
   void post_removal(std::uint64_t segment);
 
@@ -83,6 +84,7 @@ class FileDisk final : public Disk {
   SegmentWriter::Space ready_;  ///< The worker may change this while it has the batch.
   Instant next_housekeeping_;
   std::uint64_t bytes_this_interval_ = 0, bytes_last_interval_ = 0;
+  std::uint64_t bytes_to_prepare_ = 0;
 
   std::atomic<bool> thread_is_done_ = false, stopping_ = false;
   bool gave_up_ = false;
