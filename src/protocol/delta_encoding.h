@@ -53,53 +53,67 @@ class Dictionary {
   DictionaryIds dictionary_ids_;
 };
 
-/// Turns a Dictionary's ids into ones that change only when one reader's publisher or shape really does. A needless
-/// repeat would tell a client that its broker had fetched an event in between, for some other tenant's filter.
-class ExactIds {
+/// A publication in the parts that a run has, which need not lie together.
+struct SplitPublication {
+  Bytes publisher, shape, values;
+  std::uint64_t number = 0;
+
+  static SplitPublication of(const Publication& whole, std::size_t shape_bytes) {
+    const char* const event = whole.event.data();
+    return {
+        whole.publisher, {event, shape_bytes}, {event + shape_bytes, whole.event.size() - shape_bytes}, whole.number};
+  }
+  /// The same as Publication::size().
+  std::size_t size() const { return 1 + publisher.size() + sizeof number + shape.size() + values.size(); }
+  /// In a run it takes no more than its size() and this.
+  static constexpr std::size_t kMostExtraBytes = 3 * kMaxVarintBytes;
+};
+
+/// Writes one publication of a run, and returns the end. It takes a copy, since a store through `to` would make the
+/// compiler read the original again.
+[[gnu::always_inline]] inline char* store_delta(char* to, const SplitPublication next, bool has_new_publisher,
+                                                bool has_new_shape, std::uint64_t last_number) {
+  to = store_varint(to, next.values.size() * 4 + has_new_shape * 2 + has_new_publisher);
+  if (has_new_publisher) {
+    *to = static_cast<char>(next.publisher.size());
+    to = store_bytes(to + 1, next.publisher);
+  }
+  to = store_varint(to, next.number - (has_new_publisher ? 0 : last_number));
+  if (has_new_shape) to = store_bytes(store_varint(to, next.shape.size()), next.shape);
+  return store_bytes(to, next.values);
+}
+
+/// Writes one run for a client. It compares bytes, and so repeats a name or a shape only if it must. A needless repeat
+/// would tell the client that its broker had fetched an event in between, for some other tenant's filter.
+class ExactDeltaEncoder {
  public:
-  /// The bytes of `next` must last until the next call.
-  const DictionaryIds& of(const Publication& next, const DictionaryIds& given) {
-    const Bytes shape(next.event.data(), given.shape_bytes);
-    if (given.publisher != given_.publisher) exact_.publisher += !same_bytes(next.publisher, publisher_);
-    if (given.shape != given_.shape) exact_.shape += shape != shape_;
-    exact_.shape_bytes = given.shape_bytes;
-    given_ = given;
-    publisher_ = next.publisher;
-    shape_ = shape;
-    return exact_;
+  /// Returns the end. The bytes of `next` must last until the next call.
+  [[gnu::always_inline]] char* write(char* to, const SplitPublication& next) {
+    const bool has_new_publisher = is_new(next.publisher, publisher_), has_new_shape = is_new(next.shape, shape_);
+    return store_delta(to, next, has_new_publisher, has_new_shape, std::exchange(number_, next.number));
   }
 
  private:
-  DictionaryIds given_, exact_{1, 1};
+  [[gnu::always_inline]] static bool is_new(Bytes next, Bytes& last) {
+    if (next.data() == last.data() && next.size() == last.size()) return false;
+    return !same_bytes(next, std::exchange(last, next));
+  }
+
   Bytes publisher_, shape_;
+  std::uint64_t number_ = 0;
 };
 
 /// Writes one run. All the ids that it is given must come from one Dictionary.
 class DeltaEncoder {
  public:
-  static std::size_t most_bytes(const Publication& next) { return next.size() + 3 * kMaxVarintBytes; }
+  static std::size_t most_bytes(const Publication& next) { return next.size() + SplitPublication::kMostExtraBytes; }
 
   /// `to` has room for most_bytes(). Returns the end.
   [[gnu::always_inline]] char* write(char* to, const Publication& next, const DictionaryIds& dictionary_ids) {
-    // Everything is read before anything is written, since a store through `to` would make the compiler read it again.
-    const bool has_new_publisher = publisher_ != dictionary_ids.publisher;
-    const bool has_new_shape = shape_ != dictionary_ids.shape;
-    const std::uint64_t step = next.number - (has_new_publisher ? 0 : number_);
-    const Bytes name = next.publisher;
-    const Bytes shape(next.event.data(), dictionary_ids.shape_bytes);
-    const Bytes values(shape.data() + shape.size(), next.event.size() - shape.size());
-    publisher_ = dictionary_ids.publisher;
-    shape_ = dictionary_ids.shape;
-    number_ = next.number;
-
-    to = store_varint(to, values.size() * 4 + has_new_shape * 2 + has_new_publisher);
-    if (has_new_publisher) {
-      *to = static_cast<char>(name.size());
-      to = store_bytes(to + 1, name);
-    }
-    to = store_varint(to, step);
-    if (has_new_shape) to = store_bytes(store_varint(to, shape.size()), shape);
-    return store_bytes(to, values);
+    const bool has_new_publisher = std::exchange(publisher_, dictionary_ids.publisher) != dictionary_ids.publisher;
+    const bool has_new_shape = std::exchange(shape_, dictionary_ids.shape) != dictionary_ids.shape;
+    return store_delta(to, SplitPublication::of(next, dictionary_ids.shape_bytes), has_new_publisher, has_new_shape,
+                       std::exchange(number_, next.number));
   }
 
   /// Writes a run that has only this publication.
@@ -118,7 +132,7 @@ struct DeltaDecoder {
   bool has_new_publisher = false, has_new_shape = false;
 
   /// Returns false if the bytes are malformed.
-  bool read_next(Reader& in) {
+  [[gnu::always_inline]] bool read_next(Reader& in) {
     const std::uint64_t head = in.varint();
     has_new_publisher = head & 1;
     has_new_shape = head & 2;

@@ -18,15 +18,14 @@ struct Sample {
 std::string run_for_client(const std::vector<Sample>& samples, bool handles_unwanted) {
   Buffer out;
   Dictionary dictionary;
-  ExactIds exact;
-  DeltaEncoder delta_encoder;
+  ExactDeltaEncoder delta_encoder;
   for (const Sample& sample : samples) {
     if (!sample.is_wanted && !handles_unwanted) continue;
     const Publication publication{sample.publisher, sample.number, sample.event.bytes()};
     const DictionaryIds& dictionary_ids = dictionary.of(publication);
     if (sample.is_wanted)
-      out.commit_to(delta_encoder.write(out.room(DeltaEncoder::most_bytes(publication)), publication,
-                                        exact.of(publication, dictionary_ids)));
+      out.commit_to(delta_encoder.write(out.room(DeltaEncoder::most_bytes(publication)),
+                                        SplitPublication::of(publication, dictionary_ids.shape_bytes)));
   }
   return std::string(out.view());
 }

@@ -83,13 +83,14 @@ void Upstream::choose_precision(std::uint64_t wanted) {
                                        : relay_tier_ == 1 ? 1
                                                           : in_site / std::max<std::size_t>(fanout, 1) + 1;
   const std::size_t siblings = parent_tier() == 0 ? children_in_site * sites : std::min(children_in_site, fanout);
-  const bool floods = flood_policy_.decide(context.clock.now, totals_,
-                                           {.members = summary_.members(),
-                                            .siblings = std::max<std::size_t>(siblings, 1),
-                                            .share_between_sites = (1 - 1 / sites) / children_in_site,
-                                            .is_settled = !summary_.is_switching() && !uplinks_.are_syncing_summary(),
-                                            .is_merged = !is_edge(),
- .is_behind = behind() > context.settings[setting::heartbeat] + 2 * quickest_fence_});
+  const bool floods =
+      flood_policy_.decide(context.clock.now, totals_,
+                           {.members = summary_.members(),
+                            .siblings = std::max<std::size_t>(siblings, 1),
+                            .share_between_sites = (1 - 1 / sites) / children_in_site,
+                            .is_settled = !summary_.is_switching() && !uplinks_.are_syncing_summary(),
+                            .is_merged = !is_edge(),
+                            .is_behind = behind() > context.settings[setting::heartbeat] + 2 * quickest_fence_});
   if (floods == floods_ || summary_.is_switching()) return;
   floods_ = floods;
   summary_.switch_to(make_policy());

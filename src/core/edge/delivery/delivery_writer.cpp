@@ -26,7 +26,7 @@ void DeliveryWriter::write(const Shard& shard) {
   }
   for (const auto& [session, start, bytes, account, deliveries] : shard.held)
     hold(*session, shard.held_frames.view().substr(start, bytes));
-  for (Session* session : shard.overflowed) overflows_.add(*session);
+  for (const auto& [connection, channel] : shard.overflowed) overflows_.add(*connection->sessions().at(channel));
 }
 
 void DeliveryWriter::note_written(ClientConnection& connection) {

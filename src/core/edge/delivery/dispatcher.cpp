@@ -37,7 +37,7 @@ Dispatcher::Outcome Dispatcher::collect(MatchingCosts& costs, RoundSizer& sizer)
   }
   for (const Shard& shard : round_.shards()) {
     writer_.write(shard);
-    if (shard.frames) outcome.bytes += shard.frames->size();
+    outcome.bytes += shard.bytes_sent;
   }
   round_.report_to(sizer);
   round_.clear();

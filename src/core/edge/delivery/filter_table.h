@@ -139,8 +139,8 @@ class FilterTable {
   void match(std::span<const Bytes> events, Matches& found, Index::Scratch& scratch, CheckObserver& observer) const {
     updater_.idle_index().match(events, found, scratch, &observer);
   }
-  /// See Index::absorb().
-  void absorb(Index::Scratch& scratch) { updater_.index().absorb(scratch); }
+  /// See Index::absorb(). It is for any thread of a round, once matching has ended.
+  void absorb(Index::Scratch& scratch) { updater_.idle_index().absorb(scratch); }
 
   // ---- For the FilterSweeper ----
 

@@ -11,7 +11,7 @@ class GatheredBatches {
  public:
   void add(const flow::Batch& batch, Instant now) {
     if (empty()) began_ = now;
-    heads_.push_back({batch, bytes_.size()});
+    heads_.push_back({batch, bytes_.size(), events_});
     bytes_.append(batch.events);
     if (batch.events.empty()) return;
     WEIR_CHECK(batch.count > 0);
@@ -32,30 +32,49 @@ class GatheredBatches {
 
   template <class Visit>
   void for_each(Visit visit) const {
-    for (auto [batch, start] : heads_) {
+    for (auto [batch, start, events_before] : heads_) {
       batch.events = bytes_.view().substr(start, batch.events.size());
       visit(batch);
     }
   }
 
-  /// Decodes the events from the index `first` and before `end`, counting through all the batches.
-  void decode(std::size_t first, std::size_t end, flow::EventList& into) const {
-    std::size_t passed = 0;
-    for_each([&](const flow::Batch& batch) {
-      if (batch.events.empty()) return;
-      const std::size_t from = std::max(first, passed), to = std::min(end, passed + batch.count);
-      if (from < to) into.add(batch, from - passed, to - from);
-      passed += batch.count;
-    });
+  /// The index of an event at which a Cursor can cheaply begin: `index` itself, or one at most `slack` before it.
+  std::size_t start_near(std::size_t index, std::size_t slack) const {
+    if (index >= events_) return events_;
+    const std::size_t of_its_batch = head_of(index)->events_before;
+    return index - of_its_batch <= slack ? of_its_batch : index;
   }
+
+  /// Reads the events from the index `first` and before `end`, counting through all the batches. It copies none.
+  class Cursor {
+   public:
+    Cursor(const GatheredBatches& batches, std::size_t first, std::size_t end);
+
+    /// Reads as many as there are places for, leaves out duplicates, and returns how many it has kept.
+    std::size_t read(std::span<wire::SplitPublication> places);
+    std::size_t left() const { return end_ - std::max(next_, first_); }
+
+   private:
+    const GatheredBatches& batches_;
+    const std::size_t first_, end_;
+    std::size_t next_ = 0, next_head_ = 0;
+    Bytes rest_;  ///< Of the batch that is being read.
+    Offset offset_ = 0, from_ = 0;
+    wire::DeltaDecoder decoder_;
+  };
 
  private:
   static constexpr std::size_t kMostBytesKept = 4 << 20;
 
   struct Head {
     flow::Batch batch;  ///< Only the size of its `events` is good.
-    std::size_t start;
+    std::size_t start, events_before;
   };
+
+  /// The batch that has that event.
+  std::vector<Head>::const_iterator head_of(std::size_t index) const {
+    return std::ranges::upper_bound(heads_, index, {}, &Head::events_before) - 1;
+  }
 
   std::vector<Head> heads_;
   Buffer bytes_;

@@ -69,6 +69,7 @@ class IndexUpdater {
   Index& index();
   /// For any thread, while no slice is running.
   const Index& idle_index() const { return index_; }
+  Index& idle_index() { return index_; }
   /// These are as the last slice left them.
   std::size_t size() const { return size_; }
   std::size_t spare_bytes() const { return spare_bytes_; }

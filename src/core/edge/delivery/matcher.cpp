@@ -3,12 +3,11 @@
 namespace weir {
 
 /// Events are matched in groups, because most of the index is out of the cache and the misses can then overlap.
-std::size_t Matcher::match(const flow::EventList& events, std::size_t first, std::size_t end) {
+std::size_t Matcher::match(std::span<const Bytes> events, std::size_t first) {
   first_ = first;
-  const std::size_t count = std::min(group_size_, end - first);
-  for (std::size_t at = 0; at < count; ++at) bodies_[at] = events[first + at].publication.event;
-  const std::size_t matched = match_group(std::span(bodies_).first(count));
-  group_size_ = std::clamp<std::size_t>(matched < count ? matched : 2 * group_size_, 1, bodies_.size());
+  const std::size_t count = std::min(group_size_, events.size());
+  const std::size_t matched = match_group(events.first(count));
+  group_size_ = std::clamp<std::size_t>(matched < count ? matched : 2 * group_size_, 1, Matches::kMaxEvents);
   if (matched > 0) must_match_one_ = false;
   return matched;
 }

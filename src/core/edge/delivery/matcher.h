@@ -4,7 +4,6 @@
 
 #include "core/edge/delivery/filter_table.h"
 #include "core/edge/delivery/matching_charges.h"
-#include "core/flow/events.h"
 
 namespace weir {
 
@@ -42,9 +41,9 @@ class Matcher final : private CheckObserver {
     // Nearly every session wants live events, so there it is not worth asking.
     wants_only_some = job.replay.has_value();
   }
-  /// Matches a group of events, from the index `first` and before `end`. Returns how many, which is zero if there was
-  /// no time for the first.
-  std::size_t match(const flow::EventList& events, std::size_t first, std::size_t end);
+  /// Matches the first few of these events. Returns how many, which is zero if there was no time for one. In a replay,
+  /// `first` is the index of the first in its batch.
+  std::size_t match(std::span<const Bytes> events, std::size_t first);
   /// The versions that accept each event of that group.
   const Matches& found() const { return found_; }
 
@@ -74,7 +73,6 @@ class Matcher final : private CheckObserver {
   boost::unordered_flat_set<const Session*> dropped_;  ///< The same as those in the costs of the job.
   bool must_match_one_ = false;
 
-  std::array<Bytes, Matches::kMaxEvents> bodies_;
   std::size_t group_size_ = Matches::kMaxEvents;  ///< It shrinks while events have very many matches.
   Matches found_;
   Index::Scratch scratch_;

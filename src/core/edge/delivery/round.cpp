@@ -4,6 +4,8 @@ namespace weir {
 namespace {
 /// Slices differ in cost, and threads in when they get a core. With several for each, the threads still end together.
 constexpr std::size_t kSlicesForAThread = 3;
+/// Each shard looks at every delivery's connection, so more would gain little.
+constexpr std::size_t kMostShards = 8;
 }  // namespace
 
 /// Each part gets twice the least that is worth a thread, so that most of its time is not the waking.
@@ -13,7 +15,8 @@ RoundSizer::Size RoundSizer::size_of(std::size_t events, std::size_t threads, Du
   const auto parts = [&](double for_each_event, std::size_t most) {
     return static_cast<std::size_t>(std::clamp<double>(events * for_each_event / (2 * least), 1, most));
   };
-  return {std::min(parts(matching_, threads == 1 ? 1 : kSlicesForAThread * threads), events), parts(encoding_, threads),
+  return {std::min(parts(matching_, threads == 1 ? 1 : kSlicesForAThread * threads), events),
+          parts(encoding_, std::min(threads, kMostShards)),
           /*is_inline=*/false};
 }
 
@@ -33,7 +36,7 @@ Round::Round(Context& context, FilterTable& filters)
       encoders_(context.workers.count()),
       slices_(kSlicesForAThread * context.workers.count()),
       shards_(context.workers.count()) {
-  while (matchers_.size() < context.workers.count()) matchers_.push_back(std::make_unique<Matcher>(filters));
+  while (scratches_.size() < context.workers.count()) scratches_.push_back(std::make_unique<SliceScratch>(filters));
 }
 
 void Round::start(const Slice::Plan& plan, std::size_t first, std::size_t end, RoundSizer::Size size,
@@ -42,12 +45,11 @@ void Round::start(const Slice::Plan& plan, std::size_t first, std::size_t end, R
   after_matching_ = std::move(after_matching);
   filters_.freeze();
   plan_ = plan;
-  plan_.shards = size.shards;
   first_ = first;
   events_ = end - first;
   size_ = size;
   most_bytes_ = most_bytes;
-  work_of_workers_.assign(matchers_.size(), 0);
+  work_of_workers_.assign(scratches_.size(), 0);
   parts_.resize(size.slices + size.shards);
   if (size.is_inline) {
     for (std::size_t part = 0; part < parts_.size(); ++part) run(part, {0, context_.work_clock});
@@ -60,22 +62,32 @@ void Round::start(const Slice::Plan& plan, std::size_t first, std::size_t end, R
 void Round::run(std::size_t part, Worker worker) {
   if (after_matching_ && part >= size_.slices) {
     // It cannot be divided, so it begins first.
-    if (part == size_.slices) return after_matching_(worker);
+    if (part == size_.slices) return update_index(worker);
     --part;
   }
   Stopwatch stopwatch(worker.clock);
   if (part < size_.slices) {
-    const auto cut = [this](std::size_t slice) { return first_ + events_ * slice / size_.slices; };
+    const auto cut = [this](std::size_t slice) {
+      const std::size_t even = first_ + events_ * slice / size_.slices;
+      return plan_.live ? plan_.live->start_near(even, events_ / size_.slices / 2) : even;
+    };
     Slice::Plan plan = plan_;
     Work& work = work_of_workers_[worker.index];
     if (plan.live) plan.job.work_limit -= std::min(plan.job.work_limit, work);
-    slices_[part].run(plan, cut(part), cut(part + 1), part == 0, *matchers_[worker.index], worker.clock);
+    slices_[part].run(plan, cut(part), cut(part + 1), part == 0, *scratches_[worker.index], worker.clock);
     work += slices_[part].costs().work.total();
   } else {
     encoders_[worker.index].run(delivered_slices(), std::span(shards_).first(size_.shards), part - size_.slices,
                                 most_bytes_);
   }
   parts_[part] = {worker.index, stopwatch.lap()};
+  if (part == size_.slices && !after_matching_) update_index(worker);
+}
+
+void Round::update_index(Worker worker) {
+  if (after_matching_) after_matching_(worker);
+  for (const Part& slice : std::span(parts_).first(size_.slices))
+    filters_.absorb(scratches_[slice.worker]->matcher.scratch());
 }
 
 void Round::wait() {
@@ -103,10 +115,7 @@ void Round::report_to(RoundSizer& sizer) const {
 void Round::clear() {
   WEIR_CHECK(!job_);
   filters_.thaw();
-  for (std::size_t slice = 0; slice < size_.slices; ++slice) {
-    filters_.absorb(matchers_[parts_[slice].worker]->scratch());
-    slices_[slice].clear();
-  }
+  for (std::size_t slice = 0; slice < size_.slices; ++slice) slices_[slice].clear();
   for (std::size_t shard = 0; shard < size_.shards; ++shard) shards_[shard].clear();
   parts_.clear();
 }

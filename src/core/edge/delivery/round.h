@@ -23,11 +23,11 @@ class RoundSizer {
 
 /// Turns a run of events into frames for clients, on the workers. The Dispatcher owns it, and uses it again and again.
 ///
-///     Slice   by events        decodes and matches, with its worker's Matcher
-///     Shard   by connections   its worker's ShardEncoder sorts the matches of all slices, and encodes them
+///     Slice   by events        decodes and matches, and lists the recipients of each event
+///     Shard   by connections   its worker's ShardEncoder makes frames of those lists
 ///
 /// From start() until it is done, it reads the FilterTable and the sessions that have filters in the index. Nothing
-/// that it reads of those may change meanwhile. It writes only to itself.
+/// that it reads of those may change meanwhile. It writes only to itself, and to the index once matching has ended.
 class Round {
  public:
   Round(Context& context, FilterTable& filters);
@@ -53,15 +53,16 @@ class Round {
   void report_to(RoundSizer& sizer) const;
 
   /// A signal handler on that worker's thread may use it.
-  const Matcher& matcher(std::size_t worker) const { return *matchers_[worker]; }
+  const Matcher& matcher(std::size_t worker) const { return scratches_[worker]->matcher; }
 
  private:
   void run(std::size_t part, Worker worker);
+  void update_index(Worker worker);
 
   Context& context_;
   FilterTable& filters_;
-  std::vector<std::unique_ptr<Matcher>> matchers_;  ///< By worker.
-  std::vector<ShardEncoder> encoders_;              ///< By worker.
+  std::vector<std::unique_ptr<SliceScratch>> scratches_;  ///< By worker.
+  std::vector<ShardEncoder> encoders_;                    ///< By worker.
   std::vector<Slice> slices_;
   std::vector<Shard> shards_;
 

@@ -1,220 +1,296 @@
 #include "core/edge/delivery/shard.h"
 
+#include <boost/container/static_vector.hpp>
+
 #include "protocol/client_messages.h"
 
 namespace weir {
 namespace {
 
 /// A new frame is begun after this many bytes, since a client handles nothing of a frame until all of it has come.
-constexpr std::size_t kLongFrameBytes = 32 << 10;
+constexpr std::ptrdiff_t kLongFrameBytes = 32 << 10;
+constexpr std::size_t kFrameHeadBytes = wire::kLengthBytes + 1;
 
-/// The first matches, as far as they have the same value of that field.
-template <class Field>
-std::span<Match> first_run(std::span<Match> matches, Field Match::*field) {
-  std::size_t count = 1;
-  while (count < matches.size() && matches[count].*field == matches.front().*field) ++count;
-  return matches.first(count);
+/// The most that an item takes, even if it has a frame of its own, which is split into parts.
+std::size_t most_bytes_of(const DeliveryList& list, std::uint32_t index) {
+  constexpr std::size_t kBytesForEachByteOfParts = 1024;
+  const std::size_t bytes = list.items[index].event_bytes + list.recipients_of(index).size() + 1;
+  return kFrameHeadBytes + wire::SplitPublication::kMostExtraBytes + bytes + bytes / kBytesForEachByteOfParts;
 }
 
-void sort_recipients(std::span<Match> matches) {
-  const auto is_before = [](const Match& a, const Match& b) {
-    return a.channel != b.channel ? a.channel < b.channel : a.id < b.id;
-  };
-  if (matches.size() > 2) return std::sort(matches.begin(), matches.end(), is_before);
-  if (is_before(matches[1], matches[0])) std::swap(matches[0], matches[1]);
-}
-
-constexpr std::size_t most_recipient_bytes(std::size_t matches) { return 3 * matches * kMaxVarintBytes + 1; }
-
-/// Writes an event's list of recipients from its sorted matches. Returns the end, and counts the sessions.
-[[gnu::always_inline]] inline char* write_recipients(char* to, std::span<Match> matches, std::uint64_t& sessions) {
-  while (!matches.empty()) {
-    const std::span<Match> of_a_session = first_run(matches, &Match::channel);
-    to = store_varint(store_varint(to, of_a_session.front().channel), of_a_session.size());
-    for (const Match& match : of_a_session) to = store_varint(to, zigzag(match.id));
-    matches = matches.subspan(of_a_session.size());
-    ++sessions;
+/// Calls `visit` with each session's channel and its part of the bytes.
+template <class Visit>
+void for_each_recipient(Bytes recipients, Visit visit) {
+  for (Reader in(recipients); !in.empty();) {
+    const Bytes rest = in.rest();
+    const auto channel = static_cast<wire::Channel>(in.varint());
+    for (std::uint64_t ids = in.varint(); ids > 0; --ids) in.varint();
+    visit(channel, rest.substr(0, rest.size() - in.rest().size()));
   }
-  *to = 0;
-  return to + 1;
 }
 
 }  // namespace
 
-/// A counting sort, which keeps each connection's matches in the order of their events.
-std::size_t ShardEncoder::sort_by_connection(std::span<const Slice> slices, std::size_t index) {
-  for (const Slice& slice : slices) {
-    for (const Match& match : slice.matches_of(index)) {
-      if (match.connection >= ends_.size()) ends_.resize(2 * match.connection + 1);
-      slice.events().prefetch(match.event);
-      if (ends_[match.connection]++ > 0) continue;
-      connections_.push_back(match.connection);
-      prefetch(&match.session->connection);
+/// A shard is a range of slots. All shards find the same ranges, with about as many items in each, from one sample.
+void ShardEncoder::pick_items(std::size_t index, std::size_t shards, std::size_t all_items) {
+  constexpr std::size_t kSamples = 128;
+  std::uint32_t lowest = 0, limit = UINT32_MAX;
+  if (shards > 1) {
+    boost::container::static_vector<std::uint32_t, kSamples> sample;
+    for (std::size_t at = 0; const Slice& slice : slices_) {
+      const auto& connections = slice.deliveries().connections;
+      for (; at < connections.size(); at += all_items / kSamples + 1) sample.push_back(connections[at]);
+      at -= connections.size();
     }
+    std::sort(sample.begin(), sample.end());
+    if (index > 0) lowest = sample[sample.size() * index / shards];
+    if (index + 1 < shards) limit = sample[sample.size() * (index + 1) / shards];
   }
-  std::uint32_t total = 0;
-  for (const std::uint32_t connection : connections_) total += std::exchange(ends_[connection], total);
-  if (sorted_.size() < total) sorted_.resize(total);
-
-  for (const Slice& slice : slices) {
-    // Each slice has its own dictionary, so this keeps their ids apart.
-    const std::uint64_t id_prefix = std::uint64_t(&slice - slices.data()) << 52;
-    std::optional<std::uint32_t> last;
-    for (const Match& match : slice.matches_of(index)) {
-      if (std::exchange(last, match.event) != match.event) {
-        flow::Event& event = events_.emplace_back(slice.events()[match.event]);
-        prefetch(event.publication.event.data(), std::min<std::size_t>(event.publication.event.size(), 256));
-        prefetch(event.publication.publisher.data());
-        event.dictionary_ids.publisher += id_prefix;
-        event.dictionary_ids.shape += id_prefix;
-      }
-      Match& placed = sorted_[ends_[match.connection]++];
-      placed = match;
-      placed.event = events_.size() - 1;
+  for (const Slice& slice : slices_) {
+    const auto& connections = slice.deliveries().connections;
+    std::uint32_t* end = picked_.room(connections.size());
+    for (std::uint32_t at = 0; const std::uint32_t slot : connections) {
+      *end = at++;
+      end += slot - lowest < limit - lowest;
     }
+    picked_.commit_to(end);
+    picked_ends_.push_back(picked_.size());
   }
-  return total;
 }
 
-template <class Visit>
-void ShardEncoder::for_each_connection(Visit visit) {
-  std::uint32_t start = 0;
-  for (const std::uint32_t connection : connections_) {
-    visit(Matches(sorted_).subspan(start, ends_[connection] - start));
-    start = ends_[connection];
+std::span<std::uint32_t> ShardEncoder::picked_from(std::size_t slice) const {
+  return {picked_.begin() + (slice == 0 ? 0 : picked_ends_[slice - 1]), picked_.begin() + picked_ends_[slice]};
+}
+
+void ShardEncoder::measure_outputs() {
+  constexpr std::size_t kItemsAhead = 48;
+  for (std::size_t slice = 0; slice < slices_.size(); ++slice) {
+    const DeliveryList& list = slices_[slice].deliveries();
+    const std::span<const std::uint32_t> picked = picked_from(slice);
+    for (std::size_t at = 0; at < picked.size(); ++at) {
+      prefetch(&list.items[picked[std::min(at + kItemsAhead, picked.size() - 1)]]);
+      const std::uint32_t index = picked[at], slot = list.connections[index];
+      if (slot >= output_of_.size()) output_of_.resize(2 * slot + 1);
+      if (output_of_[slot] == 0) {
+        outputs_.push_back({.session = list.items[index].session, .slot = slot});
+        output_of_[slot] = outputs_.size();
+      }
+      outputs_[output_of_[slot] - 1].most_bytes += most_bytes_of(list, index);
+    }
   }
 }
 
 /// The largest share such that all connections fit if none gets more.
-std::size_t ShardEncoder::share_of_each_connection(std::size_t most_bytes) {
+std::size_t ShardEncoder::share_of_each_connection(std::size_t most_bytes) const {
   std::vector<std::size_t> needs;
-  for_each_connection([&](Matches matches) {
-    std::size_t& bytes = needs.emplace_back(matches.size() * Slice::kBytesOfAMatch);
-    for (; !matches.empty(); matches = matches.subspan(first_run(matches, &Match::event).size()))
-      bytes += events_[matches.front().event].publication.size();
-  });
+  needs.reserve(outputs_.size());
+  for (const Output& output : outputs_) needs.push_back(output.most_bytes);
   std::ranges::sort(needs);
   for (std::size_t served = 0; served < needs.size(); most_bytes -= needs[served++])
     if (const std::size_t share = most_bytes / (needs.size() - served); needs[served] > share) return share;
   return SIZE_MAX;
 }
 
+/// Drops each connection's items from the first that is beyond its share, and reports the sessions that miss them.
+void ShardEncoder::cut_short(std::size_t most_bytes) {
+  const std::size_t share = share_of_each_connection(most_bytes);
+  if (share == SIZE_MAX) return;
+  for (Output& output : outputs_) output.most_bytes = 0;
+  std::vector<bool> is_cut(outputs_.size());
+  boost::unordered_flat_set<Address> overflowed;
+  std::size_t total = 0, next = 0, kept = 0;
+  for (std::size_t slice = 0; slice < slices_.size(); picked_ends_[slice++] = kept) {
+    const DeliveryList& list = slices_[slice].deliveries();
+    for (; next < picked_ends_[slice]; ++next) {
+      const std::uint32_t index = picked_[next], number = output_of_[list.connections[index]] - 1;
+      Output& output = outputs_[number];
+      const std::size_t bytes = most_bytes_of(list, index);
+      // While there is room, one event may go beyond the share. Otherwise one that is larger would never be written.
+      if (is_cut[number] || output.most_bytes + (total > most_bytes ? bytes : 0) > share) {
+        is_cut[number] = true;
+        const auto report = [&](wire::Channel channel, Bytes) {
+          if (overflowed.emplace(output.slot, channel).second)
+            shard_->overflowed.emplace_back(output.session->connection, channel);
+        };
+        report(list.items[index].session->channel, {});
+        for_each_recipient(list.recipients_of(index), report);
+        continue;
+      }
+      output.most_bytes += bytes;
+      total += bytes;
+      picked_[kept++] = index;
+    }
+  }
+}
+
+void ShardEncoder::place_outputs() {
+  std::size_t total = 0;
+  for (const Output& output : outputs_) total += output.most_bytes + DeliveryList::kReadableBytes;
+  shard_->frames = std::make_shared<Buffer>();
+  char* next = shard_->frames->room(total);
+  shard_->frames->commit(total);
+  for (Output& output : outputs_) {
+    prefetch_to_write(next);
+    output.start = output.frame = output.end = next;
+    next += output.most_bytes + DeliveryList::kReadableBytes;
+  }
+}
+
+void ShardEncoder::divert(Session& session, bool is_dropped) {
+  const std::uint32_t slot = session.connection_slot;
+  if (slot >= output_of_.size() || output_of_[slot] == 0) return;
+  outputs_[output_of_[slot] - 1].has_diversions = true;
+  diversions_.try_emplace({slot, session.channel}, Diversion{&session, is_dropped});
+}
+
 void ShardEncoder::run(std::span<const Slice> slices, std::span<Shard> shards, std::size_t index,
                        std::size_t bytes_for_all) {
-  const std::size_t own_matches = sort_by_connection(slices, index);
-  if (own_matches == 0) return;
-  shard_ = &shards[index];
-  std::size_t unshared_bytes = 0, all_matches = 0;
-  boost::unordered_flat_set<const Session*> dropped;
+  std::size_t unshared_bytes = 0, all_items = 0;
   for (const Slice& slice : slices) {
     unshared_bytes += slice.bytes();
-    all_matches += slice.matches();
-    dropped.insert(slice.costs().dropped.begin(), slice.costs().dropped.end());
+    all_items += slice.deliveries().items.size();
   }
+  if (all_items == 0) return;
+  slices_ = slices;
+  shard_ = &shards[index];
+  pick_items(index, shards.size(), all_items);
+  measure_outputs();
   // No shard knows what the others need. This gives them twice the bytes at most, and a lone connection all of them.
-  const std::size_t most_bytes = bytes_for_all * std::max(1.0 / shards.size(), double(own_matches) / all_matches);
-  const std::size_t share = unshared_bytes <= bytes_for_all ? SIZE_MAX : share_of_each_connection(most_bytes);
-  shard_->frames = std::make_shared<Buffer>();
-  shard_->frames->room(std::min({std::size_t(1.25 * bytes_of_a_match_ * own_matches), unshared_bytes, most_bytes}));
-  for_each_connection([&](Matches matches) {
-    const auto is_dropped = [&](const Match& match) { return dropped.contains(match.session); };
-    if (!dropped.empty()) matches = {matches.begin(), std::remove_if(matches.begin(), matches.end(), is_dropped)};
-    if (!matches.empty()) encode(matches, share, most_bytes);
-  });
-  bytes_of_a_match_ = double(shard_->frames->size()) / own_matches;
+  if (unshared_bytes > bytes_for_all)
+    cut_short(bytes_for_all * std::max(1.0 / shards.size(), double(picked_.size()) / all_items));
+  place_outputs();
+  for (const Slice& slice : slices)
+    for (Session* session : slice.costs().dropped) divert(*session, /*is_dropped=*/true);
+  for (std::size_t slice = 0; slice < slices.size(); ++slice)
+    write_items(slices[slice].deliveries(), picked_from(slice));
+
+  for (const Output& output : outputs_) prefetch(output.session);
+  for (Output& output : outputs_) {
+    if (output.end == output.start) continue;
+    end_frame(output);
+    const std::size_t start = output.start - shard_->frames->data(), bytes = output.end - output.start;
+    shard_->sent.push_back({output.session->connection, start, bytes, output.session->account, output.deliveries});
+    shard_->bytes_sent += bytes;
+  }
   clear();
 }
 
-void ShardEncoder::encode(Matches matches, std::size_t share, std::size_t most_bytes) {
-  Buffer& out = *shard_->frames;
-  const Session& any_session = *matches.front().session;
-  const std::size_t start = out.size(), used_before = start + shard_->held_frames.size();
-  std::optional<std::size_t> frame_start;
-  wire::DeltaEncoder delta_encoder;
-  wire::ExactIds ids;
-  std::uint64_t deliveries = 0;
-  holding_.clear();
-  while (!matches.empty()) {
-    Matches recipients = first_run(matches, &Match::event);
-    const flow::Event& event = events_[recipients.front().event];
-    if (share != SIZE_MAX) [[unlikely]] {
-      // While there is room, one event may go beyond the share. Otherwise one that is larger would never be written.
-      const std::size_t total = out.size() + shard_->held_frames.size(), used = total - used_before;
-      if (used + (total > most_bytes ? event.publication.size() : 0) > share) break;
-    }
-    matches = matches.subspan(recipients.size());
-    if (recipients.size() > 1) sort_recipients(recipients);
-    if (!holding_.empty() || !std::ranges::all_of(recipients, [](const Match& match) { return match.is_plain(); })) {
-      recipients = set_aside_held(recipients);
-      if (recipients.empty()) continue;
-    }
-    if (!frame_start || out.size() - *frame_start > kLongFrameBytes) {
-      if (frame_start) wire::end_frame(out, *frame_start, wire::ClientType::deliveries);
-      frame_start = wire::begin_frame(out, wire::ClientType::deliveries);
-      delta_encoder = {};
-    }
-    char* to = out.room(wire::DeltaEncoder::most_bytes(event.publication) + most_recipient_bytes(recipients.size()));
-    to = delta_encoder.write(to, event.publication, ids.of(event.publication, event.dictionary_ids));
-    out.commit_to(write_recipients(to, recipients, deliveries));
+void ShardEncoder::end_frame(Output& output) {
+  const std::size_t length = output.end - output.frame - wire::kLengthBytes;
+  store(output.frame, static_cast<std::uint32_t>(length));
+  if (length > wire::kMaxClientFrameBytes) [[unlikely]] {
+    Buffer parts;
+    parts.append({output.frame, output.end});
+    wire::split_into_parts(parts, 0);
+    output.end = store_bytes(output.frame, parts.view());
   }
-  for (const Match& match : matches)
-    if (shard_->overflowed.empty() || shard_->overflowed.back() != match.session)
-      shard_->overflowed.push_back(match.session);
-  if (!frame_start) return;
-  wire::end_frame(out, *frame_start, wire::ClientType::deliveries);
-  shard_->sent.push_back({any_session.connection, start, out.size() - start, any_session.account, deliveries});
+  output.frame = output.end;
 }
 
-/// After a crash a session's open change batch may or may not be in force, so an event is sent now only if both
-/// outcomes agree on it. The first on which they differ is held, and so are all later ones, to keep their order.
-/// Returns the matches to be sent now, which it has moved to the front.
-ShardEncoder::Matches ShardEncoder::set_aside_held(const Matches of_an_event) {
-  using Phase = FilterTable::Phase;
-  std::size_t kept = 0;
-  for (Matches rest = of_an_event; !rest.empty();) {
-    const Matches of_a_session = first_run(rest, &Match::channel);
-    rest = rest.subspan(of_a_session.size());
-    const Match first = of_a_session.front();
-    const std::size_t kept_before = kept;
-    ids_before_.clear();
-    for (const Match match : of_a_session) {
-      if (match.phase != Phase::entering) ids_before_.push_back(match.id);
-      if (match.phase != Phase::leaving) of_an_event[kept++] = match;
+[[gnu::always_inline]] inline void ShardEncoder::send(Output& output, const wire::SplitPublication& event,
+                                                      Bytes recipients, std::uint32_t sessions) {
+  output.deliveries += sessions;
+  char* to;
+  if (std::exchange(output.last_event, &event) == &event) [[unlikely]] {
+    to = output.end - 1;  // These recipients join those that it has.
+  } else {
+    if (output.end - output.frame > kLongFrameBytes) end_frame(output);
+    to = output.end;
+    if (to == output.frame) {
+      output.encoder = {};
+      to[wire::kLengthBytes] = static_cast<char>(wire::ClientType::deliveries);
+      to += kFrameHeadBytes;
     }
-    const Matches after = of_an_event.subspan(kept_before, kept - kept_before);
-    if (!first.is_holding && !holding_.contains(first.channel)) {
-      if (std::ranges::equal(after, ids_before_, {}, &Match::id)) continue;
-      holding_.insert(first.channel);
-    }
-    hold(first.session, events_[first.event], after);
-    kept = kept_before;
+    to = output.encoder.write(to, event);
   }
-  return of_an_event.first(kept);
+  if (recipients.size() <= DeliveryList::kReadableBytes) [[likely]]
+    std::memcpy(to, recipients.data(), DeliveryList::kReadableBytes);
+  else
+    std::memcpy(to, recipients.data(), recipients.size());
+  to += recipients.size();
+  *to = 0;
+  output.end = to + 1;
+  prefetch_to_write(to + 64);
+  prefetch_to_write(to + 128);
 }
 
-void ShardEncoder::hold(Session* session, const flow::Event& event, Matches in_force) {
+void ShardEncoder::write_items(const DeliveryList& list, std::span<const std::uint32_t> picked) {
+  // An item leads to its event, and that to bytes. Other processors have written all three.
+  constexpr std::size_t kEventsAhead = 24, kBytesAhead = 10;
+  const auto prefetch_event = [&](std::uint32_t index) {
+    const wire::SplitPublication& event = list.events[list.items[index].event];
+    prefetch(&event);
+    prefetch(&event.number);
+    prefetch(list.recipients.begin() + list.items[index].recipients_end);
+  };
+  const auto prefetch_bytes = [&](std::uint32_t index) {
+    const wire::SplitPublication& event = list.events[list.items[index].event];
+    prefetch(event.publisher.data());
+    prefetch(event.values.data());
+    prefetch(event.values.data() + event.values.size() / 2);
+    prefetch(event.values.data() + event.values.size());
+  };
+  std::ranges::for_each(picked.first(std::min(picked.size(), kEventsAhead)), prefetch_event);
+  std::ranges::for_each(picked.first(std::min(picked.size(), kBytesAhead)), prefetch_bytes);
+  for (std::size_t at = 0; at < picked.size(); ++at) {
+    prefetch_event(picked[std::min(at + kEventsAhead, picked.size() - 1)]);
+    prefetch_bytes(picked[std::min(at + kBytesAhead, picked.size() - 1)]);
+    const std::uint32_t index = picked[at];
+    const DeliveryList::Item& item = list.items[index];
+    Output& output = outputs_[output_of_[list.connections[index]] - 1];
+    if (item.sessions == 0 || output.has_diversions) [[unlikely]]
+      write_with_diversions(output, list, index);
+    else
+      send(output, list.events[item.event], list.recipients_of(index), item.sessions);
+  }
+}
+
+void ShardEncoder::write_with_diversions(Output& output, const DeliveryList& list, std::uint32_t index) {
+  const DeliveryList::Item& item = list.items[index];
+  const wire::SplitPublication& event = list.events[item.event];
+  if (item.sessions == 0) {
+    // If it was holding already, the slices have marked all its items.
+    if (!item.session->is_holding()) divert(*item.session, /*is_dropped=*/false);
+    const auto diversion = diversions_.find({output.slot, item.session->channel});
+    if (diversion == diversions_.end() || !diversion->second.is_dropped)
+      hold(*item.session, event, list.recipients_of(index));
+    return;
+  }
+  for_each_recipient(list.recipients_of(index), [&](wire::Channel channel, Bytes recipient) {
+    const auto diversion = diversions_.find({output.slot, channel});
+    if (diversion == diversions_.end())
+      send(output, event, recipient, 1);
+    else if (!diversion->second.is_dropped)
+      hold(*diversion->second.session, event, recipient);
+  });
+}
+
+void ShardEncoder::hold(Session& session, const wire::SplitPublication& event, Bytes recipient) {
   Buffer& out = shard_->held_frames;
   const std::size_t start = out.size();
-  std::uint64_t sessions = 0;
-  if (!in_force.empty()) {
+  if (!recipient.empty()) {
     wire::begin_frame(out, wire::ClientType::deliveries);
-    wire::DeltaEncoder::write_alone(out, event.publication);
-    out.commit_to(write_recipients(out.room(most_recipient_bytes(in_force.size())), in_force, sessions));
+    out.commit_to(
+        wire::ExactDeltaEncoder().write(out.room(event.size() + wire::SplitPublication::kMostExtraBytes), event));
+    out.append(recipient);
+    out.append_varint(0);
     wire::end_frame(out, start, wire::ClientType::deliveries);
   }
-  shard_->held.push_back({session, start, out.size() - start, session->account, sessions});
+  shard_->held.push_back({&session, start, out.size() - start, session.account, !recipient.empty()});
 }
 
 void ShardEncoder::clear() {
-  for (const std::uint32_t connection : connections_) ends_[connection] = 0;
-  connections_.clear();
-  clear_for_next_round(events_);
-  if (sorted_.size() * sizeof(Match) > kMostBytesKeptBetweenRounds) clear_for_next_round(sorted_);
+  for (const Output& output : outputs_) output_of_[output.slot] = 0;
+  clear_for_next_round(outputs_);
+  clear_for_next_round(picked_);
+  picked_ends_.clear();
+  if (!diversions_.empty()) diversions_ = {};
 }
 
 void Shard::clear() {
   frames.reset();
   sent.clear();
+  bytes_sent = 0;
   held_frames.clear();
   held_frames.release_spare();
   clear_for_next_round(held);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <boost/container/flat_set.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "core/edge/delivery/slice.h"
 
@@ -17,48 +17,68 @@ struct alignas(64) Shard {
     std::uint64_t deliveries;
   };
 
-  std::shared_ptr<Buffer> frames;             ///< The network may keep it after the round.
+  std::shared_ptr<Buffer> frames;             ///< It has gaps. The network may keep it after the round.
   std::vector<Piece<ClientConnection>> sent;  ///< One for each connection.
+  std::size_t bytes_sent = 0;
   Buffer held_frames;
   /// In order for each session. An empty piece only says that the session must hold its events from now on.
   std::vector<Piece<Session>> held;
-  std::vector<Session*> overflowed;  ///< These were not sent all their events, for want of room.
+  /// The sessions that were not sent all their events, for want of room.
+  std::vector<std::pair<ClientConnection*, wire::Channel>> overflowed;
 
   void clear();
 };
 
-/// The second stage of a Round: it sorts one shard's matches from all the slices, and encodes each connection's
-/// deliveries as whole frames. An event is written once to a connection, with a list of the sessions on it that want
-/// it. Each worker has its own, so that its tables stay in that thread's cache. It writes only to them and the shard.
+/// The second stage of a Round: it takes one shard's items from the lists of all the slices, and writes each
+/// connection's deliveries as whole frames. Each worker has its own, so that its tables stay in that thread's cache. It
+/// writes only to them and the shard.
 ///
-/// A client must learn nothing of other tenants, whose filters shape the order of matches and the cuts between slices.
-/// So an event's recipients are in the order of their channels, and the bytes do not depend on those cuts.
+/// A client must learn nothing of other tenants, whose filters shape the cuts between slices. So the bytes do not
+/// depend on those cuts.
 class alignas(64) ShardEncoder {
  public:
   /// If the connections of all shards would take over `bytes_for_all`, those that would take the most are cut short.
   void run(std::span<const Slice> slices, std::span<Shard> shards, std::size_t index, std::size_t bytes_for_all);
 
  private:
-  using Matches = std::span<Match>;
+  /// One connection's part of the shard's frames.
+  struct Output {
+    const Session* session;  ///< Any of its own.
+    std::size_t most_bytes = 0;
+    char *start = nullptr, *frame = nullptr, *end = nullptr;
+    const wire::SplitPublication* last_event = nullptr;
+    wire::ExactDeltaEncoder encoder;
+    std::uint32_t slot = 0, deliveries = 0;
+    bool has_diversions = false;
+  };
+  /// A session whose items must not be sent, though the slice that listed them could not know that.
+  struct Diversion {
+    Session* session;
+    bool is_dropped;  ///< If not, it has begun to hold its events.
+  };
+  using Address = std::pair<std::uint32_t, wire::Channel>;  ///< A connection's slot, and a channel of it.
 
-  /// Returns how many matches there are.
-  std::size_t sort_by_connection(std::span<const Slice> slices, std::size_t index);
-  template <class Visit>
-  void for_each_connection(Visit visit);
-  std::size_t share_of_each_connection(std::size_t most_bytes);
-  void encode(Matches of_a_connection, std::size_t share, std::size_t most_bytes);
+  void pick_items(std::size_t index, std::size_t shards, std::size_t all_items);
+  std::span<std::uint32_t> picked_from(std::size_t slice) const;
+  void measure_outputs();
+  std::size_t share_of_each_connection(std::size_t most_bytes) const;
+  void cut_short(std::size_t most_bytes);
+  void place_outputs();
+  void divert(Session& session, bool is_dropped);
+  void write_items(const DeliveryList& list, std::span<const std::uint32_t> picked);
+  void write_with_diversions(Output& output, const DeliveryList& list, std::uint32_t index);
+  static void send(Output& output, const wire::SplitPublication& event, Bytes recipients, std::uint32_t sessions);
+  static void end_frame(Output& output);
+  void hold(Session& session, const wire::SplitPublication& event, Bytes recipient);
   void clear();
-  Matches set_aside_held(Matches of_an_event);
-  void hold(Session* session, const flow::Event& event, Matches in_force);
 
-  std::vector<flow::Event> events_;         ///< Those that have a match here. `sorted_` has indexes into this.
-  std::vector<Match> sorted_;               ///< It may be longer than the matches are.
-  std::vector<std::uint32_t> connections_;  ///< The slots of those that have a match, in the order of `sorted_`.
-  std::vector<std::uint32_t> ends_;         ///< By slot, where its matches end. It is all zeros between rounds.
-  boost::container::flat_set<wire::Channel> holding_;  ///< On the connection that is being encoded.
-  std::vector<wire::SubscriptionId> ids_before_;
-  double bytes_of_a_match_ = 0;  ///< In the last shard.
+  std::span<const Slice> slices_;
   Shard* shard_ = nullptr;
+  WorkList<std::uint32_t> picked_;        ///< The indexes of the shard's items in their lists, slice after slice.
+  std::vector<std::size_t> picked_ends_;  ///< By slice.
+  std::vector<Output> outputs_;
+  std::vector<std::uint32_t> output_of_;  ///< By slot, one more than its index in `outputs_`. Zero between rounds.
+  boost::unordered_flat_map<Address, Diversion> diversions_;
 };
 
 }  // namespace weir

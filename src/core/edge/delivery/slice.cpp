@@ -3,48 +3,131 @@
 #include "base/prefetch.h"
 
 namespace weir {
+namespace {
 
-template <class IsServed>
-void Slice::match(const Plan& plan, std::size_t first, Matcher& matcher, IsServed is_served) {
-  using Phase = FilterTable::Phase;
-  const FilterTable& filters = matcher.filters();
-  const Matches& found = matcher.found();
-  const auto must_stop = [&] {
-    return !matcher.must_match_one() && (matcher.is_out_of_time() || kept_ > plan.most_matches || is_out_of_bytes_);
-  };
-  while (matched_ < size_ && !must_stop()) {
-    const std::size_t group = matcher.match(*events_, first + matched_, first + size_);
-    if (group == 0) return;
-    for (const Version version : found.all()) prefetch(&filters[version]);
-    for (const Version version : found.all())
-      if (const Session* session = filters[version].session) prefetch(&session->state);
-    for (std::size_t at = 0; at < group; ++at) {
-      const auto index = static_cast<std::uint32_t>(first + matched_++);
-      const Matches::Tags versions = found[at];
-      if (versions.empty()) continue;
-      ++wanted_;
-      costs_.work.add_matches(versions.size(), [&](std::size_t one) { return filters.account_of(versions[one]); });
-      const flow::Event event = (*events_)[index];
-      const std::size_t kept_before = kept_;
-      for (const Version version : versions) {
-        const FilterTable::Entry& entry = filters[version];
-        if (entry.phase == Phase::waiting || entry.phase == Phase::retired || !is_served(*entry.session, event))
-          continue;
-        Session& session = *entry.session;
-        matches_[shard_of(session.connection_slot, plan.shards)].push_back(
-            {entry.id, &session, index, session.channel, session.connection_slot, entry.phase, session.is_holding()});
-        ++kept_;
-      }
-      bytes_ += (kept_ - kept_before) * (event.publication.size() + kBytesOfAMatch);
-      is_out_of_bytes_ = bytes_ > plan.most_bytes;
-      if (must_stop()) return costs_.work.count_undelivered(group - at - 1);
-    }
+using CountsOfAGroup = std::array<std::uint32_t, SliceScratch::kGroup>;
+
+/// The index reads an event in one piece.
+void join_bodies(std::size_t count, SliceScratch& scratch) {
+  const auto events = std::span(scratch.events).first(count);
+  std::size_t bytes = 0;
+  for (const wire::SplitPublication& event : events) bytes += event.shape.size() + event.values.size();
+  char* to = scratch.joined.room(bytes);
+  for (Bytes* body = scratch.bodies.data(); const wire::SplitPublication& event : events) {
+    char* const end = store_bytes(store_bytes(to, event.shape), event.values);
+    *body++ = {std::exchange(to, end), end};
   }
 }
 
-void Slice::run(const Plan& plan, std::size_t first, std::size_t end, bool is_first, Matcher& matcher,
+/// Looks up the versions that the matcher has found, keeps those whose sessions are to get the event, and counts them
+/// for each event. It is one loop over all the events, since no branch could predict how many matches each has.
+template <class IsServed>
+std::span<const Match> look_up_matches(SliceScratch& scratch, CountsOfAGroup& counts, IsServed is_served) {
+  using Phase = FilterTable::Phase;
+  constexpr std::size_t kVersionsAhead = 48, kSessionsAhead = 20;
+  const FilterTable& filters = scratch.matcher.filters();
+  const Matches& found = scratch.matcher.found();
+  const Matches::Tags versions = found.all();
+  for (const Version version : versions.first(std::min(versions.size(), kVersionsAhead))) prefetch(&filters[version]);
+  scratch.event_starts.assign(versions.size() + 1, 0);
+  std::uint8_t* const event_starts = scratch.event_starts.data();
+  for (std::size_t event = 0; event < found.events(); ++event)
+    event_starts[found[event].data() - versions.data()] = event;
+  for (const Version version : versions.first(std::min(versions.size(), kSessionsAhead)))
+    prefetch(filters[version].session);
+
+  Match *const matches = scratch.matches.room(versions.size()), *end = matches;
+  std::uint32_t event = 0;
+  for (std::size_t at = 0; at < versions.size(); ++at) {
+    prefetch(&filters[versions[std::min(at + kVersionsAhead, versions.size() - 1)]]);
+    prefetch(filters[versions[std::min(at + kSessionsAhead, versions.size() - 1)]].session);
+    event = std::max<std::uint32_t>(event, event_starts[at]);
+    const FilterTable::Entry& entry = filters[versions[at]];
+    if (entry.phase == Phase::waiting || entry.phase == Phase::retired || !is_served(*entry.session, event)) continue;
+    Session& session = *entry.session;
+    *end++ = {event, session.connection_slot, session.channel, entry.phase, session.is_holding(), entry.id, &session};
+    ++counts[event];
+  }
+  return {matches, end};
+}
+
+}  // namespace
+
+bool Slice::must_stop(const Plan& plan, const Matcher& matcher) const {
+  return !matcher.must_match_one() && (matcher.is_out_of_time() || kept_ > plan.most_matches || is_out_of_bytes_);
+}
+
+template <class IsServed>
+bool Slice::deliver(const Plan& plan, std::size_t index_of_first, std::size_t count, SliceScratch& scratch,
+                    IsServed is_served) {
+  Matcher& matcher = scratch.matcher;
+  bool may_go_on = !must_stop(plan, matcher);
+  for (std::size_t first = 0, group = 0; first < count && may_go_on; first += group) {
+    group = matcher.match(std::span(scratch.bodies).subspan(first, count - first), index_of_first + first);
+    if (group == 0) return false;
+    CountsOfAGroup counts{}, places;
+    const std::span<const Match> matches = look_up_matches(
+        scratch, counts, [&](const Session& session, std::size_t event) { return is_served(session, first + event); });
+
+    const std::size_t kept_before = kept_;
+    wire::SplitPublication* listed = deliveries_.events.room(group);
+    std::size_t at = 0;
+    for (; at < group && may_go_on; ++at) {
+      const Matches::Tags versions = matcher.found()[at];
+      costs_.work.add_matches(versions.size(),
+                              [&](std::size_t one) { return matcher.filters().account_of(versions[one]); });
+      const wire::SplitPublication& event = scratch.events[first + at];
+      places[at] = listed - deliveries_.events.begin();
+      *listed = event;
+      listed += counts[at] > 0;
+      wanted_ += !versions.empty();
+      kept_ += counts[at];
+      bytes_ += counts[at] * (event.size() + kBytesOfAMatch);
+      is_out_of_bytes_ = bytes_ > plan.most_bytes;
+      // An event that nobody wants has been dealt with already.
+      if (must_stop(plan, matcher)) may_go_on = versions.empty();
+    }
+    may_go_on = !must_stop(plan, matcher);
+    matched_ += at;
+    costs_.work.count_undelivered(group - at);
+    deliveries_.events.commit_to(listed);
+    scratch.encoder.add(matches.first(kept_ - kept_before), places.data(), deliveries_);
+    if (matcher.found().all().size() * sizeof(Match) > kMostBytesKeptBetweenRounds) scratch.matches = {};
+  }
+  return may_go_on;
+}
+
+void Slice::run_live(const Plan& plan, std::size_t first, SliceScratch& scratch) {
+  const auto is_served = [](const Session& session, std::size_t) { return session.state == Session::State::live; };
+  for (GatheredBatches::Cursor cursor(*plan.live, first, first + size_); cursor.left() > 0;) {
+    const std::size_t count = cursor.read(scratch.events);
+    size_ = matched_ + count + cursor.left();  // Duplicates do not count.
+    join_bodies(count, scratch);
+    if (!deliver(plan, 0, count, scratch, is_served)) break;
+  }
+  if (scratch.joined.capacity() > kMostBytesKeptBetweenRounds) scratch.joined.release();
+}
+
+void Slice::run_replay(const Plan& plan, std::size_t first, SliceScratch& scratch) {
+  std::array<Offset, SliceScratch::kGroup> offsets;
+  const auto is_served = [&](const Session& session, std::size_t event) {
+    return session.is_active() && session.progress().replayed == plan.job.replay->cursor &&
+           offsets[event] > (*session.progress().sent)[plan.stream];
+  };
+  while (matched_ < size_) {
+    const std::size_t count = std::min(size_ - matched_, SliceScratch::kGroup);
+    for (std::size_t at = 0; at < count; ++at) {
+      const flow::Event event = (*plan.replayed)[first + matched_ + at];
+      offsets[at] = event.offset;
+      scratch.events[at] = wire::SplitPublication::of(event.publication, event.dictionary_ids.shape_bytes);
+      scratch.bodies[at] = event.publication.event;
+    }
+    if (!deliver(plan, first + matched_, count, scratch, is_served)) break;
+  }
+}
+
+void Slice::run(const Plan& plan, std::size_t first, std::size_t end, bool is_first, SliceScratch& scratch,
                 WorkClock* clock) {
-  if (matches_.size() < plan.shards) matches_.resize(plan.shards);
   costs_.long_searches = plan.job.costs->long_searches;
   Matcher::Job job = plan.job;
   job.costs = &costs_;
@@ -52,26 +135,16 @@ void Slice::run(const Plan& plan, std::size_t first, std::size_t end, bool is_fi
     job.replay->results = &long_searches_;
     job.replay->must_match_one = false;
   }
-  matcher.begin(job, clock);
-  if (plan.live) {
-    plan.live->decode(first, end, decoded_);
-    events_ = &decoded_;
-    size_ = decoded_.size();
-    match(plan, 0, matcher,
-          [](const Session& session, const flow::Event&) { return session.state == Session::State::live; });
-  } else {
-    events_ = plan.replayed;
-    size_ = end - first;
-    match(plan, first, matcher, [&](const Session& session, const flow::Event& event) {
-      return session.is_active() && session.progress().replayed == job.replay->cursor &&
-             event.offset > (*session.progress().sent)[plan.stream];
-    });
-  }
+  scratch.matcher.begin(job, clock);
+  size_ = end - first;
+  if (plan.live)
+    run_live(plan, first, scratch);
+  else
+    run_replay(plan, first, scratch);
 }
 
 void Slice::clear() {
-  decoded_.clear();
-  for (std::vector<Match>& of_a_shard : matches_) clear_for_next_round(of_a_shard, matches_.size());
+  deliveries_.clear();
   costs_.clear();
   long_searches_.clear();
   size_ = matched_ = wanted_ = kept_ = bytes_ = 0;

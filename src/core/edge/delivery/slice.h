@@ -1,35 +1,30 @@
 #pragma once
 
+#include "core/edge/delivery/delivery_list.h"
 #include "core/edge/delivery/gathered_batches.h"
 #include "core/edge/delivery/matcher.h"
 
 namespace weir {
 
-/// A filter that accepts an event, with all that it takes to write the delivery.
-struct Match {
-  wire::SubscriptionId id;
-  Session* session;
-  std::uint32_t event;  ///< Its index in the slice's list.
-  wire::Channel channel;
-  std::uint32_t connection;  ///< ClientConnection::slot
-  FilterTable::Phase phase;
-  bool is_holding;  ///< The session was holding its events when the round began.
+/// What a worker needs for any slice, and nobody else reads. It stays in that thread's cache.
+struct alignas(64) SliceScratch {
+  static constexpr std::size_t kGroup = Matches::kMaxEvents;
 
-  bool is_plain() const { return phase == FilterTable::Phase::steady && !is_holding; }
+  explicit SliceScratch(const FilterTable& filters) : matcher(filters) {}
+
+  Matcher matcher;
+  RecipientEncoder encoder;
+  WorkList<Match> matches;
+  std::vector<std::uint8_t> event_starts;
+
+  // The events that are being matched.
+  std::array<wire::SplitPublication, kGroup> events;
+  std::array<Bytes, kGroup> bodies;  ///< The shape and the values of each, in one piece.
+  Buffer joined;                     ///< The bytes of those, if the events are live.
 };
 
-inline constexpr std::size_t kMostBytesKeptBetweenRounds = 2 << 20;
-
-/// Empties a list, and frees its memory if one exceptional round has made it large.
-template <class Item>
-void clear_for_next_round(std::vector<Item>& items, std::size_t lists_like_it = 1) {
-  items.clear();
-  // NOLINTNEXTLINE(bugprone-sizeof-expression): some lists are of pointers.
-  if (items.capacity() * sizeof(Item) > kMostBytesKeptBetweenRounds / lists_like_it) items.shrink_to_fit();
-}
-
-/// The first stage of a Round, for a range of its events: it decodes and matches them, and deals the matches out to the
-/// shards of connections. It runs on any thread, and writes only to itself and to that thread's Matcher.
+/// The first stage of a Round, for a range of its events: it decodes and matches them, and lists who is to get each. It
+/// runs on any thread, and writes only to itself and to that thread's SliceScratch.
 class alignas(64) Slice {
  public:
   /// What each slice of a round is to do.
@@ -40,28 +35,22 @@ class alignas(64) Slice {
     Matcher::Job job;  ///< Its `costs` are those of the turn so far, and are only read.
     /// It stops after the event that takes it beyond either of these.
     std::size_t most_matches = SIZE_MAX, most_bytes = SIZE_MAX;
-    std::size_t shards = 1;
   };
 
-  static std::size_t shard_of(std::uint32_t connection, std::size_t shards) {
-    return std::uint64_t{connection * 0x9e3779b9u} * shards >> 32;
-  }
   /// The most that a match adds to an event on the wire.
   static constexpr std::size_t kBytesOfAMatch = 2 * kMaxVarintBytes;
 
   /// Only a replay's first slice is sure to match an event, and goes on with its unfinished long searches.
-  void run(const Plan& plan, std::size_t first, std::size_t end, bool is_first, Matcher& matcher, WorkClock* clock);
+  void run(const Plan& plan, std::size_t first, std::size_t end, bool is_first, SliceScratch& scratch,
+           WorkClock* clock);
   /// Call it when nothing more is needed of the round.
   void clear();
 
-  const flow::EventList& events() const { return *events_; }
-  /// In the order of their events.
-  std::span<const Match> matches_of(std::size_t shard) const { return matches_[shard]; }
+  const DeliveryList& deliveries() const { return deliveries_; }
   /// How many events it had, for how many of the first it had time, and how many of those some filter accepted.
   std::size_t size() const { return size_; }
   std::size_t matched() const { return matched_; }
   std::size_t wanted() const { return wanted_; }
-  std::size_t matches() const { return kept_; }
   /// It has left events unmatched, or has used up its bytes.
   bool has_stopped() const { return matched_ < size_ || is_out_of_bytes_; }
   /// What its deliveries would take if no two of them shared a connection.
@@ -69,12 +58,15 @@ class alignas(64) Slice {
   const MatchingCosts& costs() const { return costs_; }
 
  private:
+  void run_live(const Plan& plan, std::size_t first, SliceScratch& scratch);
+  void run_replay(const Plan& plan, std::size_t first, SliceScratch& scratch);
+  bool must_stop(const Plan& plan, const Matcher& matcher) const;
+  /// Delivers the first `count` events of the scratch. Returns whether it may go on with more.
   template <class IsServed>
-  void match(const Plan& plan, std::size_t first, Matcher& matcher, IsServed is_served);
+  bool deliver(const Plan& plan, std::size_t index_of_first, std::size_t count, SliceScratch& scratch,
+               IsServed is_served);
 
-  flow::EventList decoded_;
-  const flow::EventList* events_ = &decoded_;
-  std::vector<std::vector<Match>> matches_;  ///< By shard.
+  DeliveryList deliveries_;
   MatchingCosts costs_;
   LongSearchResults long_searches_;
   std::size_t size_ = 0, matched_ = 0, wanted_ = 0, kept_ = 0, bytes_ = 0;
