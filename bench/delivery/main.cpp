@@ -6,8 +6,8 @@
 
 #include <fmt/format.h>
 
-#include <ctime>
 #include <map>
+#include <numeric>
 
 #include "bench/generator/workload/recipe.h"
 #include "bench/matching/workloads.h"
@@ -64,7 +64,7 @@ std::vector<flow::EventWriter> make_batches(matching::Workload& load) {
   std::uint64_t number = 1'000'000;
   for (flow::EventWriter& batch : batches) {
     while (batch.count() < kEventsOfABatch) {
-      const std::string publisher = fmt::format("load/publisher-{}", number / kEventsOfAnEntry % kPublishers);
+      const std::string publisher = fmt::format("feed-{}", number / kEventsOfAnEntry % kPublishers);
       flow::EventWriter entry;
       for (wire::Dictionary dictionary; entry.count() < kEventsOfAnEntry;) {
         const std::string event(load.event().bytes());
@@ -88,29 +88,29 @@ void run(const std::string& shape, int edges, std::size_t threads, std::size_t e
   const std::vector<flow::EventWriter> batches =
       make_batches(*matching::make_system_load(shape, /*filters=*/1, recipe.fanout, recipe.seed));
 
-  // The index adapts during the first passes, and the machine may disturb any, so the quickest counts.
+  // The index adapts during the first passes, and the machine may disturb any, so each round's quickest counts.
   constexpr int kPasses = 16;
-  const double events = batches.size() * kEventsOfABatch;
-  double least_elapsed = 1e18, least_busy = 1e18;
+  std::vector<Duration> quickest(batches.size());
   for (int pass = 0; pass < kPasses; ++pass) {
-    const Instant began = Instant::clock::now();
-    const std::clock_t busy_before = std::clock();
     for (const flow::EventWriter& batch : batches) {
       dispatcher.gather_live({.to = 1, .events = batch.view(), .count = batch.count()});
-      if (dispatcher.gathered().events() < events_in_a_round && !dispatcher.is_next_round_full()) continue;
+      const bool is_due = dispatcher.gathered().events() >= events_in_a_round || dispatcher.is_next_round_full();
+      if (!is_due && &batch != &batches.back()) continue;
+      const Instant began = Instant::clock::now();
       dispatcher.start_round();
       const bool is_complete = dispatcher.finish_round();
       WEIR_CHECK(is_complete);
+      const Duration taken = Instant::clock::now() - began;
+      Duration& least = quickest[&batch - batches.data()];
+      least = pass == 0 ? taken : std::min(least, taken);
       dispatcher.writer().clear_written();
       dispatcher.charge_tenants();
     }
-    least_elapsed = std::min<double>(least_elapsed, (Instant::clock::now() - began) / 1ns);
-    least_busy = std::min(least_busy, 1e9 * (std::clock() - busy_before) / CLOCKS_PER_SEC);
   }
+  const double events = batches.size() * kEventsOfABatch;
   const double deliveries = context.telemetry.counters[metric::deliveries];
-  fmt::print("{}: an event takes {:.0f} ns, and {:.0f} ns of processor time, for {:.2f} deliveries of {:.0f} bytes\n",
-             shape, least_elapsed / events, least_busy / events, deliveries / events / kPasses,
-             network.bytes / deliveries);
+  fmt::print("{}: an event takes {:.0f} ns, for {:.2f} deliveries of {:.0f} bytes\n", shape,
+             std::reduce(quickest.begin(), quickest.end()) / 1ns / events, deliveries / events / kPasses, network.bytes / deliveries);
 }
 
 }  // namespace
