@@ -110,7 +110,8 @@ void run(const std::string& shape, int edges, std::size_t threads, std::size_t e
   const double events = batches.size() * kEventsOfABatch;
   const double deliveries = context.telemetry.counters[metric::deliveries];
   fmt::print("{}: an event takes {:.0f} ns, for {:.2f} deliveries of {:.0f} bytes\n", shape,
-             std::reduce(quickest.begin(), quickest.end()) / 1ns / events, deliveries / events / kPasses, network.bytes / deliveries);
+             std::reduce(quickest.begin(), quickest.end()) / 1ns / events, deliveries / events / kPasses,
+             network.bytes / deliveries);
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "core/edge/delivery/delivery_list.h"
 
+#include <numeric>
+
 namespace weir {
 namespace {
 
@@ -31,11 +33,35 @@ void sort_recipients(std::span<Match> matches) {
   }
 }
 
+/// Puts the indexes of one event's matches nearly in the order of their channels, which leaves sort_recipients() little
+/// to do. Unlike that, this has no branch to mispredict.
+void order_by_channel(std::span<const Match> matches, std::span<std::uint32_t> indexes) {
+  std::array<std::uint32_t, 128> places{};
+  const std::uint32_t first = indexes.front(), end = first + indexes.size();
+  for (std::uint32_t at = first; at < end; ++at) ++places[matches[at].channel % places.size()];
+  std::exclusive_scan(places.begin(), places.end(), places.begin(), 0u);
+  for (std::uint32_t at = first; at < end; ++at) indexes[places[matches[at].channel % places.size()]++] = at;
+}
+
 }  // namespace
+
+/// The order in which to take the matches, so that those of an event that has many come by their channels.
+std::span<const std::uint32_t> RecipientEncoder::choose_order(std::span<const Match> matches,
+                                                              std::span<const Event> events) {
+  constexpr std::size_t kMany = 40;
+  const std::span order(order_.room(matches.size()), matches.size());
+  std::iota(order.begin(), order.end(), 0);
+  for (std::size_t first = 0; const Event& event : events) {
+    if (event.matches >= kMany) order_by_channel(matches, order.subspan(first, event.matches));
+    first += event.matches;
+  }
+  return order;
+}
 
 /// A counting sort, which keeps each connection's matches in the order of their events. After the last comes one that
 /// is of no connection.
-std::span<Match> RecipientEncoder::sort_by_connection(std::span<const Match> matches) {
+std::span<Match> RecipientEncoder::sort_by_connection(std::span<const Match> matches,
+                                                      std::span<const std::uint32_t> order) {
   std::uint32_t *const connections = connections_.room(matches.size()), *end = connections;
   for (const Match& match : matches) {
     if (match.connection >= ends_.size()) ends_.resize(2 * match.connection + 1);
@@ -45,7 +71,7 @@ std::span<Match> RecipientEncoder::sort_by_connection(std::span<const Match> mat
   std::uint32_t total = 0;
   for (const std::uint32_t connection : std::span(connections, end)) total += std::exchange(ends_[connection], total);
   Match* const sorted = sorted_.room(total + 1);
-  for (const Match& match : matches) sorted[ends_[match.connection]++] = match;
+  for (const std::uint32_t at : order) sorted[ends_[matches[at].connection]++] = matches[at];
   for (const std::uint32_t connection : std::span(connections, end)) ends_[connection] = 0;
   sorted[total] = {.connection = UINT32_MAX};
   return {sorted, total};
@@ -66,9 +92,9 @@ bool RecipientEncoder::keep_those_in_force(std::span<Match>& of_a_session) {
   return std::ranges::equal(of_a_session, ids_before_, {}, &Match::id);
 }
 
-void RecipientEncoder::add(std::span<const Match> matches, const std::uint32_t* places, DeliveryList& list) {
+void RecipientEncoder::add(std::span<const Match> matches, std::span<const Event> events, DeliveryList& list) {
   if (matches.empty()) return;
-  const std::span<Match> sorted = sort_by_connection(matches);
+  const std::span<Match> sorted = sort_by_connection(matches, choose_order(matches, events));
   sort_recipients(sorted);
 
   DeliveryList::Item* const items = list.items.room(sorted.size());
@@ -96,10 +122,9 @@ void RecipientEncoder::add(std::span<const Match> matches, const std::uint32_t* 
       sessions = 0;
       open_item = kNoItem;
     }
-    const std::uint32_t event = places[first.event];
+    const Event& event = events[first.event];
     connections[count - 1] = first.connection;
-    items[count - 1] = {first.session, event, static_cast<std::uint32_t>(list.events[event].size()),
-                        static_cast<std::uint32_t>(to - recipients), sessions};
+    items[count - 1] = {first.session, event.place, event.bytes, static_cast<std::uint32_t>(to - recipients), sessions};
   }
   list.items.commit_to(items + count);
   list.connections.commit_to(connections + count);

@@ -70,13 +70,20 @@ struct Match {
 /// in the order of their channels and ids.
 class RecipientEncoder {
  public:
-  /// The matches are in the order of their events, and `places` has the index of each such event in `list.events`.
-  void add(std::span<const Match> matches, const std::uint32_t* places, DeliveryList& list);
+  struct Event {
+    std::uint32_t matches;
+    std::uint32_t place, bytes;  ///< Its index in DeliveryList::events, and its size, if it has any matches.
+  };
+
+  /// The matches are in the order of their events.
+  void add(std::span<const Match> matches, std::span<const Event> events, DeliveryList& list);
 
  private:
-  std::span<Match> sort_by_connection(std::span<const Match> matches);
+  std::span<const std::uint32_t> choose_order(std::span<const Match> matches, std::span<const Event> events);
+  std::span<Match> sort_by_connection(std::span<const Match> matches, std::span<const std::uint32_t> order);
   bool keep_those_in_force(std::span<Match>& of_a_session);
 
+  WorkList<std::uint32_t> order_;
   WorkList<Match> sorted_;
   WorkList<std::uint32_t> connections_;  ///< The slots of those that have a match.
   std::vector<std::uint32_t> ends_;      ///< By slot, where its matches end. It is all zeros between calls.

@@ -65,7 +65,8 @@ bool Slice::deliver(const Plan& plan, std::size_t index_of_first, std::size_t co
   for (std::size_t first = 0, group = 0; first < count && may_go_on; first += group) {
     group = matcher.match(std::span(scratch.bodies).subspan(first, count - first), index_of_first + first);
     if (group == 0) return false;
-    CountsOfAGroup counts{}, places;
+    CountsOfAGroup counts{};
+    std::array<RecipientEncoder::Event, SliceScratch::kGroup> events;
     const std::span<const Match> matches = look_up_matches(
         scratch, counts, [&](const Session& session, std::size_t event) { return is_served(session, first + event); });
 
@@ -77,7 +78,8 @@ bool Slice::deliver(const Plan& plan, std::size_t index_of_first, std::size_t co
       costs_.work.add_matches(versions.size(),
                               [&](std::size_t one) { return matcher.filters().account_of(versions[one]); });
       const wire::SplitPublication& event = scratch.events[first + at];
-      places[at] = listed - deliveries_.events.begin();
+      events[at] = {counts[at], static_cast<std::uint32_t>(listed - deliveries_.events.begin()),
+                    static_cast<std::uint32_t>(event.size())};
       *listed = event;
       listed += counts[at] > 0;
       wanted_ += !versions.empty();
@@ -91,7 +93,7 @@ bool Slice::deliver(const Plan& plan, std::size_t index_of_first, std::size_t co
     matched_ += at;
     costs_.work.count_undelivered(group - at);
     deliveries_.events.commit_to(listed);
-    scratch.encoder.add(matches.first(kept_ - kept_before), places.data(), deliveries_);
+    scratch.encoder.add(matches.first(kept_ - kept_before), std::span(events).first(at), deliveries_);
     if (matcher.found().all().size() * sizeof(Match) > kMostBytesKeptBetweenRounds) scratch.matches = {};
   }
   return may_go_on;
