@@ -96,6 +96,41 @@ TEST_F(RoundTest, AClientGetsTheSameBytesHoweverTheRoundIsCut) {
   EXPECT_EQ(workers.most_parts, 16u);
 }
 
+TEST_F(RoundTest, RecipientsAreListedByChannelAndIdHoweverManyThereAre) {
+  std::vector<std::pair<Session*, int>> filters;
+  std::string of_all = "event 1 to", of_a_few = "event 2 to";
+  for (wire::Channel channel = 1; channel < 400; channel += 7) {
+    Session* const next = add_session(fmt::format("s{}", channel), {kOtherClient, channel}).get();
+    for (int id = -2; id <= 200; id += 101) filters.emplace_back(next, id);
+    of_all += fmt::format(" {}:-2,99,200", channel);
+    if (channel % 10 == 0) of_a_few += fmt::format(" {}:-2,99,200", channel);
+  }
+  std::ranges::shuffle(filters, std::mt19937(1));
+  for (const auto& [owner, id] : filters) add_filter(*owner, id, owner->channel % 10 == 0 ? "x > 0" : "x > 1");
+  EXPECT_TRUE(deliver({2, 1}));
+  EXPECT_THAT(clients.read(kOtherClient), ElementsAre(of_all, of_a_few));
+}
+
+TEST_F(RoundTest, SlicesLeaveOutDuplicatesAndPassOverEmptyBatches) {
+  add_filter(*session, 7, "x = 0");
+  const flow::EventWriter events = events_with(std::vector<std::int64_t>(300));
+  for (const Offset from : {298, 300, 299}) {
+    dispatcher.gather_live({});
+    dispatcher.gather_live({.from = from, .to = 300, .events = events.view(), .count = events.count()});
+  }
+  dispatcher.start_round();
+  EXPECT_TRUE(dispatcher.finish_round());
+  EXPECT_THAT(clients.read(kClient), ElementsAre("event 299 to 1:7", "event 300 to 1:7", "event 300 to 1:7"));
+}
+
+TEST_F(RoundTest, AnEventIsWrittenOnceForTheSessionsAroundOneThatHolds) {
+  add_filter(*session, 7, "x > 0");
+  add_filter(*add_session("changing", {kClient, 2}), 8, "x > 0", Phase::entering);
+  add_filter(*add_session("beside", {kClient, 3}), 9, "x > 0");
+  EXPECT_TRUE(deliver({1}));
+  EXPECT_THAT(clients.read(kClient), ElementsAre("event 1 to 1:7 3:9"));
+}
+
 TEST_F(RoundTest, NothingIsWrittenUntilTheWorkersHaveEnded) {
   add_filter(*session, 7, "x > 0");
   const flow::EventWriter events = events_with({1});

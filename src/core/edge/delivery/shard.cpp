@@ -136,11 +136,11 @@ void ShardEncoder::place_outputs() {
   }
 }
 
-void ShardEncoder::divert(Session& session, bool is_dropped) {
+void ShardEncoder::withhold(Session& session, bool is_dropped) {
   const std::uint32_t slot = session.connection_slot;
   if (slot >= output_of_.size() || output_of_[slot] == 0) return;
-  outputs_[output_of_[slot] - 1].has_diversions = true;
-  diversions_.try_emplace({slot, session.channel}, Diversion{&session, is_dropped});
+  outputs_[output_of_[slot] - 1].withholds_some = true;
+  withheld_.try_emplace({slot, session.channel}, Withheld{&session, is_dropped});
 }
 
 void ShardEncoder::run(std::span<const Slice> slices, std::span<Shard> shards, std::size_t index,
@@ -160,7 +160,7 @@ void ShardEncoder::run(std::span<const Slice> slices, std::span<Shard> shards, s
     cut_short(bytes_for_all * std::max(1.0 / shards.size(), double(picked_.size()) / all_items));
   place_outputs();
   for (const Slice& slice : slices)
-    for (Session* session : slice.costs().dropped) divert(*session, /*is_dropped=*/true);
+    for (Session* session : slice.costs().dropped) withhold(*session, /*is_dropped=*/true);
   for (std::size_t slice = 0; slice < slices.size(); ++slice)
     write_items(slices[slice].deliveries(), picked_from(slice));
 
@@ -238,30 +238,30 @@ void ShardEncoder::write_items(const DeliveryList& list, std::span<const std::ui
     const std::uint32_t index = picked[at];
     const DeliveryList::Item& item = list.items[index];
     Output& output = outputs_[output_of_[list.connections[index]] - 1];
-    if (item.sessions == 0 || output.has_diversions) [[unlikely]]
-      write_with_diversions(output, list, index);
+    if (item.sessions == 0 || output.withholds_some) [[unlikely]]
+      send_or_withhold(output, list, index);
     else
       send(output, list.events[item.event], list.recipients_of(index), item.sessions);
   }
 }
 
-void ShardEncoder::write_with_diversions(Output& output, const DeliveryList& list, std::uint32_t index) {
+void ShardEncoder::send_or_withhold(Output& output, const DeliveryList& list, std::uint32_t index) {
   const DeliveryList::Item& item = list.items[index];
   const wire::SplitPublication& event = list.events[item.event];
   if (item.sessions == 0) {
     // If it was holding already, the slices have marked all its items.
-    if (!item.session->is_holding()) divert(*item.session, /*is_dropped=*/false);
-    const auto diversion = diversions_.find({output.slot, item.session->channel});
-    if (diversion == diversions_.end() || !diversion->second.is_dropped)
+    if (!item.session->is_holding()) withhold(*item.session, /*is_dropped=*/false);
+    const auto withheld = withheld_.find({output.slot, item.session->channel});
+    if (withheld == withheld_.end() || !withheld->second.is_dropped)
       hold(*item.session, event, list.recipients_of(index));
     return;
   }
   for_each_recipient(list.recipients_of(index), [&](wire::Channel channel, Bytes recipient) {
-    const auto diversion = diversions_.find({output.slot, channel});
-    if (diversion == diversions_.end())
+    const auto withheld = withheld_.find({output.slot, channel});
+    if (withheld == withheld_.end())
       send(output, event, recipient, 1);
-    else if (!diversion->second.is_dropped)
-      hold(*diversion->second.session, event, recipient);
+    else if (!withheld->second.is_dropped)
+      hold(*withheld->second.session, event, recipient);
   });
 }
 
@@ -284,7 +284,7 @@ void ShardEncoder::clear() {
   clear_for_next_round(outputs_);
   clear_for_next_round(picked_);
   picked_ends_.clear();
-  if (!diversions_.empty()) diversions_ = {};
+  if (!withheld_.empty()) withheld_ = {};
 }
 
 void Shard::clear() {

@@ -49,10 +49,10 @@ class alignas(64) ShardEncoder {
     const wire::SplitPublication* last_event = nullptr;
     wire::ExactDeltaEncoder encoder;
     std::uint32_t slot = 0, deliveries = 0;
-    bool has_diversions = false;
+    bool withholds_some = false;
   };
   /// A session whose items must not be sent, though the slice that listed them could not know that.
-  struct Diversion {
+  struct Withheld {
     Session* session;
     bool is_dropped;  ///< If not, it has begun to hold its events.
   };
@@ -64,9 +64,9 @@ class alignas(64) ShardEncoder {
   std::size_t share_of_each_connection(std::size_t most_bytes) const;
   void cut_short(std::size_t most_bytes);
   void place_outputs();
-  void divert(Session& session, bool is_dropped);
+  void withhold(Session& session, bool is_dropped);
   void write_items(const DeliveryList& list, std::span<const std::uint32_t> picked);
-  void write_with_diversions(Output& output, const DeliveryList& list, std::uint32_t index);
+  void send_or_withhold(Output& output, const DeliveryList& list, std::uint32_t index);
   static void send(Output& output, const wire::SplitPublication& event, Bytes recipients, std::uint32_t sessions);
   static void end_frame(Output& output);
   void hold(Session& session, const wire::SplitPublication& event, Bytes recipient);
@@ -78,7 +78,7 @@ class alignas(64) ShardEncoder {
   std::vector<std::size_t> picked_ends_;  ///< By slice.
   std::vector<Output> outputs_;
   std::vector<std::uint32_t> output_of_;  ///< By slot, one more than its index in `outputs_`. Zero between rounds.
-  boost::unordered_flat_map<Address, Diversion> diversions_;
+  boost::unordered_flat_map<Address, Withheld> withheld_;
 };
 
 }  // namespace weir
