@@ -13,3 +13,6 @@ In the second one broker was a second away, and why the disk stayed full has not
 **Cost.** None.
 
 **Found by** the simulator.
+
+**Later, part of it was fixed.** Such a publisher was released only when the disk was no longer *full*, though it had been held because the disk was *exhausted*. A snapshot can exhaust a disk for a few milliseconds.
+`SmallDisks.DoNotKeepWritingTheSameSnapshotsWhileTheyAreFull` met that moment once entries had grown by their times. A publisher without a sequence is now released as soon as there is room to refuse it.
