@@ -20,7 +20,7 @@ constexpr Micros kLongestWithoutLiveAudit = 200 * kSecond;
 constexpr std::size_t kSessionsInSmallRun = 3'500;
 constexpr Micros kQuantum = 500;
 constexpr std::size_t kFewThreads = 4;  // With more, their writes and wake-ups are a large part of the machine's work.
-constexpr std::size_t kShareOfMemoryForScripts = 6;
+constexpr std::size_t kShareOfMemoryForEachBudget = 10;
 constexpr double kAuditedShare = 0.02;
 // A busy machine shares its cores equally among threads, so each load thread must need less than a broker does, even in
 // a burst.
@@ -59,6 +59,8 @@ ShardRun::ShardRun(const Options& options, const Workload& workload, ShardGroup&
       state_{.workload = workload,
              .clock = group.clock(),
              .prefix = prefix,
+             .budget_bytes = os::available_memory() / kShareOfMemoryForEachBudget / group.count(),
+             .publishers = assignment_.publishers.size(),
              .advertise = options.advertise,
              .live_audit = group.count() == 1 && workload.length > kLongestWithoutLiveAudit,
              .ack_logs = std::vector<AckLog>(workload.publishers.size()),
@@ -67,9 +69,10 @@ ShardRun::ShardRun(const Options& options, const Workload& workload, ShardGroup&
       figures_{group.index(), shard_sites[group.index()], thread_count(), assignment_.subscribers.size()},
       progress_(state_, outcome_.tally, options.quiet) {
   state_.quantum = options.quantum >= 0 ? options.quantum : figures_.threads > kFewThreads ? 2 * kQuantum : kQuantum;
-  state_.script_bytes = os::available_memory() / kShareOfMemoryForScripts / group.count() / figures_.threads;
+  state_.deliveries_per_second = event_rate() * options.recipe.likely_fanout() / group.count();
   state_.firm_credentials = options.firm_credentials;
   choose_audited();
+  state_.sessions = figures_.sessions;
   if (group.index() == 0) brokers_.emplace(options.brokers);
 }
 
@@ -115,13 +118,15 @@ void ShardRun::choose_audited() {
   audit_.emplace(state_.workload, histories);
 }
 
+double ShardRun::event_rate() const {
+  return options_.recipe.trace.empty() ? options_.recipe.event_rate() : state_.workload.events_per_second;
+}
+
 std::size_t ShardRun::thread_count() const {
   if (options_.threads > 0) return options_.threads;
-  const double event_rate =
-      options_.recipe.trace.empty() ? options_.recipe.event_rate() : state_.workload.events_per_second;
   const double heaviness = std::max(options_.connection_each ? 1.5 : 1, options_.recipe.fanout / Recipe().fanout);
   double wanted =
-      std::max(state_.workload.subscribers.size() / kSessionsPerThread, heaviness * event_rate / kEventsPerThread) /
+      std::max(state_.workload.subscribers.size() / kSessionsPerThread, heaviness * event_rate() / kEventsPerThread) /
       group_.count();
   if (!options_.connection_each) wanted = std::min(wanted, std::lerp(kPlentyOfThreads, wanted, kWorthOfMoreThreads));
   // Even a light load costs a write for each publisher in nearly every turn, which is one thread's work.
@@ -211,6 +216,7 @@ void ShardRun::exchange_ack_reports() {
 
 void ShardRun::close() {
   if (!run_phase(Phase::closing)) progress_.say("Some sessions could not be deleted. They will expire.");
+  progress_.say("Checking every delivery");
   workers_.reset();
   progress_.collect();
 }

@@ -20,6 +20,7 @@ class ShardRun {
 
  private:
   void choose_audited();
+  double event_rate() const;
   std::size_t thread_count() const;
 
   std::optional<Error> load();

@@ -71,15 +71,14 @@ void LoadPublisher::send_due(Micros now) {
 }
 
 void LoadPublisher::write_next() {
-  Stamp stamp{static_cast<std::uint64_t>(source_->due()), index_, ++written_};
+  const Stamp stamp{static_cast<std::uint64_t>(source_->due()), index_, ++written_};
   payload_.resize(std::max<std::size_t>(source_->take(row_), sizeof stamp));
-  stamp.checksum = stamp.checksum_with(row_, payload_.size());
-  store(payload_.data(), stamp);
   event_.clear().set_payload(payload_);
   for (std::size_t column = 0; column < row_.size(); ++column)
     if (row_[column].kind != Datum::Kind::absent) event_.set(state_.workload.columns[column], to_value(row_[column]));
-  const Written written{stamp.due(), event_.bytes().size()};
-  script_.append({reinterpret_cast<const char*>(&written), sizeof written}, event_.bytes());
+  const Bytes bytes = event_.bytes();
+  const Written written{stamp.due(), bytes.size()};
+  stamp.write_to(script_.append({reinterpret_cast<const char*>(&written), sizeof written}, bytes));
 }
 
 void LoadPublisher::on_answer(const PublishAnswer& answer) {

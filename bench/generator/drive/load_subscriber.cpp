@@ -11,7 +11,7 @@ constexpr std::size_t kNoLimit = std::numeric_limits<std::size_t>::max();
 }  // namespace
 
 LoadSubscriber::LoadSubscriber(Shared& shared, const DeliveryRecorder::SessionSet& session_set, Client& client,
-                               std::uint32_t index)
+                               std::uint32_t connection, std::uint32_t index)
     : shared_(shared),
       session_set_(session_set),
       number_(shared.checker.add_session({shared.state.session_name(index), shared.state.workload.publishers.size(),
@@ -23,8 +23,10 @@ LoadSubscriber::LoadSubscriber(Shared& shared, const DeliveryRecorder::SessionSe
       .name = name(),
       .window_changes = kNoLimit,
       .window_bytes = kNoLimit,
-      .on_event = [&session_set, number = number_](
-                      const Delivery& delivery) { session_set.recorder.take(session_set, number, delivery); },
+      .on_event =
+          [&session_set, connection, number = number_](const Delivery& delivery) {
+            session_set.recorder.take(session_set, connection, number, delivery);
+          },
       .on_answer = [this](const ChangeAnswer& answer) { on_answer(answer); },
       .on_status =
           [this](const ConnectionStatus& status) {

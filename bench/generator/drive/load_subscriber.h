@@ -14,7 +14,7 @@ class alignas(64) LoadSubscriber {
   struct Shared {
     RunState& state;
     Tally& tally;
-    TranscriptChecker checker{state.workload};
+    TranscriptChecker checker{state.workload, state.events};
     DeliveryRecorder recorder{state, tally};
     PlannedChange change;
     Buffer selector;
@@ -29,7 +29,8 @@ class alignas(64) LoadSubscriber {
     Predicate filter;  ///< Empty for an unsubscribe.
   };
 
-  LoadSubscriber(Shared& shared, const DeliveryRecorder::SessionSet& session_set, Client& client, std::uint32_t index);
+  LoadSubscriber(Shared& shared, const DeliveryRecorder::SessionSet& session_set, Client& client,
+                 std::uint32_t connection, std::uint32_t index);
 
   /// When the first change that is not yet prepared is due, or kEndOfTime.
   Micros due() const { return ended_ ? kEndOfTime : source_->due(); }

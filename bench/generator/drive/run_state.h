@@ -2,6 +2,7 @@
 
 #include "bench/generator/measure/tally.h"
 #include "bench/generator/shards/clock.h"
+#include "bench/generator/verify/event_cache.h"
 #include "bench/generator/verify/session_history.h"
 
 namespace weir::bench {
@@ -21,7 +22,10 @@ struct RunState {
   const RunClock& clock;
   std::string prefix;  ///< Every publisher's and session's name in this run starts with it.
   Micros quantum = 0;
-  std::size_t script_bytes = 0;  ///< The most load that each thread may have prepared.
+  /// The memory that may be taken by prepared events, by prepared changes, and by unchecked transcripts, each.
+  std::size_t budget_bytes = 0;
+  std::size_t publishers = 0, sessions = 0;  ///< How many this process has.
+  double deliveries_per_second = 0;          ///< A guess, for this process.
   /// If there are any, each firm's subscribers take one of these in turn, in place of the process's own.
   std::vector<std::string> firm_credentials;
   bool advertise = false;
@@ -29,6 +33,7 @@ struct RunState {
 
   std::vector<std::unique_ptr<SessionHistory>> histories;  ///< By subscriber. Null if it is not audited.
   std::vector<AckLog> ack_logs;                            ///< By publisher.
+  EventCache events{workload, std::min<std::size_t>(budget_bytes / 4, 512 << 20)};
   TallyCollector tallies;
   std::atomic<Phase> phase = Phase::loading;
   std::atomic<Micros> end = kEndOfTime;  ///< Nothing that is due from here on is sent.

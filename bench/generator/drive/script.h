@@ -14,9 +14,10 @@ class Script {
   bool empty() const { return bytes_ == 0; }
   std::size_t bytes() const { return bytes_; }
 
-  void append(Bytes head, Bytes body = {}) {
+  /// Returns the copy of the body.
+  std::span<char> append(Bytes head, Bytes body = {}) {
     const std::size_t bytes = head.size() + body.size();
-    if (bytes == 0) return;
+    if (bytes == 0) return {};
     if (chunks_.empty() || written_to_last_ + bytes > kChunkBytes) {
       chunks_.emplace_back().room(std::max(bytes, kChunkBytes));
       written_to_last_ = 0;
@@ -25,6 +26,7 @@ class Script {
     chunks_.back().append(body);
     written_to_last_ += bytes;
     bytes_ += bytes;
+    return std::span(chunks_.back().data(), chunks_.back().size()).last(body.size());
   }
 
   /// Begins with the whole of the first record, if there is one.

@@ -10,10 +10,11 @@ using std::chrono::microseconds;
 constexpr Micros kLongestTurn = 10 * kMillisecond, kSubmitEvery = 50 * kMillisecond;
 constexpr std::size_t kStandingInFlight = 32'000;
 constexpr Micros kLookAhead = 600 * kMillisecond, kLookAheadStep = 20 * kMillisecond;
-constexpr Micros kLongestPreparedRun = 120 * kSecond;
+constexpr Micros kLongestPreparedRun = 120 * kSecond;  // And checked afterwards.
 constexpr Micros kCheckEvery = 200 * kMillisecond;
 constexpr std::size_t kMaxUncheckedBytes = 64 << 20;  // Beyond that, checking comes first.
-constexpr std::size_t kReservedForASession = 10 << 10;
+constexpr std::size_t kReservedAtOnce = 2 << 20;
+constexpr double kBytesOfADelivery = 8;
 constexpr std::size_t kSessionsInASet = 64;
 constexpr Micros kReadsInAQuantum = 2;
 
@@ -24,7 +25,15 @@ Worker::Worker(RunState& state, const Assignment& assignment) : state_(state) {
     publishers_.emplace_back(state, tally_, clients_.emplace_back(loop_, ClientOptions{connection.servers}),
                              connection.clients[0]);
   add_subscribers(assignment.subscribers);
-  shared_.checker.reserve(subscribers_.size() * kReservedForASession);
+
+  const auto share = [](std::size_t part, std::size_t whole) { return part ? static_cast<double>(part) / whole : 0; };
+  const double of_sessions = share(subscribers_.size(), state.sessions);
+  script_bytes_ = state.budget_bytes * (share(publishers_.size(), state.publishers) + of_sessions);
+  const bool is_short = state.end <= kLongestPreparedRun;
+  if (is_short) deferred_bytes_ = state.budget_bytes * of_sessions;
+  const double seconds = static_cast<double>(is_short ? state.end.load() : 2 * kCheckEvery) / kSecond;
+  to_reserve_ = std::min<std::size_t>(state.deliveries_per_second * of_sessions * seconds * kBytesOfADelivery,
+                                      std::max(deferred_bytes_, kMaxUncheckedBytes));
 }
 
 /// All of a connection's sessions share one transcript, and so do several small connections.
@@ -48,7 +57,7 @@ void Worker::add_subscribers(std::span<const ConnectionPlan> connections) {
       options.credential = credentials[plan.firm % credentials.size()];
     Client& client = clients_.emplace_back(loop_, std::move(options));
     for (const std::uint32_t subscriber : connection.clients)
-      subscribers_.emplace_back(shared_, *open_set.session_set, client, subscriber);
+      subscribers_.emplace_back(shared_, *open_set.session_set, client, clients_.size(), subscriber);
     if (plan.slow) slow_clients_.push_back(&client);
   }
 }
@@ -69,7 +78,6 @@ void Worker::run(std::atomic<int>& finished) {
       enter(phase);
     }
   }
-  shared_.recorder.read_clock();
   shared_.checker.check_all(tally_.findings);
   submit_tally();
 }
@@ -110,8 +118,12 @@ bool Worker::load(Micros now) {
 /// Returns whether it has finished. It stops now and then, so that the connections are served.
 bool Worker::prepare_run() {
   const Micros horizon = state_.end <= kLongestPreparedRun ? state_.end + kLookAheadStep : kLookAhead;
-  for (const Micros until = local_time() + 2 * kLongestTurn; local_time() < until;)
-    if (!prepare_slice(horizon)) return true;
+  for (const Micros until = local_time() + 2 * kLongestTurn; local_time() < until;) {
+    if (reserved_ < to_reserve_)
+      shared_.checker.reserve(reserved_ += kReservedAtOnce);
+    else if (!prepare_slice(horizon))
+      return true;
+  }
   return false;
 }
 
@@ -169,17 +181,17 @@ void Worker::read_until(Micros deadline) {
 void Worker::do_background_work(std::uint64_t traffic) {
   const Micros now = local_time();
   TranscriptChecker& checker = shared_.checker;
-  const bool overfull = checker.backlog_bytes() > kMaxUncheckedBytes;
-  if (now >= next_round_ || overfull) {
-    checker.begin_round();
+  const auto is_behind_by = [&](std::size_t bytes) { return checker.backlog_bytes() > deferred_bytes_ + bytes; };
+  const auto check_slice = [&] { return is_behind_by(0) && checker.check_slice(tally_.findings); };
+  if (now >= next_round_ && is_behind_by(0)) {
+    checker.close_chunks();
     next_round_ = now + kCheckEvery;
   }
-  while (checker.backlog_bytes() > kMaxUncheckedBytes && checker.check_slice(tally_.findings)) continue;
+  while (is_behind_by(kMaxUncheckedBytes) && check_slice()) continue;
   const Micros horizon = std::min<Micros>(state_.clock.now() + kLookAhead, state_.end);
-  const bool piling_up = checker.backlog_bytes() > kMaxUncheckedBytes / 4 || written_until_ < horizon - kLookAhead / 2;
+  const bool piling_up = is_behind_by(kMaxUncheckedBytes / 4) || written_until_ < horizon - kLookAhead / 2;
   const Micros until = now + budget_.allowance(now, traffic, piling_up);
-  while (local_time() < until && ((playing_ && prepare_slice(horizon)) || checker.check_slice(tally_.findings)))
-    continue;
+  while (local_time() < until && ((playing_ && prepare_slice(horizon)) || check_slice())) continue;
 }
 
 /// All scripts are extended to the same time, a step at a time. Each slice is then long enough to run with warm caches.
@@ -191,7 +203,7 @@ bool Worker::prepare_slice(Micros horizon) {
     if (written_until_ + kLookAheadStep > horizon) return false;
     std::size_t bytes = changes_.bytes_prepared();
     for (const LoadPublisher& publisher : publishers_) bytes += publisher.bytes_prepared();
-    if (bytes > state_.script_bytes) return false;
+    if (bytes > script_bytes_) return false;
   }
 }
 
@@ -202,6 +214,9 @@ void Worker::note_unanswered() {
   if (shared_.unanswered) tally_.findings.examples.push_back("unanswered: changes by " + stuck->name());
 }
 
-void Worker::submit_tally() { state_.tallies.add(std::exchange(tally_, {})); }
+void Worker::submit_tally() {
+  shared_.recorder.flush();
+  state_.tallies.add(std::exchange(tally_, {}));
+}
 
 }  // namespace weir::bench

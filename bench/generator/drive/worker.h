@@ -11,8 +11,8 @@
 namespace weir::bench {
 
 /// One load thread, which owns its connections, publishers and subscribers. In each turn it sends what has fallen due,
-/// however much is still unanswered, and then reads until the next turn. It generates the load before the run, as far
-/// as memory allows. It generates the rest, and checks deliveries, as background work between bursts.
+/// however much is still unanswered, and then reads until the next turn. It generates the load before the run and
+/// checks deliveries after it, as far as memory allows. It does the rest of both as background work between bursts.
 class Worker {
  public:
   /// Makes its clients, so it must be constructed on its own thread.
@@ -51,6 +51,9 @@ class Worker {
   ChangeScript changes_;
   BackgroundBudget budget_;
   std::size_t loaded_ = 0, marked_ = 0;  ///< How far through the subscribers each phase has got.
+  /// How much load it may have prepared, and how much of its transcripts it may leave until after the run.
+  std::size_t script_bytes_ = 0, deferred_bytes_ = 0;
+  std::size_t reserved_ = 0, to_reserve_ = 0;  ///< Bytes for transcripts.
   Micros next_markers_ = 0, next_round_ = 0, written_until_ = 0;
   bool has_loaded_ = false, playing_ = false, started_ = false, paused_ = false;
 };

@@ -25,6 +25,11 @@ struct Histogram {
     max = std::max(max, other.max);
   }
 
+  void clear() {
+    counts.clear();
+    max = 0;
+  }
+
   std::uint64_t count() const {
     std::uint64_t sum = 0;
     for (const std::uint64_t in_bucket : counts) sum += in_bucket;

@@ -28,6 +28,7 @@ class SessionCheck {
   bool audited() const { return history_ != nullptr; }
 
   void sent(Pending change) { pending_.push_back(std::move(change)); }
+  bool has_pending() const { return !pending_.empty(); }
   /// The oldest unanswered change has its answer, at this point in the stream.
   void answered(bool accepted, Micros now);
   void delivered(const Stamp& stamp, Row event, std::span<const std::int64_t> subscriptions, Findings& findings);
@@ -36,8 +37,8 @@ class SessionCheck {
   void prefetch_table(std::span<const std::int64_t> subscriptions) const {
     for (const std::int64_t id : subscriptions) in_force_.prefetch(id);
   }
-  void prefetch_filters(const Stamp& stamp, std::span<const std::int64_t> subscriptions) const {
-    weir::prefetch(&latest_[stamp.publisher]);
+  void prefetch_filters(std::uint32_t publisher, std::span<const std::int64_t> subscriptions) const {
+    weir::prefetch(&latest_[publisher]);
     for (const std::int64_t id : subscriptions) in_force_[id].prefetch();
   }
 

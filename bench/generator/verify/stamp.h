@@ -1,27 +1,37 @@
 #pragma once
 
 #include "base/buffer.h"
-#include "bench/generator/workload/random.h"
 #include "bench/generator/workload/workload.h"
 
 namespace weir::bench {
 
-/// The first bytes of every payload, from which a subscriber on any machine can identify, time and verify the event.
+/// The last bytes of every payload, from which a subscriber on any machine can identify, time and verify the event
+/// without decoding it.
 struct Stamp {
   std::uint64_t due_us : 48;
   std::uint64_t publisher : 16;
   std::uint32_t sequence;  ///< From one, for each publisher.
-  std::uint32_t checksum;
+  std::uint32_t checksum;  ///< Of every other byte of the encoded event.
 
   Micros due() const { return static_cast<Micros>(due_us); }
 
-  /// Covers the other fields, every attribute, and the payload's length.
-  std::uint32_t checksum_with(Row event, std::size_t payload_bytes) const {
-    std::uint64_t sum =
-        (due() | std::uint64_t{publisher} << 48) * 0xbf58476d1ce4e5b9 + (payload_bytes << 32 | sequence);
-    for (const Datum& value : event)
-      sum = std::rotl(sum * 0x9e3779b97f4a7c15, 29) + value.bits + static_cast<std::uint64_t>(value.kind);
-    return static_cast<std::uint32_t>(scramble(sum));
+  /// Overwrites the end of an encoded event, whose payload must be long enough.
+  void write_to(std::span<char> event) const {
+    store(event.last(sizeof(Stamp)).data(), *this);
+    store(event.last(sizeof checksum).data(), checksum_of({event.data(), event.size()}));
+  }
+
+  /// Returns nothing unless the event is just as write_to() left it.
+  static std::optional<Stamp> read_from(Bytes event) {
+    if (event.size() < sizeof(Stamp)) return std::nullopt;
+    const auto stamp = load<Stamp>(event.data() + event.size() - sizeof(Stamp));
+    if (stamp.checksum != checksum_of(event)) return std::nullopt;
+    return stamp;
+  }
+
+ private:
+  static std::uint32_t checksum_of(Bytes event) {
+    return static_cast<std::uint32_t>(XXH3_64bits(event.data(), event.size() - sizeof checksum));
   }
 };
 static_assert(sizeof(Stamp) == 16);

@@ -2,47 +2,31 @@
 
 #include <deque>
 
-#include "base/same_bytes.h"
 #include "bench/generator/verify/session_check.h"
 
 namespace weir::bench {
 
-/// An append-only record of what a few dozen sessions have sent and received, to be checked later. It is written and
-/// read sequentially, which is cheap even when the caches are cold. A TranscriptChecker owns it, on one thread.
+/// An append-only record of what a few dozen sessions have sent and received, to be checked later. Most events and
+/// most deliveries take one word each. A TranscriptChecker owns it, on one thread.
 class Transcript {
  public:
-  using Word = std::int64_t;
+  using Word = std::uint32_t;
 
-  /// One word. Its operands follow it.
-  struct Record {
-    enum class Kind : std::uint8_t {
-      shape,      ///< The shape of the events that follow. The operands hold it, and the subject is its size.
-      rest,       ///< The subject is how many bytes of payload come after the stamp in the events that follow.
-      event,      ///< The operands hold its values, up to the end of the stamp, and the subject is their size.
-      delivered,  ///< The last event, to the session that is the subject. The operands are the subscriptions named.
-      accepted,   ///< The subject's oldest unanswered change. The operand is the time, as for the next.
-      refused,
-    };
-    std::uint32_t subject;
-    std::uint32_t operands : 29, kind : 3;
+  /// A record's first word has its kind in the low bits, and its subject above. A 64-bit number takes two words.
+  enum class Kind : std::uint8_t {
+    short_event,     ///< The subject is the sequence number, and below that the publisher.
+    event,           ///< The subject is the publisher. The sequence number follows.
+    short_delivery,  ///< Of the last event. The subject is the one subscription named, and below that the session.
+    delivery,        ///< The subject is the session. A count follows, and that many 64-bit subscriptions.
+    accepted,        ///< The oldest unanswered change of the session that is the subject. The 64-bit time follows.
+    refused,         ///< Likewise.
   };
+  static constexpr int kKindBits = 3, kSubjectBits = 32 - kKindBits, kPublisherBits = 8, kSessionBits = 14;
 
+  /// A delivery's event is in the same chunk.
   struct Chunk {
     std::unique_ptr<Word[]> words;
     std::size_t capacity = 0, used = 0;
-  };
-
-  /// Recycles the chunks of one thread's transcripts.
-  class ChunkPool {
-   public:
-    void reserve(std::size_t bytes);
-    Chunk take(std::size_t least_words);
-    void give_back(Chunk chunk);
-    std::size_t bytes_in_use() const { return words_in_use_ * sizeof(Word); }
-
-   private:
-    std::vector<Chunk> spare_;
-    std::size_t words_in_use_ = 0;
   };
 
   struct Sent {
@@ -50,59 +34,58 @@ class Transcript {
     SessionCheck::Pending change;
   };
 
-  explicit Transcript(ChunkPool& pool) : pool_(pool) {}
+  /// What one thread's transcripts have written, oldest first, and the spare chunks for them to write in.
+  struct Backlog {
+    /// Allocates and touches memory in advance.
+    void reserve(std::size_t bytes);
+    Chunk take(std::size_t least_words);
+    void give_back(Chunk chunk);
 
-  /// `values` is what follows the shape, up to the end of the stamp. Of the rest of the payload only the size is kept.
-  void event(Bytes shape, Bytes values, std::size_t rest) {
-    if (!same_bytes(shape, shape_)) {
-      shape_ = shape;
-      write(Record::Kind::shape, shape_);
-    }
-    if (rest != rest_) {
-      rest_ = rest;
-      write(Record::Kind::rest, rest, 0);
-    }
-    write(Record::Kind::event, values);
-  }
-  void delivered(std::uint32_t session, std::span<const std::int64_t> subscriptions) {
-    Word* const to = write(Record::Kind::delivered, session, subscriptions.size());
-    if (subscriptions.size() == 1)
-      *to = subscriptions[0];
-    else
-      std::ranges::copy(subscriptions, to);
-  }
-  void sent(std::uint32_t session, SessionCheck::Pending change) { sent_.push_back({session, std::move(change)}); }
-  void answered(std::uint32_t session, bool accepted, Micros now) {
-    *write(accepted ? Record::Kind::accepted : Record::Kind::refused, session, 1) = now;
-  }
+    std::deque<Chunk> closed;
+    std::deque<Sent> sent;
+    std::vector<Chunk> spare;
+    std::size_t bytes_in_use = 0;
+  };
 
-  /// Moves out all that has been written. It must not come between an event and its deliveries.
-  void hand_over(std::deque<Chunk>& chunks, std::vector<Sent>& sent);
+  explicit Transcript(Backlog& backlog) : backlog_(backlog) {}
 
- private:
-  static constexpr std::size_t kWordsAhead = 48, kUnset = ~std::size_t{0};
+  void event(Word publisher, Word sequence) {
+    if (end_ - next_ < 2) start_chunk(2);
+    publisher_ = publisher;
+    sequence_ = sequence;
+    write_event();
+    prefetch(next_ + kWordsAhead);
+  }
+  void delivered(Word session, std::span<const std::int64_t> subscriptions) {
+    const bool is_short = subscriptions.size() == 1 && session >> kSessionBits == 0 &&
+                          static_cast<std::uint64_t>(subscriptions[0]) >> (kSubjectBits - kSessionBits) == 0;
+    if (!is_short || next_ == end_) return write_delivery(session, subscriptions);
+    write(Kind::short_delivery, static_cast<Word>(subscriptions[0]) << kSessionBits | session);
+  }
+  void sent(Word session, SessionCheck::Pending change) { backlog_.sent.push_back({session, std::move(change)}); }
+  void answered(Word session, bool accepted, Micros now);
 
-  Word* write(Record::Kind kind, std::size_t subject, std::size_t operands) {
-    if (static_cast<std::size_t>(end_ - next_) <= operands) start_chunk(1 + operands);
-    Word* const record = std::exchange(next_, next_ + 1 + operands);
-    *record = std::bit_cast<Word>(Record{static_cast<std::uint32_t>(subject), static_cast<std::uint32_t>(operands),
-                                         static_cast<std::uint32_t>(kind)});
-    return record + 1;
-  }
-  void write(Record::Kind kind, Bytes bytes) {
-    Word* const to = write(kind, bytes.size(), (bytes.size() + sizeof(Word) - 1) / sizeof(Word));
-    store_bytes(reinterpret_cast<char*>(to), bytes);
-    prefetch(to + kWordsAhead);
-  }
-  void start_chunk(std::size_t least_words);
+  /// Moves all that has been written to the backlog.
   void close_chunk();
 
+ private:
+  static constexpr std::size_t kWordsAhead = 32;
+
+  void write(Kind kind, Word subject) { *next_++ = subject << kKindBits | static_cast<Word>(kind); }
+  void write_event() {
+    if (publisher_ >> kPublisherBits == 0 && sequence_ >> (kSubjectBits - kPublisherBits) == 0)
+      return write(Kind::short_event, sequence_ << kPublisherBits | publisher_);
+    write(Kind::event, publisher_);
+    *next_++ = sequence_;
+  }
+  void write_delivery(Word session, std::span<const std::int64_t> subscriptions);
+  void write_number(std::int64_t number);
+  void start_chunk(std::size_t least_words);
+
   Word *next_ = nullptr, *end_ = nullptr;
-  std::string shape_;
-  std::size_t rest_ = kUnset;
-  std::vector<Sent> sent_;
-  ChunkPool& pool_;
-  std::vector<Chunk> chunks_;
+  Word publisher_ = 0, sequence_ = 0;  ///< Of the last event.
+  Backlog& backlog_;
+  Chunk chunk_;
 };
 
 }  // namespace weir::bench

@@ -3,105 +3,96 @@
 namespace weir::bench {
 namespace {
 
-using Kind = Transcript::Record::Kind;
+constexpr std::size_t kStepsInABlock = 48, kBlocksInASlice = 32, kPrefetchedRowBytes = 256;
 
-constexpr std::size_t kBlocksInASlice = 32, kWordsAhead = 128;
-
-struct Step {
-  Kind kind;
-  std::uint32_t event;
-  SessionCheck* check;
-  const std::int64_t* first;
-  std::size_t count;
-
-  std::span<const std::int64_t> operands() const { return {first, count}; }
-};
+std::uint32_t low_bits(std::uint32_t word, int count) { return word & ((1u << count) - 1); }
 
 }  // namespace
-
-TranscriptChecker::TranscriptChecker(const Workload& workload)
-    : decoder_(workload), columns_(workload.columns.size()), rows_(events_.size() * columns_) {}
 
 std::uint32_t TranscriptChecker::add_session(SessionCheck check) {
   sessions_.push_back({std::move(check)});
   return static_cast<std::uint32_t>(sessions_.size() - 1);
 }
 
+void TranscriptChecker::close_chunks() {
+  for (Transcript& transcript : transcripts_) transcript.close_chunk();
+}
+
 bool TranscriptChecker::check_slice(Findings& findings) {
-  if (chunk_ == chunks_.size()) {
-    // Chunks are freed only now, because an event's deliveries may be in a later chunk than its strings.
-    for (; !chunks_.empty(); chunks_.pop_front()) pool_.give_back(std::move(chunks_.front()));
-    chunk_ = 0;
-    if (next_ == transcripts_.size()) return false;
-    open_next_transcript();
+  std::size_t blocks = 0;
+  for (; blocks < kBlocksInASlice && !backlog_.closed.empty(); ++blocks) {
+    read_steps();
+    check_steps(findings);
   }
-  for (std::size_t block = 0; block < kBlocksInASlice && chunk_ < chunks_.size(); ++block) check_block(findings);
-  return true;
+  return blocks > 0;
 }
 
 void TranscriptChecker::check_all(Findings& findings) {
-  while (check_slice(findings)) continue;
-  begin_round();
+  close_chunks();
   while (check_slice(findings)) continue;
 }
 
-void TranscriptChecker::open_next_transcript() {
-  transcripts_[next_++].hand_over(chunks_, sent_);
-  for (auto& [session, change] : sent_) sessions_[session].check.sent(std::move(change));
-  sent_.clear();
-}
+void TranscriptChecker::read_steps() {
+  using Kind = Transcript::Kind;
+  const auto find_event = [this](std::uint32_t publisher, std::uint32_t sequence) {
+    event_ = {publisher, sequence, events_.find(publisher, sequence)};
+    prefetch(event_.values, std::min((1 + columns_) * sizeof(Datum), kPrefetchedRowBytes));
+  };
+  steps_.clear();
+  numbers_.clear();
+  events_.release();
+  if (event_.values) find_event(event_.publisher, event_.sequence);
 
-/// Each check is a chain of cache misses. Taking each step for a whole block lets the misses of different records
-/// overlap.
-void TranscriptChecker::check_block(Findings& findings) {
-  const Transcript::Chunk& chunk = chunks_[chunk_];
+  Transcript::Chunk& chunk = backlog_.closed.front();
   const Transcript::Word *next = chunk.words.get() + word_, *const end = chunk.words.get() + chunk.used;
-  Step steps[kRecordsInABlock];
-  Step* last = steps;
-  std::uint32_t event = 0;
-  for (std::size_t records = 0; next < end && records < kRecordsInABlock; ++records) {
-    const auto record = std::bit_cast<Transcript::Record>(*next);
-    const auto kind = static_cast<Kind>(record.kind);
-    const Transcript::Word* const operands = next + 1;
-    next = operands + record.operands;
-    prefetch(next + kWordsAhead);
-    const Bytes bytes(reinterpret_cast<const char*>(operands), record.subject);
-    if (kind >= Kind::delivered) {
-      *last = {kind, event, &sessions_[record.subject].check, operands, record.operands};
-      if (kind == Kind::delivered) last->check->prefetch_table(last->operands());
-      ++last;
+  while (next < end && steps_.size() < kStepsInABlock) {
+    const auto kind = static_cast<Kind>(low_bits(*next, Transcript::kKindBits));
+    const std::uint32_t subject = *next++ >> Transcript::kKindBits, first = numbers_.size();
+    if (kind == Kind::short_event) {
+      find_event(low_bits(subject, Transcript::kPublisherBits), subject >> Transcript::kPublisherBits);
     } else if (kind == Kind::event) {
-      Event& decoded = events_[++event];
-      decoded.intact = decoder_.decode(bytes, rest_, row(event), decoded.stamp);
-    } else if (kind == Kind::shape) {
-      decoder_.set_shape(bytes);
+      find_event(subject, *next++);
+    } else if (kind == Kind::short_delivery) {
+      steps_.push_back({kind, low_bits(subject, Transcript::kSessionBits), first, 1, event_});
+      numbers_.push_back(subject >> Transcript::kSessionBits);
     } else {
-      rest_ = record.subject;
+      const std::uint32_t count = kind == Kind::delivery ? *next++ : 1;
+      steps_.push_back({kind, subject, first, count, event_});
+      for (; numbers_.size() < first + count; next += 2)
+        numbers_.push_back(load<std::int64_t>(reinterpret_cast<const char*>(next)));
     }
   }
-  if (next == end) {
-    ++chunk_;
-    word_ = 0;
-  } else {
-    word_ = next - chunk.words.get();
-  }
+  word_ = next == end ? 0 : next - chunk.words.get();
+  if (next != end) return;
+  backlog_.give_back(std::move(chunk));
+  backlog_.closed.pop_front();
+}
 
-  for (const Step& step : std::span(steps, last))
-    if (step.kind == Kind::delivered) step.check->prefetch_filters(events_[step.event].stamp, step.operands());
-  for (const Step& step : std::span(steps, last)) {
-    const auto& [stamp, intact] = events_[step.event];
-    if (step.kind != Kind::delivered) {
-      step.check->answered(step.kind == Kind::accepted, *step.first);
-    } else if (intact) {
-      step.check->delivered(stamp, row(step.event), step.operands(), findings);
-    } else {
-      findings.note(Wrong::altered, "an event that came to {}", step.check->name());
-    }
+/// Each check is a chain of cache misses. Taking each link of it for a whole block lets the misses of different
+/// deliveries overlap.
+void TranscriptChecker::check_steps(Findings& findings) {
+  for (const Step& step : steps_)
+    if (step.is_delivery()) session(step.session).prefetch_table(numbers_of(step));
+  for (const Step& step : steps_)
+    if (step.is_delivery()) session(step.session).prefetch_filters(step.event.publisher, numbers_of(step));
+  for (const Step& step : steps_) {
+    SessionCheck& check = sessions_[step.session].check;
+    const auto& [publisher, sequence, values] = step.event;
+    if (!step.is_delivery())
+      check_answer(step);
+    else if (values)
+      check.delivered({values[0].bits, publisher, sequence}, {values + 1, columns_}, numbers_of(step), findings);
+    else
+      findings.note(Wrong::altered, "{} got event {} of publisher {}, which does not exist", check.name(), sequence,
+                    publisher);
   }
-  if (event > 0) {
-    events_[0] = events_[event];
-    std::ranges::copy(row(event), rows_.begin());
-  }
+}
+
+void TranscriptChecker::check_answer(const Step& step) {
+  SessionCheck& check = sessions_[step.session].check;
+  for (auto& sent = backlog_.sent; !check.has_pending(); sent.pop_front())
+    sessions_[sent.front().session].check.sent(std::move(sent.front().change));
+  check.answered(step.kind == Transcript::Kind::accepted, numbers_[step.first_number]);
 }
 
 }  // namespace weir::bench

@@ -11,7 +11,7 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 /// One publisher, whose event n is due at n times 100 ms and has the one attribute x = n.
-class Counter : public EventSource {
+class Counter : public CopyableEventSource<Counter> {
  public:
   static constexpr Micros kStep = 100 * kMillisecond;
   Micros due() const override { return next_ * kStep; }
@@ -160,11 +160,19 @@ TEST_F(ScriptedSession, ALiveAuditWaitsUntilAChangeHasFollowedTheEvents) {
   EXPECT_FALSE(audit_.audit_settled_window(findings_));
 }
 
-TEST(Stamp, NoticesAnAlteredEvent) {
-  const Stamp stamp{5, 1, 2};
-  const Datum sent[] = {Datum::of_text("a"), Datum::of_integer(0)}, retyped[] = {sent[0], Datum::of_real(0)};
-  EXPECT_NE(stamp.checksum_with(sent, 32), stamp.checksum_with(retyped, 32));
-  EXPECT_NE(stamp.checksum_with(sent, 32), stamp.checksum_with(sent, 31));
+TEST(Stamp, NoticesAChangeToAnyBitOfAnEventOrToItsLength) {
+  for (const std::size_t size : {16, 20, 100, 200, 1500}) {
+    std::string event(size, '\0');
+    Stamp{5, 1, 2}.write_to(event);
+    ASSERT_EQ(Stamp::read_from(event).value().sequence, 2);
+    for (std::size_t bit = 0; bit < 8 * size; ++bit) {
+      std::string altered = event;
+      altered[bit / 8] ^= static_cast<char>(1 << bit % 8);
+      EXPECT_FALSE(Stamp::read_from(altered)) << bit;
+    }
+    for (const std::string& resized : {event + '\0', '\0' + event, event.substr(1), event.substr(0, size - 1)})
+      EXPECT_FALSE(Stamp::read_from(resized));
+  }
 }
 
 TEST(EventTable, AgreesWithALinearScan) {

@@ -23,6 +23,10 @@ class Thinned : public EventSource {
     return payload_bytes;
   }
 
+  std::unique_ptr<EventSource> clone() const override {
+    return std::make_unique<Thinned>(whole_->clone(), from_, random_);
+  }
+
  private:
   std::unique_ptr<EventSource> whole_;
   Micros from_;
@@ -30,7 +34,7 @@ class Thinned : public EventSource {
 };
 
 /// One site's trades in the hot symbol, from the scenario's start on.
-class HotFeed : public EventSource {
+class HotFeed : public CopyableEventSource<HotFeed> {
  public:
   HotFeed(const Recipe& recipe, std::shared_ptr<const Market> market, int site)
       : market_(std::move(market)),

@@ -61,7 +61,7 @@ class Racer : public ChangeSource {
 };
 
 /// One site's events, which alternate between the old and the new filter of the current round's subscriber.
-class TargetedEvents : public EventSource {
+class TargetedEvents : public CopyableEventSource<TargetedEvents> {
  public:
   explicit TargetedEvents(std::shared_ptr<const Targets> targets) : targets_(std::move(targets)) {}
 

@@ -31,6 +31,7 @@ struct Recipe {
   int subscription_count() const { return std::max(subscriber_count(), static_cast<int>(sized(subscriptions, 2e6))); }
   double event_rate() const { return sized(events, 500'000); }
   double change_rate() const { return sized(changes, 150'000); }
+  double likely_fanout() const { return 1 + fanout * subscription_count() / 2e6; }
   Micros length() const {
     return seconds == 0 ? kEndOfTime : static_cast<Micros>((seconds < 0 ? 10 : seconds) * kSecond);
   }

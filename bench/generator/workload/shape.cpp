@@ -12,7 +12,7 @@ struct Named {
 constexpr Named kShapes[] = {{"telemetry", telemetry}, {"rides", rides},   {"adverts", adverts},  {"logs", logs},
                              {"payments", payments},   {"gauges", gauges}, {"listings", listings}};
 
-class ShapeFeed : public EventSource {
+class ShapeFeed : public CopyableEventSource<ShapeFeed> {
  public:
   ShapeFeed(const Recipe& recipe, const Shape& shape, int publisher)
       : write_(shape.write_event),

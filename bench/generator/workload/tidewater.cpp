@@ -9,7 +9,7 @@ namespace weir::bench {
 namespace {
 
 /// One site's trades in every sixteenth symbol.
-class Feed : public EventSource {
+class Feed : public CopyableEventSource<Feed> {
  public:
   Feed(const Recipe& recipe, std::shared_ptr<const Market> market, int site, int feed)
       : Feed(recipe, market, site, feed, shares(*market, feed)) {}
@@ -17,7 +17,7 @@ class Feed : public EventSource {
   Micros due() const override { return arrivals_.due(); }
 
   std::uint32_t take(std::span<Datum> row) override {
-    market_->trade(random_, feed_ + kFeedsPerSite * symbols_(random_), site_, due(), row);
+    market_->trade(random_, feed_ + kFeedsPerSite * (*symbols_)(random_), site_, due(), row);
     arrivals_.advance();
     return kTradePayloadBytes;
   }
@@ -28,7 +28,7 @@ class Feed : public EventSource {
       : market_(std::move(market)),
         site_(site),
         feed_(feed),
-        symbols_(shares),
+        symbols_(std::make_shared<const Weighted>(shares)),
         random_(recipe.seed, 'e', site, feed),
         arrivals_(Random(recipe.seed, 't', site, feed),
                   recipe.event_rate() * kSiteShares[site] * std::reduce(shares.begin(), shares.end()), recipe.bursts) {}
@@ -41,7 +41,7 @@ class Feed : public EventSource {
 
   std::shared_ptr<const Market> market_;
   int site_, feed_;
-  Weighted symbols_;
+  std::shared_ptr<const Weighted> symbols_;
   Random random_;
   Arrivals arrivals_;
 };

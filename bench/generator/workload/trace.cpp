@@ -82,7 +82,7 @@ class Cursor {
   Micros due_ = kEndOfTime;
 };
 
-class TracedEvents : public EventSource {
+class TracedEvents : public CopyableEventSource<TracedEvents> {
  public:
   TracedEvents(Cursor cursor, EventFormat format) : cursor_(std::move(cursor)), format_(std::move(format)) {}
   Micros due() const override { return cursor_.due(); }

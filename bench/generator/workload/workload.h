@@ -26,6 +26,17 @@ class EventSource {
   virtual Micros due() const = 0;
   /// Fills in every column and returns the payload's length. Texts live as long as the Workload.
   virtual std::uint32_t take(std::span<Datum> row) = 0;
+  /// Another source that carries on from the same place.
+  virtual std::unique_ptr<EventSource> clone() const = 0;
+};
+
+/// The base of a source that is cloned by its copy constructor.
+template <class Source>
+class CopyableEventSource : public EventSource {
+ public:
+  std::unique_ptr<EventSource> clone() const override {
+    return std::make_unique<Source>(static_cast<const Source&>(*this));
+  }
 };
 
 struct PlannedChange {
