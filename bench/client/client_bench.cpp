@@ -94,7 +94,8 @@ BENCHMARK(deliver)
     ->Args({400, 75, 8, 32})
     ->Args({400, 75, 2, 32})
     ->Args({400, 75, 1, 32})
-    ->Args({15'000, 1, 1, 2});
+    ->Args({15'000, 1, 1, 2})
+    ->Args({15'000, 1, 1, 12});
 
 void publish(benchmark::State& state) {
   constexpr std::size_t kPerTurn = 50;

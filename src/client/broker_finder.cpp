@@ -66,7 +66,9 @@ void BrokerFinder::expect_answers(Channel& channel) {
   if (search.due != kNever || !channel.outbox().awaits_broker()) return;
   search.since = now_;
   search.answered_at_last_check = channel.outbox().answered();
-  schedule(channel, now_ + kLeastHedgeDelay);
+  // Channels that begin to wait at about the same time are checked in one turn.
+  if (progress_check_at_ < now_ + kLeastHedgeDelay * 7 / 8) progress_check_at_ = now_ + kLeastHedgeDelay;
+  schedule(channel, progress_check_at_);
 }
 
 void BrokerFinder::on_dialled(Link& link) {

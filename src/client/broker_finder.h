@@ -64,8 +64,9 @@ class BrokerFinder {
   AddressBook& book_;
   SplitMix& random_;
   const Instant& now_;
-  Instant due_ = kNever;     ///< The earliest of the timers. It is cached because every turn asks for it.
-  Instant backoff_ends_at_;  ///< When the latest backoff ends.
+  Instant due_ = kNever;       ///< The earliest of the timers. It is cached because every turn asks for it.
+  Instant backoff_ends_at_;    ///< When the latest backoff ends.
+  Instant progress_check_at_;  ///< The latest that has been scheduled.
   std::map<std::pair<Instant, std::uint64_t>, Channel*> timers_;
   /// By a searching channel's serial: the broker to which it lost its connection, until that has been tried again.
   std::map<std::uint64_t, std::string> lost_addresses_;

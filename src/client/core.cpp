@@ -348,7 +348,7 @@ void Core::prefetch_for_turn(int step) const {
     if (step == 1)
       prefetch(link.get(), sizeof(Link));
     else
-      link->sessions.prefetch(0);
+      link->sessions.prefetch(/*most_bytes=*/64);
   }
   if (step == 2) parts_->inbox.prefetch_for_turn();
 }

@@ -2,7 +2,7 @@
 
 namespace weir::client {
 
-std::uint32_t DedupTable::add_row(const Key& key, Bytes publisher) {
+std::uint32_t DedupTable::add_row(Key key, Bytes publisher) {
   const std::uint32_t row = rows_++;
   if (2 * rows_ > slots_.size()) {
     const std::vector<Slot> known = std::exchange(slots_, std::vector<Slot>(std::max(2 * slots_.size(), kLeastSlots)));
@@ -34,7 +34,7 @@ void DedupTable::lay_out(std::size_t width) {
 }
 
 void DedupTable::clear_column(std::uint32_t column) {
-  for (std::uint32_t row = 0; column < width_ && row < rows_; ++row) cells(row)[column] = 0;
+  for (std::uint32_t row = 0; column < width_ && row < rows_; ++row) cells_[row * width_ + column] = 0;
 }
 
 }  // namespace weir::client

@@ -16,24 +16,19 @@ namespace weir::client {
 /// Rows are found through a hand-written hash table, because a library's cannot prefetch a key.
 class DedupTable {
  public:
-  /// A publisher's name in a fixed size. It is exact for names of up to 16 bytes, and a hash for longer ones.
-  struct Key {
-    std::uint64_t head, tail;
-    std::uint16_t size, series;
-
-    static Key of(Bytes name, std::uint64_t number);
-    std::size_t hash() const { return keyed_hash(head, tail) >> 32; }
-  };
-
-  void prefetch_row(const Key& key) const { prefetch(slots_.data() + (key.hash() & mask_)); }
-  /// Adds a row if need be.
-  std::uint32_t row_of(const Key& key, Bytes publisher) {
+  /// Prefetches what is needed to find any row, unless that is more than so many bytes.
+  void prefetch_rows(std::size_t most_bytes) const {
+    if (const std::size_t bytes = slots_.size() * sizeof(Slot); bytes <= most_bytes) prefetch(slots_.data(), bytes);
+  }
+  /// Where the row for this event begins among the cells. Adds the row if need be.
+  std::size_t first_cell_of(Bytes publisher, std::uint64_t number) {
+    const Key key = Key::of(publisher, number);
     for (std::size_t at = key.hash();; ++at) {
       const Slot& slot = slots_[at & mask_];
       if (slot.head == key.head && slot.tail == key.tail && slot.size == key.size && slot.series == key.series &&
           (key.size <= kLongestExact || long_names_[slot.row] == publisher))
-        return slot.row;
-      if (slot.size == 0) return add_row(key, publisher);
+        return slot.row * width_;
+      if (slot.size == 0) return add_row(key, publisher) * width_;
     }
   }
 
@@ -42,7 +37,7 @@ class DedupTable {
     if (columns > width_) lay_out(columns + columns / 8);
   }
   /// Valid until a row or a column is added.
-  std::uint64_t* cells(std::uint32_t row) { return cells_.data() + row * width_; }
+  std::uint64_t* cells() { return cells_.data(); }
 
   void clear_column(std::uint32_t column);
   void clear() { *this = {}; }
@@ -57,13 +52,22 @@ class DedupTable {
  private:
   static constexpr std::size_t kLongestExact = 16, kLeastSlots = 16;
 
+  /// A publisher's name in a fixed size. It is exact for names of up to 16 bytes, and a hash for longer ones.
+  struct Key {
+    std::uint64_t head, tail;
+    std::uint16_t size, series;
+
+    static Key of(Bytes name, std::uint64_t number);
+    std::size_t hash() const { return keyed_hash(head, tail) >> 32; }
+  };
+
   struct Slot {
     std::uint64_t head = 0, tail = 0;
     std::uint16_t size = 0, series = 0;  ///< A size of zero marks a free slot, since no name is empty.
     std::uint32_t row = 0;
   };
 
-  std::uint32_t add_row(const Key& key, Bytes publisher);
+  [[gnu::noinline]] std::uint32_t add_row(Key key, Bytes publisher);
   void place(const Slot& slot);
   void lay_out(std::size_t width);
 

@@ -33,9 +33,19 @@ class Scratch {
 
 /// An event for a channel without a session normally means that the broker has not yet seen our Close. But an event
 /// that comes before its channel's Opened breaks the protocol, and must not be silently dropped and then confirmed.
-[[gnu::cold]] bool is_being_opened(const Link& link, wire::Channel number) {
+[[gnu::cold, gnu::noinline]] bool is_being_opened(const Link& link, wire::Channel number) {
   const auto found = link.channels.find(number);
   return found != link.channels.end() && found->second->listening();
+}
+
+/// Reads a varint without a branch on whether it has one byte or two, which could not be predicted.
+std::uint64_t read_small_varint(Reader& in) {
+  const unsigned pair = in.rest().size() >= 2 ? load<std::uint16_t>(in.rest().data()) : 0x8080;
+  if ((pair & 0x8080) == 0x8080) [[unlikely]]
+    return in.varint();
+  const unsigned has_second = pair >> 7 & 1;
+  in.bytes(1 + has_second);
+  return (pair & 0x7f) | (pair >> 8 << 7) * has_second;
 }
 
 }  // namespace
@@ -63,21 +73,20 @@ struct Inbox::Batch {
   static constexpr std::size_t kMostEvents = 32;
 
   struct Event {
-    const char *publisher, *shape, *values;  ///< The first two are null if they are the same as the previous event's.
-    std::uint32_t shape_bytes, values_bytes, row, last_recipient;
+    const char *publisher, *shape, *values;  ///< The shape is null if it is the same as the previous event's.
+    std::uint32_t publisher_bytes, shape_bytes, values_bytes, last_recipient;
     std::uint64_t number;
-    DedupTable::Key key;
   };
   struct Recipient {
-    Listener* listener;
-    wire::Channel channel;
-    std::uint32_t column, first_id, ids;
+    const Listener* listener;
+    std::size_t cell;  ///< In the DedupTable.
+    std::uint32_t first_id, ids;
   };
 
   // These carry over from one batch to the next.
   wire::DeltaDecoder decoder;
-  std::uint32_t row = 0, shape_bytes = 0;
-  Delivery delivery;
+  std::size_t first_cell = 0;  ///< Of the publisher's row.
+  std::uint32_t shape_bytes = 0;
   Scratch<char, 1024> whole_event;
 
   std::uint32_t event_count = 0;
@@ -89,47 +98,54 @@ struct Inbox::Batch {
 bool Inbox::deliver(Link& link, Bytes body) {
   Batch batch;
   dedup_table_.widen(columns_);
+  // A long frame will need most of both tables.
+  dedup_table_.prefetch_rows(/*most_bytes=*/4 * body.size());
+  link.sessions.prefetch(/*most_bytes=*/4 * body.size());
   for (Reader in(body); !in.empty();) {
     const bool well_formed = read(link, in, batch);
-    look_up(link, batch);
-    if (!dispatch(link, batch) || !well_formed) return false;
+    dispatch(batch);
+    if (!well_formed) return false;
   }
   return true;
 }
 
 /// The events' own bytes are not validated, because an EventView is safe on any bytes.
-[[gnu::always_inline]] inline bool Inbox::read(const Link& link, Reader& frame, Batch& batch) const {
+[[gnu::flatten]] bool Inbox::read(Link& link, Reader& frame, Batch& batch) {
   Reader in = frame;  // The compiler can keep local copies in registers.
   wire::DeltaDecoder decoder = batch.decoder;
   std::uint32_t recipients = 0, ids = 0;
-  for (batch.event_count = 0; batch.event_count < Batch::kMostEvents && !in.empty(); ++batch.event_count) {
+  for (batch.event_count = 0; batch.event_count < Batch::kMostEvents && !in.empty();) {
     const std::uint16_t last_series = wire::series_of(decoder.number);
     if (!decoder.read_next(in)) return false;
-    const bool has_new_row = decoder.has_new_publisher || wire::series_of(decoder.number) != last_series;
-    Batch::Event& event = batch.events[batch.event_count];
-    event.publisher = has_new_row ? decoder.publisher.data() : nullptr;
-    event.shape = decoder.has_new_shape ? decoder.shape.data() : nullptr;
-    event.shape_bytes = decoder.shape.size();
-    event.values = decoder.values.data();
-    event.values_bytes = decoder.values.size();
-    event.number = decoder.number;
-    if (event.publisher) {
-      event.key = DedupTable::Key::of(decoder.publisher, decoder.number);
-      dedup_table_.prefetch_row(event.key);
-    }
+    if (decoder.has_new_publisher || wire::series_of(decoder.number) != last_series)
+      batch.first_cell = dedup_table_.first_cell_of(decoder.publisher, decoder.number);
 
     while (const std::uint64_t number = in.varint()) {
       const auto channel = static_cast<wire::Channel>(number);
       const std::uint64_t count = in.varint();
       if (channel != number || count > in.rest().size()) return false;
-      link.sessions.prefetch(channel);
-      batch.recipients.make_room(recipients, 1)[recipients] = {nullptr, channel, 0, ids,
-                                                               static_cast<std::uint32_t>(count)};
-      ++recipients;
+      if (const Routes::Route route = link.sessions.find(channel); route.listener) [[likely]] {
+        const std::size_t cell = batch.first_cell + route.column;
+        prefetch(route.listener);
+        prefetch(dedup_table_.cells() + cell);
+        batch.recipients.make_room(recipients, 1)[recipients] = {route.listener, cell, ids,
+                                                                 static_cast<std::uint32_t>(count)};
+        ++recipients;
+      } else if (is_being_opened(link, channel)) {
+        return false;
+      }
       SubscriptionId* const all = batch.ids.make_room(ids, count);
-      for (const std::size_t end = ids + count; ids < end; ++ids) all[ids] = unzigzag(in.varint());
+      for (const std::size_t end = ids + count; ids < end; ++ids) all[ids] = unzigzag(read_small_varint(in));
     }
     if (!in.ok()) return false;
+    Batch::Event& event = batch.events[batch.event_count++];
+    event.publisher = decoder.publisher.data();
+    event.publisher_bytes = decoder.publisher.size();
+    event.shape = decoder.has_new_shape ? decoder.shape.data() : nullptr;
+    event.shape_bytes = decoder.shape.size();
+    event.values = decoder.values.data();
+    event.values_bytes = decoder.values.size();
+    event.number = decoder.number;
     event.last_recipient = recipients;
   }
   frame = in;
@@ -137,28 +153,11 @@ bool Inbox::deliver(Link& link, Bytes body) {
   return true;
 }
 
-[[gnu::always_inline]] inline void Inbox::look_up(Link& link, Batch& batch) {
-  Batch::Recipient *const first = batch.recipients.data(), *recipient = first;
-  for (Batch::Event& event : std::span(batch.events, batch.event_count)) {
-    if (event.publisher) batch.row = dedup_table_.row_of(event.key, {event.publisher, event.key.size});
-    event.row = batch.row;
-    const std::uint64_t* const cells = dedup_table_.cells(event.row);
-    for (; recipient < first + event.last_recipient; ++recipient) {
-      const Routes::Route route = link.sessions.find(recipient->channel);
-      recipient->listener = route.listener;
-      recipient->column = route.column;
-      if (!route.listener) continue;
-      prefetch(route.listener);
-      prefetch(&route.listener->listening);
-      prefetch(cells + route.column);
-    }
-  }
-}
-
 /// Callbacks only queue work, so neither the table nor the link's sessions change meanwhile.
-[[gnu::always_inline]] inline bool Inbox::dispatch(const Link& link, Batch& batch) {
+[[gnu::flatten]] void Inbox::dispatch(Batch& batch) {
   const Batch::Recipient *const first = batch.recipients.data(), *recipient = first;
-  Delivery& delivery = batch.delivery;
+  std::uint64_t* const highest = dedup_table_.cells();
+  Delivery delivery;
   for (const Batch::Event& event : std::span(batch.events, batch.event_count)) {
     char* const whole = batch.whole_event.make_room(batch.shape_bytes, event.shape_bytes + event.values_bytes);
     if (event.shape) {
@@ -167,19 +166,16 @@ bool Inbox::deliver(Link& link, Bytes body) {
     }
     delivery.event = Bytes(whole, store_bytes(whole + event.shape_bytes, {event.values, event.values_bytes}));
     delivery.number = event.number;
-    if (event.publisher) delivery.publisher = {event.publisher, event.key.size};
+    delivery.publisher = {event.publisher, event.publisher_bytes};
 
-    std::uint64_t* const highest = dedup_table_.cells(event.row);
     for (; recipient < first + event.last_recipient; ++recipient) {
-      const Listener* const listener = recipient->listener;
-      if (!listener && is_being_opened(link, recipient->channel)) return false;
-      if (!listener || !listener->listening || event.number <= highest[recipient->column]) continue;
-      highest[recipient->column] = event.number;
+      const Listener& listener = *recipient->listener;
+      if (!listener.listening || event.number <= highest[recipient->cell]) continue;
+      highest[recipient->cell] = event.number;
       delivery.subscriptions = {batch.ids.data() + recipient->first_id, recipient->ids};
-      if (listener->on_event) listener->on_event(delivery);
+      if (listener.on_event) listener.on_event(delivery);
     }
   }
-  return true;
 }
 
 }  // namespace weir::client

@@ -7,9 +7,8 @@
 
 namespace weir::client {
 
-/// The part of a session that a delivery needs. A client's listeners are stored together, so that they take few cache
-/// lines.
-struct Listener {
+/// The part of a session that a delivery needs. It is one cache line.
+struct alignas(64) Listener {
   std::function<void(const Delivery&)> on_event;
   std::uint32_t column = 0;  ///< The session's column in the DedupTable.
   bool listening = true;
@@ -18,7 +17,7 @@ struct Listener {
 /// Decodes deliveries, drops duplicates, and passes the rest to sessions. The Core owns it.
 ///
 /// Each delivery reads a route, a row and a cell of the DedupTable, and a listener, and on a busy machine none of those
-/// is in the CPU cache. So events are handled in batches of three passes, each of which prefetches what the next will
+/// is in the CPU cache. So events are handled in batches of two passes, and the first prefetches what the second will
 /// need.
 class Inbox {
  public:
@@ -36,9 +35,8 @@ class Inbox {
  private:
   struct Batch;
 
-  bool read(const Link& link, Reader& in, Batch& batch) const;
-  void look_up(Link& link, Batch& batch);
-  bool dispatch(const Link& link, Batch& batch);
+  bool read(Link& link, Reader& in, Batch& batch);
+  void dispatch(Batch& batch);
 
   std::uint32_t columns_ = 0;
   DedupTable dedup_table_;

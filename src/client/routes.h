@@ -34,17 +34,23 @@ class Routes {
     if (all_.erase(channel)) cache_[slot_of(channel)] = {};
   }
 
-  void prefetch(wire::Channel channel) const { weir::prefetch(&cache_[slot_of(channel)]); }
+  /// Prefetches all the routes, unless they take more than so many bytes.
+  void prefetch(std::size_t most_bytes) const {
+    if (const std::size_t bytes = cache_.size() * sizeof(Route); bytes <= most_bytes)
+      weir::prefetch(cache_.data(), bytes);
+  }
   Route find(wire::Channel channel) {
-    Route& cached = cache_[slot_of(channel)];
-    if (cached.channel == channel) return cached;
-    const auto found = all_.find(channel);
-    if (found == all_.end()) return Route{channel};
-    cached = found->second;
-    return cached;
+    const Route& cached = cache_[slot_of(channel)];
+    return cached.channel == channel ? cached : find_uncached(channel);
   }
 
  private:
+  [[gnu::noinline]] Route find_uncached(wire::Channel channel) {
+    const auto found = all_.find(channel);
+    if (found == all_.end()) return Route{channel};
+    cache_[slot_of(channel)] = found->second;
+    return found->second;
+  }
   std::size_t slot_of(wire::Channel channel) const { return channel & mask_; }
 
   std::vector<Route> cache_ = std::vector<Route>(1);

@@ -18,16 +18,17 @@ DeliveryRecorder::DeliveryRecorder(const RunState& state, Tally& tally)
     ++tally_.foreign_deliveries;
     return false;
   }
-  const std::optional<Stamp> stamp = Stamp::read_from(delivery.event.bytes());
-  if (!stamp || stamp->publisher >= publisher_sites_.size()) {
+  const Bytes bytes = delivery.event.bytes();
+  if (!Stamp::is_intact(bytes) || Stamp::of(bytes).publisher >= publisher_sites_.size()) {
     note_altered(delivery);
     return false;
   }
   if (untimed_count_ == untimed_.size()) read_clock();
-  const auto sites = static_cast<std::uint8_t>(publisher_sites_[stamp->publisher] * kSites + session_set.site);
-  untimed_[untimed_count_++] = {stamp->due(), 0, sites, session_set.slow};
-  session_set.transcript.event(stamp->publisher, stamp->sequence);
-  open_ = {connection, delivery.number, delivery.event.bytes().size(), *stamp};
+  const Stamp stamp = Stamp::of(bytes);
+  const auto sites = static_cast<std::uint8_t>(publisher_sites_[stamp.publisher] * kSites + session_set.site);
+  untimed_[untimed_count_++] = {stamp.due(), 0, sites, session_set.slow};
+  session_set.transcript.event(stamp.publisher, stamp.sequence);
+  open_ = {connection, delivery.number, bytes.size(), stamp.checksum};
   return true;
 }
 

@@ -53,7 +53,7 @@ class DeliveryRecorder {
   bool is_open(std::uint32_t connection, const Delivery& delivery) const {
     const Bytes bytes = delivery.event.bytes();
     return delivery.number == open_.number && connection == open_.connection && bytes.size() == open_.bytes &&
-           std::memcmp(bytes.data() + bytes.size() - sizeof(Stamp), &open_.stamp, sizeof(Stamp)) == 0;
+           Stamp::of(bytes).checksum == open_.checksum;
   }
   bool open(const SessionSet& session_set, std::uint32_t connection, const Delivery& delivery);
   void note_altered(const Delivery& delivery);
@@ -63,7 +63,7 @@ class DeliveryRecorder {
     std::uint32_t connection = 0;
     std::uint64_t number = 0;
     std::size_t bytes = 0;
-    Stamp stamp;
+    std::uint32_t checksum = 0;
   } open_;
 
   const RunState& state_;

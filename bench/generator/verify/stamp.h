@@ -21,13 +21,11 @@ struct Stamp {
     store(event.last(sizeof checksum).data(), checksum_of({event.data(), event.size()}));
   }
 
-  /// Returns nothing unless the event is just as write_to() left it.
-  static std::optional<Stamp> read_from(Bytes event) {
-    if (event.size() < sizeof(Stamp)) return std::nullopt;
-    const auto stamp = load<Stamp>(event.data() + event.size() - sizeof(Stamp));
-    if (stamp.checksum != checksum_of(event)) return std::nullopt;
-    return stamp;
+  /// Whether the event is just as write_to() left it.
+  static bool is_intact(Bytes event) {
+    return event.size() >= sizeof(Stamp) && of(event).checksum == checksum_of(event);
   }
+  static Stamp of(Bytes event) { return load<Stamp>(event.data() + event.size() - sizeof(Stamp)); }
 
  private:
   static std::uint32_t checksum_of(Bytes event) {

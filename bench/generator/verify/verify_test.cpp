@@ -164,14 +164,15 @@ TEST(Stamp, NoticesAChangeToAnyBitOfAnEventOrToItsLength) {
   for (const std::size_t size : {16, 20, 100, 200, 1500}) {
     std::string event(size, '\0');
     Stamp{5, 1, 2}.write_to(event);
-    ASSERT_EQ(Stamp::read_from(event).value().sequence, 2);
+    ASSERT_TRUE(Stamp::is_intact(event));
+    ASSERT_EQ(Stamp::of(event).sequence, 2);
     for (std::size_t bit = 0; bit < 8 * size; ++bit) {
       std::string altered = event;
       altered[bit / 8] ^= static_cast<char>(1 << bit % 8);
-      EXPECT_FALSE(Stamp::read_from(altered)) << bit;
+      EXPECT_FALSE(Stamp::is_intact(altered)) << bit;
     }
     for (const std::string& resized : {event + '\0', '\0' + event, event.substr(1), event.substr(0, size - 1)})
-      EXPECT_FALSE(Stamp::read_from(resized));
+      EXPECT_FALSE(Stamp::is_intact(resized));
   }
 }
 
