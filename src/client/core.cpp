@@ -283,7 +283,9 @@ void Core::Parts::send_requests(Channel& channel, Link& link, wire::Channel numb
   if (channel.role() == wire::Role::publisher) {
     // An application that waits for each answer before its next event gains nothing from lingering.
     const bool is_alone = std::exchange(link.last_to_publish, number) == number && !channel.outbox().awaits_broker();
-    return channel.send(is_alone ? links.output(link) : links.output_for_events(link, now), number);
+    channel.send(is_alone ? links.output(link) : links.output_for_events(link, now), number);
+    if (channel.outbox().awaits_broker()) link.event_spacing.on_request(number, channel.outbox().ever_sent(), now);
+    return;
   }
   const bool fills_its_window = channel.unanswered() >= wire::kMaxUnansweredChanges;
   channel.send(fills_its_window ? links.output(link) : links.output_for_changes(link, now), number);
@@ -333,7 +335,7 @@ void Core::Parts::send_confirmations() {
     auto& waiting = link->unconfirmed;
     const auto end = std::ranges::upper_bound(waiting, confirmed, {}, &Link::Unconfirmed::checkpoint);
     if (end == waiting.begin()) continue;
-    links.send(*link, wire::Confirm{std::prev(end)->number});
+    wire::write(links.output_for_confirmation(*link, now), wire::Confirm{std::prev(end)->number});
     waiting.erase(waiting.begin(), end);
   }
 }

@@ -157,6 +157,7 @@ void Links::note_failure(const Link& link, std::string_view reason, bool was_ref
 
 Buffer& Links::output(Link& link) {
   Buffer& output = network_.output(link.connection);
+  link.has_written = true;
   if (link.waiting_until == kNever) return output;
   link.waiting_until = kNever;
   if (link.waiting_change.channel) link.unanswered_change = std::exchange(link.waiting_change, {});
@@ -176,7 +177,7 @@ Buffer& Links::output_by(Link& link, Instant deadline, Instant now) {
 
 Buffer& Links::output_for_events(Link& link, Instant now) {
   if (!network_.output(link.connection).empty()) return output(link);
-  const Instant deadline = std::max(link.events.next(), now);
+  const Instant deadline = std::max({link.events.next(), link.event_spacing.next(), now});
   if (link.waiting_until > deadline) link.events.on_batch(deadline);  // These events begin a packet.
   return output_by(link, deadline, now);
 }
@@ -184,18 +185,28 @@ Buffer& Links::output_for_events(Link& link, Instant now) {
 /// An unanswered change is about to bring a checkpoint, and later ones can leave with its confirmation. So a link makes
 /// about one packet for each round of changes, however long the broker's load makes those.
 Buffer& Links::output_for_changes(Link& link, Instant now) {
-  return output_by(link, link.unanswered_change.channel ? link.unanswered_change.at + kLongestWaitForAnAnswer : now,
+  if (!link.unanswered_change.channel) return output(link);
+  return output_by(link, std::max(link.unanswered_change.at + kLongestWaitForAnAnswer, link.change_spacing.next()),
                    now);
+}
+
+/// Each confirmation takes the waiting changes with it, and those bring another checkpoint. Without spacing, a busy
+/// link would have several such rounds under way at once.
+Buffer& Links::output_for_confirmation(Link& link, Instant now) {
+  return output_by(link, link.unanswered_change.channel ? link.change_spacing.next() : now, now);
 }
 
 void Links::on_changes_added(Link& link, Link::SentChange last) {
   (link.waiting_until == kNever ? link.unanswered_change : link.waiting_change) = last;
+  link.change_spacing.on_request(last.channel, last.number, last.at);
 }
 
 void Links::on_answered(Link& link, wire::Channel channel, std::uint64_t through, Instant now) {
+  link.event_spacing.on_answered(channel, through, now);
+  link.change_spacing.on_answered(channel, through, now);
   if (channel != link.unanswered_change.channel || through < link.unanswered_change.number) return;
   link.unanswered_change = {};
-  if (link.waiting_change.channel) link.waiting_until = now;
+  if (link.waiting_change.channel) link.waiting_until = std::min(link.waiting_until, link.change_spacing.next());
 }
 
 void Links::on_welcome(Link& link, const wire::Welcome& welcome, Instant now) {
@@ -275,6 +286,10 @@ Instant Links::end_turn(Instant now) {
   for (std::size_t index = links_.size(); index-- > 0;) {
     Link& link = *links_[index];
     if (now >= link.waiting_until || link.waiting.size() > kMostWaitingBytes) output(link);
+    if (std::exchange(link.has_written, false)) {
+      link.event_spacing.on_packet(now);
+      link.change_spacing.on_packet(now);
+    }
     // While reading is paused, a trial can neither succeed nor time out, so it is closed like any unused link.
     const bool is_live_trial = link.is_trial && !paused_;
     const bool used = !link.channels.empty() || link.admin_requests > 0 || is_live_trial;
