@@ -90,7 +90,7 @@ struct Core::Parts {
   void announce_checkpoint();
   void send_confirmations();
 
-  Instant now;
+  Instant now, next_timeout = kNever;
   AddressBook book;
   Links links;
   SplitMix random;
@@ -382,9 +382,11 @@ Instant Core::end_turn() {
   if (parts.round_trip_check.is_running()) parts.round_trip_check.send_pings();
 
   const Instant due = std::min(parts.links.end_turn(now), parts.admin_requests.due(now));
-  if (!parts.dirty_channels.empty()) return now;
-  return parts.links.paused() ? due : std::min(due, parts.finder.due());
+  parts.next_timeout = parts.links.paused() ? due : std::min(due, parts.finder.due());
+  return parts.dirty_channels.empty() ? std::min(parts.next_timeout, parts.links.lingers_until()) : now;
 }
+
+Instant Core::next_timeout() const { return parts_->next_timeout; }
 
 void Core::on_frame(ConnectionId connection, Bytes frame) {
   Link* link = parts_->links.find(connection);

@@ -28,6 +28,8 @@ class Core {
   void begin_turn(Instant now);
   /// Returns when the next turn is due even if nothing happens.
   Instant end_turn();
+  /// No turn before this gives up waiting for anything.
+  Instant next_timeout() const;
 
   /// One frame without its length (protocol/frame.h). The bytes need only last for the call.
   void on_frame(ConnectionId connection, Bytes frame);

@@ -40,9 +40,9 @@ Driver::~Driver() {
 }
 
 Instant Driver::turn(Instant now, int readable_fd) {
-  // When a timer is due, read every socket before the core takes a broker for silent. In an overloaded process, epoll
+  // When a timeout is due, read every socket before the core takes a broker for silent. In an overloaded process, epoll
   // may not have reported the socket yet.
-  const bool overdue = now >= due_;
+  const bool overdue = now >= core_.next_timeout();
   core_.prefetch_for_turn(2);
   core_.begin_turn(now);
   // The pause is applied as this turn ends, and when it is lifted epoll reports the socket again.
@@ -58,7 +58,7 @@ Instant Driver::turn(Instant now, int readable_fd) {
       read(connection);
     }
   }
-  due_ = core_.end_turn();
+  const Instant due = core_.end_turn();
   for (const auto& connection : connections_) flush(*connection);
   connections_.erase(
       std::remove_if(connections_.begin(), connections_.end(), [](const auto& one) { return one->closed; }),
@@ -67,7 +67,7 @@ Instant Driver::turn(Instant now, int readable_fd) {
   const auto is_resolving = [](const auto& connection) {
     return connection->socket.is_pending() && !connection->ticket.is_waiting();
   };
-  return std::ranges::any_of(connections_, is_resolving) ? std::min(due_, now + kLookUpPollInterval) : due_;
+  return std::ranges::any_of(connections_, is_resolving) ? std::min(due, now + kLookUpPollInterval) : due;
 }
 
 void Driver::prefetch_for_turn(int step) const {

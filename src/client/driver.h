@@ -78,7 +78,6 @@ class Driver final : public Reactor::Actor, private Network {
   Reactor& reactor_;
   boost::container::small_vector<std::unique_ptr<Connection>, 2> connections_;
   std::uint64_t last_id_ = 0;
-  Instant due_ = kNever;
   Buffer discarded_;
   std::size_t kept_bytes_ = 128 << 10;
   std::function<bool()> may_read_;

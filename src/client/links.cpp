@@ -301,13 +301,19 @@ Instant Links::end_turn(Instant now) {
       remove(link);
     } else {
       due = std::min(
-          {due, close_at, link.waiting_until, paused_ ? kNever : std::min(link.liveness_timer.due(), link.overdue_at)});
+          {due, close_at, paused_ ? kNever : std::min(link.liveness_timer.due(), link.overdue_at)});
     }
   }
   if (!links_.empty() && !paused_ && std::ranges::none_of(links_, &Link::welcomed) &&
       !std::ranges::all_of(links_, &Link::is_waiting_to_dial))
     due = std::min(due, proxy_policy_.note_outage(book_.given(0), now));
   return due;
+}
+
+Instant Links::lingers_until() const {
+  Instant first = kNever;
+  for (const auto& link : links_) first = std::min(first, link->waiting_until);
+  return first;
 }
 
 void Links::pause(bool paused, Instant now) {
