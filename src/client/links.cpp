@@ -300,8 +300,7 @@ Instant Links::end_turn(Instant now) {
     if (now >= close_at) {
       remove(link);
     } else {
-      due = std::min(
-          {due, close_at, paused_ ? kNever : std::min(link.liveness_timer.due(), link.overdue_at)});
+      due = std::min({due, close_at, paused_ ? kNever : std::min(link.liveness_timer.due(), link.overdue_at)});
     }
   }
   if (!links_.empty() && !paused_ && std::ranges::none_of(links_, &Link::welcomed) &&

@@ -157,7 +157,8 @@ class Links {
   Link* find_silent(Instant now);
   /// A link on which TCP has been resending in vain, though the broker may still be heard, if there is one.
   Link* find_stalled(Instant now);
-  /// Writes requests that have lingered long enough, closes links that have long been unused, and returns the time of the next timeout.
+  /// Writes requests that have lingered long enough, closes links that have long been unused, and returns the time of
+  /// the next timeout.
   Instant end_turn(Instant now);
   /// When a turn is next needed to write lingering requests.
   Instant lingers_until() const;

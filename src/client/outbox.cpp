@@ -45,6 +45,7 @@ Request Outbox::pop() {
   if (sent_ > answered_) sent_bytes_ -= first.bytes;
   ++answered_;
   sent_ = std::max(sent_, answered_);
+  if (requests_.empty()) requests_.release();
   if (requests_.empty() && bodies_.capacity() > kept_bytes_) bodies_.release();
   return first;
 }
@@ -64,7 +65,7 @@ std::optional<Outbox::Refusal> Outbox::pop_refused() {
 }
 
 void Outbox::clear() {
-  requests_.clear();
+  requests_.release();
   refusals_.clear();
   bodies_.release();
   sent_ = ever_sent_ = answered_;

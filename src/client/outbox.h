@@ -1,10 +1,10 @@
 #pragma once
 
-#include <deque>
 #include <list>
 #include <optional>
 
 #include "base/buffer.h"
+#include "client/small_queue.h"
 #include "weir/client_options.h"
 
 namespace weir::client {
@@ -72,7 +72,7 @@ class Outbox {
   void clear();
 
  private:
-  std::deque<Request> requests_;
+  SmallQueue<Request, 3> requests_;
   std::list<Refusal> refusals_;
   Buffer bodies_;
   std::size_t kept_bytes_;
