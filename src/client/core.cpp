@@ -283,9 +283,7 @@ void Core::Parts::send_requests(Channel& channel, Link& link, wire::Channel numb
   if (channel.role() == wire::Role::publisher) {
     // An application that waits for each answer before its next event gains nothing from lingering.
     const bool is_alone = std::exchange(link.last_to_publish, number) == number && !channel.outbox().awaits_broker();
-    channel.send(is_alone ? links.output(link) : links.output_for_events(link, now), number);
-    if (channel.outbox().awaits_broker()) link.event_spacing.on_request(number, channel.outbox().ever_sent(), now);
-    return;
+    return channel.send(is_alone ? links.output(link) : links.output_for_events(link, now), number);
   }
   const bool fills_its_window = channel.unanswered() >= wire::kMaxUnansweredChanges;
   channel.send(fills_its_window ? links.output(link) : links.output_for_changes(link, now), number);

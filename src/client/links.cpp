@@ -177,7 +177,7 @@ Buffer& Links::output_by(Link& link, Instant deadline, Instant now) {
 
 Buffer& Links::output_for_events(Link& link, Instant now) {
   if (!network_.output(link.connection).empty()) return output(link);
-  const Instant deadline = std::max({link.events.next(), link.event_spacing.next(), now});
+  const Instant deadline = std::max(link.events.next(), now);
   if (link.waiting_until > deadline) link.events.on_batch(deadline);  // These events begin a packet.
   return output_by(link, deadline, now);
 }
@@ -202,7 +202,6 @@ void Links::on_changes_added(Link& link, Link::SentChange last) {
 }
 
 void Links::on_answered(Link& link, wire::Channel channel, std::uint64_t through, Instant now) {
-  link.event_spacing.on_answered(channel, through, now);
   link.change_spacing.on_answered(channel, through, now);
   if (channel != link.unanswered_change.channel || through < link.unanswered_change.number) return;
   link.unanswered_change = {};
@@ -286,10 +285,7 @@ Instant Links::end_turn(Instant now) {
   for (std::size_t index = links_.size(); index-- > 0;) {
     Link& link = *links_[index];
     if (now >= link.waiting_until || link.waiting.size() > kMostWaitingBytes) output(link);
-    if (std::exchange(link.has_written, false)) {
-      link.event_spacing.on_packet(now);
-      link.change_spacing.on_packet(now);
-    }
+    if (std::exchange(link.has_written, false)) link.change_spacing.on_packet(now);
     // While reading is paused, a trial can neither succeed nor time out, so it is closed like any unused link.
     const bool is_live_trial = link.is_trial && !paused_;
     const bool used = !link.channels.empty() || link.admin_requests > 0 || is_live_trial;

@@ -84,7 +84,7 @@ struct Link {
   Buffer waiting;  ///< Lingering requests. They go with whatever is written next, or else at `waiting_until`.
   Instant waiting_until = kNever;
   Linger events{250us};
-  PacketSpacing event_spacing{2ms}, change_spacing{10ms};
+  PacketSpacing change_spacing;
   bool has_written = false;  ///< In this turn.
   wire::Channel last_to_publish = 0;
   /// The last change that has been written, until it is answered, and the last that is in `waiting`.

@@ -7,13 +7,11 @@
 
 namespace weir::client {
 
-/// Decides how far apart a link's packets of one kind of request should be. A packet costs both ends far more than the
-/// requests in it, so the longer a broker takes to answer, the fewer it is sent. One that answers promptly gets each
-/// request at once. It times one request at a time, and has no clock. The Link owns it.
+/// Decides how far apart a link's packets of changes and confirmations should be. A packet costs both ends far more
+/// than the requests in it, so the longer a broker takes to answer, the fewer it is sent. One that answers promptly
+/// gets each request at once. It times one request at a time, and has no clock. The Link owns it.
 class PacketSpacing {
  public:
-  explicit PacketSpacing(Duration longest) : longest_(longest) {}
-
   /// The earliest time for the next packet.
   Instant next() const { return last_packet_ + spacing_; }
 
@@ -32,15 +30,15 @@ class PacketSpacing {
     if (channel != channel_ || through < number_) return;
     channel_ = 0;
     if (sent_at_ == kNever) return;
-    const Duration wanted = std::clamp<Duration>((now - sent_at_ - kPrompt) / 2, 0s, longest_);
-    spacing_ = std::min(wanted, spacing_ + longest_ / 4);  // One slow answer changes little.
+    const Duration wanted = std::clamp<Duration>((now - sent_at_ - kPrompt) / 2, 0s, kLongest);
+    spacing_ = std::min(wanted, spacing_ + kLongest / 4);  // One slow answer changes little.
   }
 
  private:
-  static constexpr Duration kPrompt = 5ms;
+  static constexpr Duration kPrompt = 5ms, kLongest = 10ms;
   static constexpr Duration kGivenUpAfter = 2s;  ///< The timed request's channel may have closed.
 
-  Duration longest_, spacing_{};
+  Duration spacing_{};
   Instant last_packet_, sent_at_;
   wire::Channel channel_ = 0;  ///< Of the request that is being timed, or zero.
   std::uint64_t number_ = 0;
