@@ -26,7 +26,9 @@ constexpr double kAuditedShare = 0.02;
 // a burst.
 constexpr double kSessionsPerThread = 1'100, kEventsPerThread = 20'000;
 // But every thread's wake-ups also slow the brokers, so beyond this many threads each takes on more.
-constexpr double kPlentyOfThreads = 8, kWorthOfMoreThreads = 0.4;
+constexpr double kPlentyOfThreads = 8, kWorthOfMoreThreads = 0.1;
+// Reading a small event costs as much as reading this many more bytes of one.
+constexpr double kSmallEventBytes = 100, kBytesWorthAnEvent = 200;
 constexpr double kAckReportBudgetBytes = 4e8, kBytesPerAckStep = 3;  // All that the reference has to send.
 
 double in_seconds(Micros time) { return static_cast<double>(time) / kSecond; }
@@ -40,6 +42,22 @@ unsigned cores() { return std::max(1u, std::thread::hardware_concurrency()); }
 /// The first touch of a huge page can stop a thread for 10 ms or more, which would count against the brokers.
 /// Those that the process has already are kept.
 void allow_new_huge_pages(bool allowed) { ::prctl(PR_SET_THP_DISABLE, !allowed, 0, 0, 0); }
+
+/// An estimate from the first events of one publisher.
+double mean_event_bytes(const Workload& workload) {
+  constexpr std::size_t kSample = 5'000, kBytesOfAnAttribute = 10;
+  if (workload.publishers.empty()) return 0;
+  const auto source = workload.publishers.front().events();
+  std::vector<Datum> row(workload.columns.size());
+  std::size_t bytes = 0, events = 0;
+  for (; events < kSample && source->due() < workload.length; ++events) {
+    bytes += source->take(row);
+    for (std::size_t column = 0; column < row.size(); ++column)
+      if (row[column].kind != Datum::Kind::absent)
+        bytes += kBytesOfAnAttribute + workload.columns[column].size() + row[column].length;
+  }
+  return events ? static_cast<double>(bytes) / events : 0;
+}
 
 std::string describe(const Recipe& recipe) {
   const std::string base = recipe.trace.empty() ? fmt::format("{} at scale {}", recipe.shape, recipe.scale)
@@ -124,7 +142,9 @@ double ShardRun::event_rate() const {
 
 std::size_t ShardRun::thread_count() const {
   if (options_.threads > 0) return options_.threads;
-  const double heaviness = std::max(options_.connection_each ? 1.5 : 1, options_.recipe.fanout / Recipe().fanout);
+  const double by_size = 1 + std::max(0.0, mean_event_bytes(state_.workload) - kSmallEventBytes) / kBytesWorthAnEvent;
+  const double heaviness =
+      std::max(options_.connection_each ? 1.5 : 1, by_size * options_.recipe.fanout / Recipe().fanout);
   double wanted =
       std::max(state_.workload.subscribers.size() / kSessionsPerThread, heaviness * event_rate() / kEventsPerThread) /
       group_.count();
