@@ -1,7 +1,7 @@
 # The load generator
 
 **Status: stands.** `weir bench` computes its load from a seed, so that any machine can make a part of it, and checks
-deliveries between bursts, so that checking does not distort latency.
+deliveries between bursts, so that checking does not distort latency. A short run is now [checked afterwards](cheap-clients.md).
 
 Timings are single runs on a 32-core machine that was busy with other work. They show proportions, no more.
 
