@@ -246,6 +246,20 @@ class Entitlements(TenantTest):
         self.publish("a1", [self.NORTH, self.SOUTH])
         self.assertEqual(afresh.events(1), [self.SOUTH])
 
+    def test_widening_it_keeps_every_session_and_applies_only_to_later_events(self):
+        acme = self.tenant("add", "acme", "--entitlement", "venue = 'north'")
+        present, away = self.listen(acme, "present"), self.listen(acme, "away")
+        stop(away.process)
+        rounds = [[{"venue": venue, "n": n} for venue in ("east", "south", "north")] for n in (1, 2, 3)]
+        self.publish("a1", rounds[0])
+        self.tenant("set", "acme", "--entitlement", "venue IN ('north', 'south')")
+        self.publish("a1", rounds[1])
+        self.tenant("set", "acme", "--no-entitlement")
+        self.publish("a1", rounds[2])
+        owed = rounds[0][2:] + rounds[1][1:] + rounds[2]
+        self.assertCountEqual(present.events(6), owed)
+        self.assertCountEqual(self.session(acme, "away").events(6), owed)
+
 
 class Isolation(TenantTest):
     def setUp(self):

@@ -175,9 +175,13 @@ void tenants(const json::object& request, Roles& roles, Reply reply) {
       reply(is_flushed ? written : outcome({Code::unavailable, "this broker's disk has not saved the record yet"}));
     });
   };
-  administer_tenants(
-      request, *roles.front_end.tenants(), roles.services.context.tenants.accounts,
-      [&roles] { return moment_of(roles); }, finish);
+  const Accounts& accounts = roles.services.context.tenants.accounts;
+  const auto administer = [request, finish, &roles, &accounts](const Offsets& offsets) {
+    administer_tenants(
+        request, *roles.front_end.tenants(), accounts, [&roles] { return moment_of(roles); }, offsets, finish);
+  };
+  if (needs_offsets(request, accounts)) return roles.offset_queries.ask(administer);
+  administer({});
 }
 
 /// Reports on the rebuilding of etcd. If "replace" names the current generation of etcd's contents, it also starts to

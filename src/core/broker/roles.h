@@ -5,6 +5,7 @@
 #include "core/broker/front_end.h"
 #include "core/broker/health_check.h"
 #include "core/broker/listing_watcher.h"
+#include "core/broker/offset_queries.h"
 #include "core/broker/usage_aggregator.h"
 #include "core/cluster/site_survey.h"
 #include "core/directory/guard.h"
@@ -32,6 +33,7 @@ struct Roles {
   BindingAudit binding_audit;
   ListingWatcher listing_watcher;
   SiteSurvey site_survey;
+  OffsetQueries offset_queries{services.context, edge};
   UsageAggregator usage_aggregator{services.context, services.peers, services.placements};
   RankIssuer rank_issuer{directory, services.context.cluster.membership[services.context.cluster.self].name,
                          services.context.clock.now};

@@ -148,8 +148,15 @@ Directory::Revision revision_of(const Accounts& accounts, const std::string& nam
 
 }  // namespace
 
+bool needs_offsets(const json::object& request, const Accounts& accounts) {
+  const auto known = accounts.find(text_field(request, "name"));
+  return known != accounts.end() && request.contains("entitlement") && !request.contains("dry_run") &&
+         is_widening(known->second.tenant.entitlement, text_field(request, "entitlement"));
+}
+
 void administer_tenants(const json::object& request, TenantRegistry& tenants, const Accounts& accounts,
-                        const std::function<Moment()>& now, std::function<void(Result<json::object>)> reply) {
+                        const std::function<Moment()>& now, const std::vector<Offset>& offsets,
+                        std::function<void(Result<json::object>)> reply) {
   const std::string action = text_field(request, "action"), name = text_field(request, "name");
   if (action == "list") {
     return tenants.learn_of_all([&accounts, reply](bool reached) {
@@ -189,7 +196,7 @@ void administer_tenants(const json::object& request, TenantRegistry& tenants, co
     return error.code == Code::ok && is_lockout ? invalid("the operator must keep a credential, and administer")
                                                 : error;
   };
-  if (!request.contains("dry_run")) return tenants.update(name, edit, finish);
+  if (!request.contains("dry_run")) return tenants.update(name, edit, finish, offsets);
   tenants.refresh(name, [&accounts, name, edit, finish](bool reached) {
     const auto known = accounts.find(name);
     Tenant copy = known == accounts.end() ? Tenant{} : known->second.tenant;

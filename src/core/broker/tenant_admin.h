@@ -7,9 +7,13 @@
 
 namespace weir {
 
+/// Whether the request would widen an entitlement, and so needs the streams' present offsets.
+bool needs_offsets(const boost::json::object& request, const Accounts& accounts);
+
 /// Answers {"op": "tenant", "action": ...}, which protocol/schema/README.md describes. Requests carry hashes and never
 /// secrets. `now` reads this broker's clock.
 void administer_tenants(const boost::json::object& request, TenantRegistry& tenants, const Accounts& accounts,
-                        const std::function<Moment()>& now, std::function<void(Result<boost::json::object>)> reply);
+                        const std::function<Moment()>& now, const std::vector<Offset>& offsets,
+                        std::function<void(Result<boost::json::object>)> reply);
 
 }  // namespace weir

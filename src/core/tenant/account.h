@@ -6,6 +6,7 @@
 #include "core/tenant/rate_limiter.h"
 #include "core/tenant/shared_time.h"
 #include "core/tenant/tenant.h"
+#include "core/tenant/widenings.h"
 #include "matching/filter/restriction.h"
 
 namespace weir {
@@ -17,6 +18,7 @@ struct Account {
   std::uint64_t revision = 0;
   std::string record;  ///< `tenant` as the directory holds it, with any fields that only a newer broker knows.
   Restriction entitlement;
+  std::shared_ptr<const EarlierEntitlements> earlier_entitlements;  ///< Null if there are none.
 
   Usage here;       ///< As last counted, and raised for all that has been allowed since.
   Usage elsewhere;  ///< At all other brokers, a moment ago.

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/offset.h"
 #include "core/tenant/usage.h"
 
 namespace weir {
@@ -54,9 +55,16 @@ inline constexpr Quotas kDefaultQuotas{.most = {.connections = 1000,
                                                 .filter_work = 2'000'000},
                                        .lookups_per_second = 200};
 
+/// An entitlement that a wider one has replaced.
+struct Widening {
+  static constexpr int kFieldNumbers[] = {1, 2};
+  std::string before;
+  std::vector<Offset> at;  ///< For each stream, the last offset to which it applies.
+};
+
 /// What the directory holds about a tenant.
 struct Tenant {
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10};
   std::vector<std::string> hashes;  ///< Of its credentials, oldest first. None once it is revoked.
   std::string pseudonym_key;        ///< Never changes, since event IDs depend on it.
   Rights rights;
@@ -65,6 +73,11 @@ struct Tenant {
   std::uint64_t entitlement_version = 0;  ///< Rises whenever that changes.
   std::vector<std::string> revoked_ids;   ///< Of the credentials that were revoked last, oldest first.
   bool is_deleted = false;  ///< The record stays, so that its revision and `entitlement_version` only ever rise.
+  std::uint64_t widenings_in_a_row = 0;  ///< So many of the last changes of entitlement were widenings.
+  std::vector<Widening> widenings;       ///< The latest of those, oldest first.
+
+  /// Whether the entitlement may have become narrower since that version.
+  bool has_narrowed_since(std::uint64_t version) const { return version + widenings_in_a_row < entitlement_version; }
 };
 
 }  // namespace weir

@@ -75,7 +75,9 @@ void TenantRegistry::set_record(const std::string& name, const Directory::Value&
   account.name = name;
   account.revision = value.revision;
   account.record = value.bytes;
-  if (entitlement) account.entitlement = std::move(*entitlement);
+  if (entitlement && tenant.entitlement != account.tenant.entitlement) account.entitlement = std::move(*entitlement);
+  account.earlier_entitlements =
+      tenant.widenings.empty() ? nullptr : std::make_shared<const EarlierEntitlements>(tenant.widenings);
   const Tenant before = std::exchange(account.tenant, std::move(tenant));
   // Reset a limiter whose quota has changed, or charges made at a low rate would go on applying after it was raised.
   if (account.tenant.quotas.publishing != before.quotas.publishing) account.publishing = {};
@@ -116,7 +118,8 @@ void TenantRegistry::refresh(const std::string& tenant, std::function<void(bool)
   });
 }
 
-void TenantRegistry::update(const std::string& name, Edit edit, std::function<void(Error)> done) {
+void TenantRegistry::update(const std::string& name, Edit edit, std::function<void(Error)> done,
+                            const std::vector<Offset>& offsets) {
   refresh(name, [=, this](bool reached) {
     if (!reached) return done(kUnreachable);
     const Account* account = accounts_.named(name);
@@ -128,7 +131,9 @@ void TenantRegistry::update(const std::string& name, Edit edit, std::function<vo
     const SelectorOrigin origin =
         account && tenant.entitlement == account->tenant.entitlement ? SelectorOrigin::stored : SelectorOrigin::offered;
     if (const auto parsed = Restriction::parse(tenant.entitlement, origin); !parsed) return done(parsed.error());
-    tenant.entitlement_version += account && tenant.entitlement != account->tenant.entitlement;
+    if (account && !account->tenant.is_deleted && tenant.entitlement != account->tenant.entitlement)
+      if (Error error = note_new_entitlement(tenant, account->tenant.entitlement, offsets); error.code != Code::ok)
+        return done(error);
     const auto write = writes_.insert(writes_.end(), {encode_directory_value(tenant, record), done});
     const auto on_answer = [=, this](const Directory::Answer& answer) {
       if (answer.reached) apply_record(name, answer.value);
@@ -137,7 +142,7 @@ void TenantRegistry::update(const std::string& name, Edit edit, std::function<vo
       if (!is_unanswered) return;
       if (!answer.reached) return done(kUnreachable);
       if (answer.swapped) return done({});
-      update(name, edit, done);
+      update(name, edit, done, offsets);
     };
     directory_.swap(kPrefix + name, account ? account->revision : 0, write->bytes, on_answer);
   });

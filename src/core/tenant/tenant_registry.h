@@ -44,7 +44,9 @@ class TenantRegistry {
   /// Reads one tenant's record afresh.
   void refresh(const std::string& tenant, std::function<void(bool reached)> done);
   /// Applies `edit` to the tenant's latest record and writes the result. It starts again if another write comes first.
-  void update(const std::string& tenant, Edit edit, std::function<void(Error)> done);
+  /// A wider entitlement needs the streams' present `offsets`.
+  void update(const std::string& tenant, Edit edit, std::function<void(Error)> done,
+              const std::vector<Offset>& offsets = {});
 
  private:
   /// A record on its way to the directory.

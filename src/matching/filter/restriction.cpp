@@ -34,14 +34,21 @@ Result<Restriction> Restriction::parse(Bytes selector, SelectorOrigin origin) {
   return restriction;
 }
 
+bool Restriction::covers(const std::vector<Term>& terms) const {
+  return std::ranges::all_of(terms, [&](const Term& term) {
+    return std::ranges::any_of(parts_->exact_terms, [&](const Term& allowed) { return weir::covers(allowed, term); });
+  });
+}
+
+bool Restriction::covers(const Restriction& other) const {
+  return !parts_ || covers(other.parts_ ? other.parts_->filter.terms() : std::vector<Term>(1));
+}
+
 Result<Filter> Restriction::confine(Bytes selector, SelectorOrigin origin) const {
   auto alone = Filter::parse(selector, origin);
   if (!alone || !parts_) return alone;
   // Most filters already lie within the restriction, and then need not carry a copy of it.
-  const auto is_within = [&](const Term& term) {
-    return std::ranges::any_of(parts_->exact_terms, [&](const Term& allowed) { return covers(allowed, term); });
-  };
-  if (std::ranges::all_of(alone->terms(), is_within)) return alone;
+  if (covers(alone->terms())) return alone;
 
   Buffer both;
   const std::size_t opened = Step{Op::all}.open(both);

@@ -20,7 +20,14 @@ class Restriction {
   /// and not as text, so that no selector can escape the restriction, and errors point into the caller's own text.
   Result<Filter> confine(Bytes selector, SelectorOrigin origin = SelectorOrigin::offered) const;
 
+  /// True only if it accepts every event that `other` does. It may err toward false.
+  bool covers(const Restriction& other) const;
+  /// Whether one is a copy of the other.
+  bool operator==(const Restriction&) const = default;
+
  private:
+  bool covers(const std::vector<Term>& terms) const;
+
   struct Parts {
     Filter filter;
     std::string program;

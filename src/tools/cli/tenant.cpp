@@ -355,7 +355,8 @@ const Registration registration("tenant", "Manage the tenants of a secure cluste
   declare_add(group.subcommand("add", "Add a tenant, and print its credential. By default it may only subscribe"));
   declare_list(group.subcommand("list", "Show every tenant's rights, entitlement and quotas"));
   declare_set(group.subcommand(
-      "set", "Change a tenant's rights, entitlement or quotas. A new entitlement ends all its sessions"));
+      "set",
+      "Change a tenant's rights, entitlement or quotas. An entitlement that is not wider ends all its sessions"));
   declare_issue(group.subcommand("issue", "Print a further credential for a tenant"));
   declare_revoke(group.subcommand("revoke", "Revoke a tenant's credentials, and close the connections that use them"));
   declare_delete(group.subcommand("delete", "Revoke a tenant, and delete its sessions with all that they are owed"));

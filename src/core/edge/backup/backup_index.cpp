@@ -9,6 +9,11 @@ void BackupIndex::follow(Number session, std::shared_ptr<const Restriction> enti
   sessions_.emplace(session, Followed{std::move(entitlement), {}});
 }
 
+bool BackupIndex::is_outdated(Number session, const Restriction& entitlement) const {
+  const auto found = sessions_.find(session);
+  return found != sessions_.end() && found->second.entitlement && *found->second.entitlement != entitlement;
+}
+
 void BackupIndex::forget(Number session) {
   for (const auto& [id, place] : take(session)) leftovers_.push_back(place);
 }

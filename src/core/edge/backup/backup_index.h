@@ -30,6 +30,8 @@ class BackupIndex {
   /// Heeds the notes about that session from now on, until it ends. The caller must restate the filters that it has.
   void follow(Number session, std::shared_ptr<const Restriction> entitlement);
   bool follows(Number session) const { return sessions_.contains(session); }
+  /// Whether it follows the session under another entitlement than this one.
+  bool is_outdated(Number session, const Restriction& entitlement) const;
   void forget(Number session);
 
   /// Does about `most` work, and returns how many bytes of `notes` it has read. They must be well formed.

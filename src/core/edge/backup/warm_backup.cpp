@@ -90,7 +90,8 @@ void WarmBackup::choose_sessions(const SessionTable& table) {
   }
   const bool is_worth_it = bytes >= settings[setting::warm_backup_bytes] / (index_->sessions() > 0 ? 2 : 1);
   for (const SessionTable::Session* record : wanted) {
-    if (!is_worth_it)
+    const Account* account = context_.tenants.accounts.owner_of(record->name);
+    if (!is_worth_it || (account && index_->is_outdated(record->number, account->entitlement)))
       index_->forget(record->number);
     else if (!index_->follows(record->number) && follow(*record))
       to_restate_.push_back({record->number});

@@ -114,7 +114,9 @@ void Slice::run_replay(const Plan& plan, std::size_t first, SliceScratch& scratc
   std::array<Offset, SliceScratch::kGroup> offsets;
   const auto is_served = [&](const Session& session, std::size_t event) {
     return session.is_active() && session.progress().replayed == plan.job.replay->cursor &&
-           offsets[event] > (*session.progress().sent)[plan.stream];
+           offsets[event] > (*session.progress().sent)[plan.stream] &&
+           (!session.earlier_entitlements ||
+            session.earlier_entitlements->accept(plan.stream, offsets[event], EventView(scratch.bodies[event])));
   };
   while (matched_ < size_) {
     const std::size_t count = std::min(size_ - matched_, SliceScratch::kGroup);

@@ -20,6 +20,7 @@ std::size_t BorrowedFilters::lend_to(Session& session) {
     return candidate.group == session.group->id() && context_.clock.now < candidate.open_until;
   });
   if (lender == lenders_.end()) return 0;
+  if (session.account && lender->index->is_outdated(session.number(), session.account->entitlement)) return 0;
   BackupIndex::Filters filters = lender->index->take(session.number());
   // If its load has been logged, the CrashGuard suspects it, and its filters must not be run before they are loaded.
   if (filters.empty() || filters.size() != session.record().selectors.size() || session.earlier_loads()) return 0;

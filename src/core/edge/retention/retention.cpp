@@ -196,7 +196,7 @@ void Retention::end_round(SessionGroup& group, GroupState& state, const OffsetVe
 /// also erases its record.
 bool Retention::has_outlived_its_entitlement(const SessionTable::Session& record) const {
   const Account* account = context_.tenants.accounts.owner_of(record.name);
-  return account && record.entitlement < account->tenant.entitlement_version && !sessions_.is_temporary(record.name);
+  return account && account->tenant.has_narrowed_since(record.entitlement) && !sessions_.is_temporary(record.name);
 }
 
 bool Retention::has_outlived_its_owner(const SessionTable::Session& record, SessionState& session_state) {

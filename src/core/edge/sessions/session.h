@@ -127,6 +127,7 @@ struct alignas(64) Session {
   OwnedBy<CatchUp, Progress> progress;
   OwnedBy<DeliveryWriter, Buffer> held;  ///< Whole frames of deliveries.
   std::string name;                      ///< A copy of the name in its record, which a signal handler cannot read.
+  std::shared_ptr<const EarlierEntitlements> earlier_entitlements;  ///< Its tenant's, when it was opened.
   const GroupSuspect* group_suspect = nullptr;
   /// While the log says that the session is being loaded here, these are the unfinished attempts before this one.
   OwnedBy<CrashGuard, std::optional<std::vector<Incarnation>>> earlier_loads;

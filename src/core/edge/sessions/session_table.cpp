@@ -22,14 +22,13 @@ const SessionTable::Session* SessionTable::find(std::string_view name) const {
 }
 
 void SessionTable::apply(const SessionOpened& note) {
-  auto [found, is_new] = sessions_.try_emplace(note.session, Session{.number = note.session,
-                                                                     .name = std::string(note.name),
-                                                                     .binding = note.binding,
-                                                                     .entitlement = note.entitlement});
+  auto [found, is_new] = sessions_.try_emplace(
+      note.session, Session{.number = note.session, .name = std::string(note.name), .binding = note.binding});
   Session& session = found->second;
   if (is_new) by_name_.emplace(session.name, by_number_[note.session] = &session);
   ++turnover_;
   session.is_stopped_at_gap = false;
+  session.entitlement = note.entitlement;
   session.claim = note.claim;
   session.rank = note.rank;
   session.log_start = note.log_start;

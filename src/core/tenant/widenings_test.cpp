@@ -1,0 +1,49 @@
+#include "core/tenant/widenings.h"
+
+#include <gtest/gtest.h>
+
+#include "weir/event.h"
+
+namespace weir {
+namespace {
+
+TEST(Widenings, OnlyAChangeThatTakesNothingAwayIsOne) {
+  EXPECT_TRUE(is_widening("v = 'a'", "v IN ('b', 'a')"));
+  EXPECT_TRUE(is_widening("v = 'a' AND n < 5", "n < 9"));
+  EXPECT_TRUE(is_widening("v LIKE '%a_'", ""));
+  EXPECT_TRUE(is_widening("v LIKE '%a_'", "v LIKE '%a_' OR n = 1"));
+  EXPECT_TRUE(is_widening("v LIKE '%a_'", "(v LIKE '%a_') OR n = 1 AND m = 2"));
+  EXPECT_FALSE(is_widening("v = 'a'", "v = 'a'"));
+  EXPECT_FALSE(is_widening("", "v = 'a'"));
+  EXPECT_FALSE(is_widening("v IN ('a', 'b')", "v IN ('b', 'c')"));
+  EXPECT_FALSE(is_widening("v = 'a'", "v = 'a' AND w LIKE '%a_'"));
+  EXPECT_FALSE(is_widening("v = 'a'", "v = 'a' OR"));
+}
+
+TEST(Widenings, AnEventIsJudgedByTheEntitlementOfItsOffset) {
+  Tenant tenant{.entitlement = "n < 1"};
+  const auto set = [&](std::string selector, const std::vector<Offset>& at) {
+    return note_new_entitlement(tenant, std::exchange(tenant.entitlement, std::move(selector)), at).code;
+  };
+  ASSERT_EQ(set("n < 2", {10, 20}), Code::ok);
+  ASSERT_EQ(set("n < 3", {30, 40}), Code::ok);
+  EXPECT_FALSE(tenant.has_narrowed_since(0));
+  const EarlierEntitlements earlier(tenant.widenings);
+  const auto accept = [&](std::size_t stream, Offset offset, int n) {
+    return earlier.accept(stream, offset, EventView(Event().set("n", n).bytes()));
+  };
+  EXPECT_TRUE(accept(0, 10, 0));
+  EXPECT_FALSE(accept(0, 10, 1));
+  EXPECT_TRUE(accept(0, 11, 1));
+  EXPECT_FALSE(accept(1, 11, 1));
+  EXPECT_FALSE(accept(1, 40, 2));
+  EXPECT_TRUE(accept(1, 41, 2));
+
+  ASSERT_EQ(set("n < 2", {}), Code::ok);
+  EXPECT_TRUE(tenant.has_narrowed_since(2));
+  EXPECT_FALSE(tenant.has_narrowed_since(3));
+  EXPECT_EQ(set("n < 5", {}), Code::unavailable);
+}
+
+}  // namespace
+}  // namespace weir
