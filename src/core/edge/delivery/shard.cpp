@@ -258,7 +258,7 @@ void ShardEncoder::send_or_withhold(Output& output, const DeliveryList& list, st
   const wire::SplitPublication& event = list.events[item.event];
   if (item.sessions == 0) {
     // If it was holding already, the slices have marked all its items.
-    if (!item.session->is_holding()) withhold(*item.session, /*is_dropped=*/false);
+    if (!item.session->is_holding() && !item.session->is_diverted()) withhold(*item.session, /*is_dropped=*/false);
     const auto withheld = withheld_.find({output.slot, item.session->channel});
     if (withheld == withheld_.end() || !withheld->second.is_dropped)
       hold(*item.session, event, list.recipients_of(index));
