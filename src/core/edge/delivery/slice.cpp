@@ -1,11 +1,17 @@
 #include "core/edge/delivery/slice.h"
 
 #include "base/prefetch.h"
+#include "protocol/source.h"
 
 namespace weir {
 namespace {
 
 using CountsOfAGroup = std::array<std::uint32_t, SliceScratch::kGroup>;
+
+/// Such a value is only for a session's Diversion, which makes a leave of it or drops it.
+bool is_replaced(const wire::SplitPublication& event) {
+  return wire::Source(event.publisher).kind() == wire::Source::Kind::replaced;
+}
 
 /// The index reads an event in one piece.
 void join_bodies(std::size_t count, SliceScratch& scratch) {
@@ -45,7 +51,13 @@ std::span<const Match> look_up_matches(SliceScratch& scratch, CountsOfAGroup& co
     const FilterTable::Entry& entry = filters[versions[at]];
     if (entry.phase == Phase::waiting || entry.phase == Phase::retired || !is_served(*entry.session, event)) continue;
     Session& session = *entry.session;
-    *end++ = {event, session.connection_slot, session.channel, entry.phase, session.is_holding(), entry.id, &session};
+    *end++ = {event,
+              session.connection_slot,
+              session.channel,
+              entry.phase,
+              session.is_holding() || session.is_diverted(),
+              entry.id,
+              &session};
     ++counts[event];
   }
   return {matches, end};
@@ -67,8 +79,15 @@ bool Slice::deliver(const Plan& plan, std::size_t index_of_first, std::size_t co
     if (group == 0) return false;
     CountsOfAGroup counts{};
     std::array<RecipientEncoder::Event, SliceScratch::kGroup> events;
-    const std::span<const Match> matches = look_up_matches(
-        scratch, counts, [&](const Session& session, std::size_t event) { return is_served(session, first + event); });
+    const auto gets = [&](const Session& session, std::size_t event) { return is_served(session, first + event); };
+    const auto gets_unless_replaced = [&](const Session& session, std::size_t event) {
+      return ((session.is_diverted() && session.wants_sources) || !is_replaced(scratch.events[first + event])) &&
+             gets(session, event);
+    };
+    const std::span<const Match> matches =
+        std::ranges::any_of(std::span(scratch.events).subspan(first, group), is_replaced)
+            ? look_up_matches(scratch, counts, gets_unless_replaced)
+            : look_up_matches(scratch, counts, gets);
 
     const std::size_t kept_before = kept_;
     wire::SplitPublication* listed = deliveries_.events.room(group);
