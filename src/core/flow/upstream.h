@@ -25,6 +25,7 @@ class Upstream {
   void set_streams(const flow::StreamSet& streams);
   void pause(bool is_paused) { uplinks_.pause(is_paused); }
 
+  FlowTable& flows() { return flows_; }
   Summary& summary() { return summary_; }
   const Summary& summary() const { return summary_; }
   /// Whether it asks its parents for every event. See FloodPolicy.
@@ -84,7 +85,7 @@ class Upstream {
   std::deque<std::pair<flow::FenceNumber, Instant>> fences_in_flight_;
   FloodPolicy flood_policy_;
   FloodPolicy::Totals totals_;
-  Duration last_fence_took_{};
+  Duration last_fence_took_{}, quickest_fence_{};
   Instant last_fence_passed_at_;
   Narrowing narrowing_;
   Instant last_narrowing_slice_;

@@ -170,6 +170,8 @@ bool ChangeAdmitter::admit(Session& session, Change& change, Compiled& compiled)
   if (change.op > wire::Op::unsubscribe) return refuse(Code::invalid_request, " was sent an unknown operation");
   if (change.op == wire::Op::subscribe && exists) return refuse(Code::duplicate_subscription, " already exists");
   if (change.op != wire::Op::subscribe && !exists) return refuse(Code::unknown_subscription, " does not exist");
+  if (change.wants_leaves && !session.options.takes_leaves)
+    return refuse(Code::invalid_request, " asks for leaves, but the session was not opened to take them");
   if (compiled.error) {
     change.refusal = std::move(compiled.error);
     return true;
@@ -185,6 +187,7 @@ bool ChangeAdmitter::admit(Session& session, Change& change, Compiled& compiled)
       return true;
     }
     if (!exists && changes.unsaved_removals > 0) --changes.unsaved_removals;
+    if (change.wants_snapshot) changes.snapshot_filters.push_back(compiled.filter);
     change.adds = filters_.add(session, change.id, compiled, current);
     change.cost_growth = filters_.cost_to_log(change.adds);
     changes.record_growth += change.record_growth;

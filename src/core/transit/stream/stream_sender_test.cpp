@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "core/cluster/settings.h"
+#include "core/flow/batch_frames.h"
 #include "matching/filter/filter.h"
 #include "protocol/publication.h"
 #include "tests/support/test_primary.h"
@@ -75,7 +76,8 @@ class StreamSenderTest : public testing::Test, protected TestPrimary {
     return numbers;
   }
 
-  void on(const flow::Batch& batch) {
+  void on(flow::Batch batch) {
+    ASSERT_TRUE(flow::complete(primary.peers(), primary.peers().self(), batch));
     ASSERT_TRUE(flow::is_well_formed(batch));
     EXPECT_TRUE(cursor == 0 || batch.from == cursor) << "a gap or an overlap";
     cursor = batch.to;
