@@ -99,9 +99,10 @@ export class NetworkMap {
 
   drawSites() {
     return [...this.sites].flatMap(([number, { x, y, radius }]) => {
-      const sessions = sum(this.overview.brokers.filter(({ site }) => site === number), ({ figures }) => figures.sessions);
+      const members = this.overview.brokers.filter(({ site }) => site === number);
+      const sessions = sum(members, ({ figures }) => figures.sessions);
       return [svg("circle", { class: "site", cx: x, cy: y, r: radius }),
-              svg("text", { class: "caption name", x, y: y - 8 }, `Site ${number}`),
+              svg("text", { class: "caption name", x, y: y - 8 }, `Site ${members[0]?.site_name ?? number}`),
               svg("text", { class: "caption", x, y: y + 10 }, plural(sessions, "session"))];
     });
   }

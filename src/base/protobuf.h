@@ -30,6 +30,9 @@
 
 namespace weir::proto {
 
+/// Is appended to every message. Only the test of rolling upgrades sets it, in a program of its own.
+inline Bytes fields_of_a_later_build;
+
 template <class T>
 concept Message = requires {
   T::kFieldNumbers;
@@ -273,6 +276,8 @@ using detail::max_size;
 template <Message T>
 void encode(Buffer& out, const T& message) {
   out.commit_to(detail::write_fields(out.room(detail::max_size(message)), message));
+  if (!fields_of_a_later_build.empty()) [[unlikely]]
+    out.append(fields_of_a_later_build);
 }
 
 template <Message T>

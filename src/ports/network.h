@@ -59,6 +59,9 @@ class Network {
   /// How many bytes are waiting because the other side has not taken them.
   virtual std::size_t backlog(ConnectionId connection) const = 0;
 
+  /// The host that an accepted connection came from, for a line of the log.
+  virtual std::string caller(ConnectionId) const { return "an unknown host"; }
+
   /// How much of a frame that is still arriving has come. On a slow link it is the only sign of life for a while.
   virtual std::size_t partial_bytes(ConnectionId) const { return 0; }
 

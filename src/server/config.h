@@ -24,6 +24,7 @@ struct BrokerSpec {
   std::uint32_t site = 0;
   os::Address address{"127.0.0.1", kDefaultPort};  ///< Where clients reach it.
   std::string machine;  ///< The name of the machine that it runs on, if that is not the address's host.
+  std::string site_name = {};
 
   Member member() const {
     return {.name = name,
@@ -31,7 +32,8 @@ struct BrokerSpec {
             .peer_address = address_of(Service::peer, address).text(),
             .client_address = address.text(),
             .http_address = address_of(Service::http, address).text(),
-            .machine = machine.empty() ? address.host : machine};
+            .machine = machine.empty() ? address.host : machine,
+            .site_name = site_name};
   }
 };
 

@@ -19,3 +19,7 @@ function(weir_snippet name document)
 endfunction()
 weir_snippet(readme_snippet README.md)
 weir_snippet(client_snippet docs/client.md)
+
+add_executable(weir_later later_build.cpp $<TARGET_OBJECTS:weir_program>)
+target_link_libraries(weir_later PRIVATE $<TARGET_PROPERTY:weir_program,LINK_LIBRARIES>)
+set_target_properties(weir_later PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

@@ -114,7 +114,10 @@ class Explain(WeirTest):
         self.assertEqual(alarms.events(1), events[3:])
 
         near_miss = self.ask("alarms", {"room": "lab", "celsius": 29.5}).stdout
-        self.assertRegex(near_miss, r"(?s)STOP.*which needs: celsius >= 30\n.*would not be delivered")
+        self.assertRegex(near_miss, r"(?s)^[^\n]*would not be delivered.*which needs: celsius >= 30\n.*STOP")
+        self.assertNotIn("of that summary", near_miss)
+        self.assertIn("the event's celsius is a string, but the filter compares it with a number",
+                      self.ask("alarms", {"room": "lab", "celsius": "35"}).stdout)
 
     def test_it_finds_the_entry_in_a_summary_that_takes_several_questions_to_read(self):
         many = self.resume("a1", "many")

@@ -41,7 +41,7 @@ ELSEWHERE = [
     "weir recover --site",  # sites_test.py
     "bench/field/machine", "net.core.somaxconn",  # These need real machines.
 ]
-NOT_TO_BE_RUN = ["weir up --dir DIR", "clients.tsv", "disjunction =", "expected a comparison", "Published now", "client    ",
+NOT_TO_BE_RUN = ["weir up --dir DIR", "clients.tsv", "disjunction =", "expected a comparison", "Published now", "pass  stream-0", "client    ",
                  'Open{1, "desk"', "source    "]
 
 

@@ -30,7 +30,7 @@ class OneSite(SiteTest):
         while (line := running.lines.get(timeout=PATIENCE)).get("state") != "waiting":
             self.assertEqual(line["type"], "status")
         self.assertIn("stream-0", line["reason"])
-        self.assertIn("weir recover --site 0", weir("status", *server).stdout)
+        self.assertIn("weir recover --site a", weir("status", *server).stdout)
 
         result = weir("recover", "--site", 0, *server)
         self.assertIn("Site 0 is given up", result.stdout, result.stderr)

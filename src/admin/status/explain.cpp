@@ -95,6 +95,7 @@ Result<std::vector<json::value>> ask_along_path(Observer& cluster, const BrokerH
     if (!hop) return Error{hop.error().code, broker->name + ": " + hop.error().message};
     hop->as_object()["broker"] = broker->name;
     hop->as_object()["site"] = broker->site;
+    hop->as_object()["site_name"] = broker->site_name;
     hops.push_back(*hop);
     if (text(*hop, "role") == "stream") return hops;
     question["child"] = broker->name;
@@ -150,6 +151,7 @@ void describe_edge(json::value& hop, std::string_view session, json::array& reas
   if (const json::value& nearest = field(hop, "nearest"); !nearest.is_null()) {
     reasons.emplace_back(fmt::format("the nearest of its {} is {}", all, describe(nearest)));
     if (!text(nearest, "unmet").empty()) reasons.emplace_back("which needs: " + text(nearest, "unmet"));
+    for (const json::value& mismatch : list(nearest, "wrong_types")) reasons.push_back(mismatch);
   }
   if (number(hop, "examined") < all)
     reasons.emplace_back(fmt::format("only {} of its selectors were read", number(hop, "examined")));
@@ -194,6 +196,7 @@ Reply explain_to_tenant(Observer& cluster, const ExplainRequest& request, json::
   if (!hop) return hop;
   hop->as_object()["broker"] = (*edge)->name;
   hop->as_object()["site"] = (*edge)->site;
+  hop->as_object()["site_name"] = (*edge)->site_name;
   json::value explanation = describe_path({*hop}, request, 0);
   explanation.as_object().erase("stream");
   return explanation;

@@ -179,6 +179,7 @@ Health Health::from_membership(const Result<json::value>& reply) {
     health.brokers.push_back({text(member, "name"), text(member, "client"), text(member, "http"),
                               number(member, "site"), flag(member, "draining"), flag(member, "retired"),
                               flag(member, "stopped"), flag(member, "asks_for_two_sites")});
+    if (std::string name = text(member, "site_name"); !name.empty()) health.brokers.back().site_name = std::move(name);
   }
   for (const json::value& machine : list(*reply, "former_machines"))
     health.former_machines.push_back({text(machine, "name"), text(machine, "peer")});
@@ -276,6 +277,7 @@ json::value Health::to_json() const {
   for (const BrokerHealth& broker : brokers) {
     broker_list.push_back({{"name", broker.name},
                            {"site", broker.site},
+                           {"site_name", broker.site_name},
                            {"client", broker.client},
                            {"http", broker.http},
                            {"draining", broker.draining},

@@ -30,6 +30,7 @@ struct BrokerHealth {
   bool draining = false, retired = false;
   bool stopped = false;  ///< It is retired, and an operator has recorded that it does not run.
   bool asks_for_two_sites = false;
+  std::string site_name = std::to_string(site);
 
   bool up = false, ready = false;
   std::string trouble;  ///< Why it is not up.

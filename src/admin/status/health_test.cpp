@@ -59,13 +59,13 @@ TEST_F(ClusterHealth, SaysWhyCopiesAreNotKeptAsSomeBrokersAsk) {
 
 TEST_F(ClusterHealth, ASiteMayBeGivenUpOnlyIfItAloneIsDown) {
   membership.at("members").at(2).as_object()["site"] = 1;
-  EXPECT_THAT(brokers_to_give_up(judged(), 1).error().message, HasSubstr("c of site 1 is running"));
-  EXPECT_THAT(brokers_to_give_up(judged(), 2).error().message, HasSubstr("no site 2"));
+  EXPECT_THAT(brokers_to_give_up(judged(), "1").error().message, HasSubstr("c of site 1 is running"));
+  EXPECT_THAT(brokers_to_give_up(judged(), "2").error().message, HasSubstr("no site 2"));
   reports.erase("c");
   EXPECT_THAT(judged().problems.back().text, HasSubstr("weir recover --site 1"));
-  EXPECT_THAT(*brokers_to_give_up(judged(), 1), testing::ElementsAre("c"));
+  EXPECT_THAT(*brokers_to_give_up(judged(), "1"), testing::ElementsAre("c"));
   reports.erase("b");
-  EXPECT_THAT(brokers_to_give_up(judged(), 1).error().message, HasSubstr("b of site 0 does not answer either"));
+  EXPECT_THAT(brokers_to_give_up(judged(), "1").error().message, HasSubstr("b of site 0 does not answer either"));
 }
 
 TEST_F(ClusterHealth, TwoCompleteCopiesInSyncAreHealthy) {

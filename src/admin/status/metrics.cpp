@@ -186,7 +186,8 @@ std::string metrics_of(const json::value& report) {
   gauge("ready", "1 if this broker's logs are in sync and its edge is attached.", flag(report, "ready"));
   if (!text(report, "broker").empty()) {
     gauge("broker_info", "Which broker this is.", 1,
-          fmt::format("{{broker={},site=\"{}\"}}", in_quotes(text(report, "broker")), number(report, "site")));
+          fmt::format("{{broker={},site=\"{}\",site_name={}}}", in_quotes(text(report, "broker")),
+                      number(report, "site"), in_quotes(text(report, "site_name"))));
   }
   gauge("build_info", "Which version this is.", 1, fmt::format("{{version={}}}", in_quotes(text(report, "version"))));
   gauge("problems", "Problems that weir status would name at this broker, such as stalled work.",

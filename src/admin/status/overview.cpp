@@ -14,8 +14,8 @@ BOOST_DESCRIBE_STRUCT(Figures, (),
                        bytes_between_sites, sessions, publishers, subscriptions, summary_entries, backlog_bytes,
                        memory_bytes, cores, publish, change, fence, flush, round))
 BOOST_DESCRIBE_STRUCT(BrokerOverview, (),
-                      (name, state, http, site, streams, relays, groups, backups, lag_ms, busy, limit, limit_busy,
-                       behind_ms, figures))
+                      (name, state, http, site, site_name, streams, relays, groups, backups, lag_ms, busy, limit,
+                       limit_busy, behind_ms, figures))
 BOOST_DESCRIBE_STRUCT(LinkOverview, (), (from, to, forwarded, withheld))
 BOOST_DESCRIBE_STRUCT(StreamOverview, (), (name, primary, backup, state, epoch, entries_kept))
 BOOST_DESCRIBE_STRUCT(SlowSession, (), (name, broker, state, lag_ms))
@@ -114,7 +114,7 @@ Figures figures_of(const std::vector<const BrokerHealth*>& brokers, const std::v
 bool is_stream(std::string_view log) { return log.starts_with("stream-"); }
 
 BrokerOverview overview_of(const BrokerHealth& broker, const std::optional<Span>& span) {
-  BrokerOverview overview{broker.name, std::string(broker.state()), broker.http, broker.site};
+  BrokerOverview overview{broker.name, std::string(broker.state()), broker.http, broker.site, broker.site_name};
   for (const LogCopy& copy : broker.copies) {
     if (copy.role != "primary") continue;
     if (is_stream(copy.log))

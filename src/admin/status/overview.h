@@ -28,6 +28,7 @@ struct Figures {
 struct BrokerOverview {
   std::string name, state, http;
   std::uint64_t site = 0;
+  std::string site_name;
   std::uint64_t streams = 0, relays = 0, groups = 0, backups = 0;  ///< Streams and groups that it leads.
   std::uint64_t lag_ms = 0;                                        ///< The lag of its slowest session.
   double busy = 0;                                                 ///< The share of the time that its loop worked.

@@ -29,9 +29,9 @@ std::string describe_copies(const Health& health) {
 }
 
 void judge_sites(Health& health) {
-  std::map<std::uint64_t, bool> is_up;
+  std::map<std::string, bool> is_up;
   for (const BrokerHealth& broker : health.brokers)
-    if (!broker.retired) is_up[broker.site] |= broker.up;
+    if (!broker.retired) is_up[broker.site_name] |= broker.up;
   if (std::ranges::none_of(is_up, [](const auto& site) { return site.second; })) return;
   for (const auto& [site, up] : is_up) {
     if (up) continue;
@@ -45,20 +45,23 @@ void judge_sites(Health& health) {
   }
 }
 
-Result<std::vector<std::string>> brokers_to_give_up(const Health& health, std::uint64_t site) {
-  if (std::ranges::count(health.brokers, site, &BrokerHealth::site) == 0)
+Result<std::vector<std::string>> brokers_to_give_up(const Health& health, std::string_view site) {
+  auto of_site = std::ranges::find(health.brokers, site, &BrokerHealth::site_name);
+  if (of_site == health.brokers.end())
+    of_site = std::ranges::find(health.brokers, site, [](const BrokerHealth& one) { return std::to_string(one.site); });
+  if (of_site == health.brokers.end())
     return Error{Code::invalid_name, fmt::format("the cluster has no site {}", site)};
   std::vector<std::string> names;
   for (const BrokerHealth& broker : health.brokers) {
     if (broker.retired) continue;
-    if (broker.site == site && broker.up)
+    if (broker.site == of_site->site && broker.up)
       return Error{Code::invalid_request,
                    fmt::format("{} of site {} is running, so nothing was done", broker.name, site)};
-    if (broker.site != site && !broker.up)
+    if (broker.site != of_site->site && !broker.up)
       return Error{Code::unavailable, fmt::format("{0} of site {1} does not answer either, so nothing was done; start "
                                                   "it, or retire it with weir drain {0} --retire",
-                                                  broker.name, broker.site)};
-    if (broker.site == site) names.push_back(broker.name);
+                                                  broker.name, broker.site_name)};
+    if (broker.site == of_site->site) names.push_back(broker.name);
   }
   return names;
 }

@@ -11,9 +11,9 @@ std::string describe_copies(const Health& health);
 
 /// Names each site of which no broker answers, and says what to do about it.
 void judge_sites(Health& health);
-/// The brokers that must be retired to give the site up. It is an error if one of them answers, or if one of another
-/// site does not, since what that one holds would be given up too.
-Result<std::vector<std::string>> brokers_to_give_up(const Health& health, std::uint64_t site);
+/// The brokers that must be retired to give up the site of that name or number. It is an error if one of them answers,
+/// or if one of another site does not, since what that one holds would be given up too.
+Result<std::vector<std::string>> brokers_to_give_up(const Health& health, std::string_view site);
 
 /// Warns if brokers disagree about `copies`, or if it cannot be as they ask.
 void judge_copies(Health& health);

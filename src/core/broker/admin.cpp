@@ -50,6 +50,7 @@ json::object describe(const ClusterView& cluster) {
         former_machines.push_back({{"name", member.name}, {"peer", address}});
     members.push_back({{"name", member.name},
                        {"site", member.site},
+                       {"site_name", membership.name_of_site(member.site)},
                        {"client", member.client_address},
                        {"http", member.http_address},
                        {"draining", member.draining},
@@ -230,7 +231,10 @@ json::object list_brokers(const Membership& membership) {
   json::array members;
   for (const Member& member : membership.members)
     if (!member.retired)
-      members.push_back({{"name", member.name}, {"site", member.site}, {"client", member.client_address}});
+      members.push_back({{"name", member.name},
+                         {"site", member.site},
+                         {"site_name", membership.name_of_site(member.site)},
+                         {"client", member.client_address}});
   return {{"members", std::move(members)}, {"logs", membership.log_count()}};
 }
 

@@ -79,6 +79,8 @@ std::vector<wire::SubscriptionId> read_selectors(json::object& hop, const Sessio
       if (nearest.consider(term)) hop["nearest"] = describe_subscription(record, id);
   }
   if (nearest.term() && !nearest.accepts()) hop["nearest"].as_object()["unmet"] = to_text(nearest.unmet());
+  if (const auto wrong = nearest.wrong_types(); !wrong.empty())
+    hop["nearest"].as_object()["wrong_types"] = json::array(wrong.begin(), wrong.end());
   if (const auto [sets, ranges, gap] = nearest.distance(); nearest.term())
     hop["nearest"].as_object()["distance"] = json::array{sets, ranges, gap};
   hop["examined"] = examined;

@@ -236,9 +236,11 @@ void note_shared_domains(Roles& roles, Findings& findings) {
         context.cluster.layout.may_fail_together(placement.primary, placement.backup))
       logs += (logs.empty() ? "" : ", ") + context.cluster.membership.name_of(log);
   }
-  const std::string domain = context.cluster.layout.keeps_copies_in_two_sites()
-                                 ? fmt::format("site {}", context.cluster.membership[context.cluster.self].site)
-                                 : "the host " + machine;
+  const std::string domain =
+      context.cluster.layout.keeps_copies_in_two_sites()
+          ? fmt::format("site {}",
+                        context.cluster.membership.name_of_site(context.cluster.membership[context.cluster.self].site))
+          : "the host " + machine;
   if (!logs.empty())
     findings.risks.push_back("losing " + domain + " would be unsafe, since it has both copies of " + logs);
 }
@@ -339,6 +341,7 @@ json::object report_of(Roles& roles, HealthCheck::Number check) {
   roles.health_check.add_findings(check, findings);
   return {{"broker", self.name},
           {"site", self.site},
+          {"site_name", context.cluster.membership.name_of_site(self.site)},
           {"ready", logs_are_settled && roles.edge.upstream().is_attached()},
           {"draining", self.draining},
           {"draining_witnesses", json::value_from(roles.directory.draining_witnesses())},

@@ -25,6 +25,12 @@ bool Membership::asks_for_two_sites() const {
   return lead > 0;
 }
 
+std::string Membership::name_of_site(std::uint32_t site) const {
+  for (const Member& member : members)
+    if (member.site == site && !member.site_name.empty()) return member.site_name;
+  return std::to_string(site);
+}
+
 std::string Membership::name_of(LogId log) const {
   if (is_stream(log)) return "stream-" + std::to_string(raw(log));
   const std::uint32_t group = raw(log) - shape.streams;

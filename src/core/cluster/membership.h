@@ -9,7 +9,7 @@
 namespace weir {
 
 struct Member {
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17};
   std::string name;
   std::uint32_t site = 0;
   std::string peer_address;    ///< HOST:PORT at which other brokers reach it.
@@ -33,6 +33,7 @@ struct Member {
   bool asks_for_two_sites = false;             ///< Its setting `copies` is two-sites.
   /// To each site, or zero where it is not known. Only the one broker of a site that measures them has any.
   std::vector<std::uint32_t> round_trips_us = {};
+  std::string site_name = {};  ///< See Membership::name_of_site().
 
   bool is_in_service() const { return !draining && !retired; }
 };
@@ -89,6 +90,8 @@ struct Membership {
   std::uint64_t first_generation_of(LogId log) const {
     return is_stream(log) ? 0 : members[(raw(log) - shape.streams) / shape.groups_per_broker].joined_in_generation;
   }
+  /// The first name that one of its members gives it, or else its number.
+  std::string name_of_site(std::uint32_t site) const;
   /// "stream-3" or "sessions-a1-0".
   std::string name_of(LogId log) const;
 };

@@ -34,7 +34,7 @@ MembershipWatcher::MembershipWatcher(Context& context, Directory& directory, Mem
 void MembershipWatcher::work() {
   if (enrolling_ || !context_.clock.housekeeping) return;
   if (enrolled()) {
-    record_copies();
+    record_configuration();
     return answer_challenges();
   }
   if (owner.is_directory_being_rebuilt()) challenge_during_rebuild();
@@ -164,14 +164,19 @@ void MembershipWatcher::answer_challenges() {
 }
 
 /// This is no part of enrolling, because a rebuild of etcd takes no write until every broker has enrolled.
-void MembershipWatcher::record_copies() {
+void MembershipWatcher::record_configuration() {
   const Member& listed = context_.cluster.membership[context_.cluster.self];
-  if (listed.asks_for_two_sites == self_.asks_for_two_sites || std::exchange(is_recording_copies_, true)) return;
+  const bool names_site = !self_.site_name.empty() && listed.site_name.empty() &&
+                          context_.cluster.membership.name_of_site(listed.site) == std::to_string(listed.site);
+  if ((listed.asks_for_two_sites == self_.asks_for_two_sites && !names_site) ||
+      std::exchange(is_recording_configuration_, true))
+    return;
   const auto change = [this](Member& member) {
     member.asks_for_two_sites = self_.asks_for_two_sites;
+    member.site_name = self_.site_name;
     return Error{};
   };
-  update(self_.name, change, [this](const Error&) { is_recording_copies_ = false; });
+  update(self_.name, change, [this](const Error&) { is_recording_configuration_ = false; });
 }
 
 void MembershipWatcher::write(const Membership& membership, const Directory::Value& current) {

@@ -59,7 +59,7 @@ class MembershipWatcher {
   void challenge_during_rebuild();
   void give_up_challenge(const Membership& membership, const Member& holder);
   void answer_challenges();
-  void record_copies();
+  void record_configuration();
   Duration patience() const;
   void write(const Membership& membership, const Directory::Value& current);
 
@@ -67,7 +67,7 @@ class MembershipWatcher {
   Directory& directory_;
   Member self_;
   Membership founders_;
-  bool is_recording_copies_ = false;
+  bool is_recording_configuration_ = false;
   HolderProbe probe_;
   bool enrolling_ = false, is_answering_ = false, has_won_ = false, has_reported_wait_ = false;
   Directory::Revision flag_set_at_ = 0;         ///< The write with which this process challenged the holder, if it has.

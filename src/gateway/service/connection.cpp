@@ -243,7 +243,7 @@ void Connection::on_auth_result(const Error& result) {
   const Error outcome = result.code == Code::ok ? join_tenant() : result;
   if (outcome.code != Code::ok) {
     if (const auto line = shared_.refusal_log_limiter.pass(outcome.message, Instant::clock::now()))
-      os::log("stomp_client_refused", *line);
+      os::log("stomp_client_refused", *line + " (from " + os::remote_host(socket_) + ")");
   }
   std::exchange(on_auth_result_, nullptr)(outcome);
 }

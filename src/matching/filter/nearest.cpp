@@ -1,6 +1,7 @@
 #include "matching/filter/nearest.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 
 #include "matching/filter/constraint_view.h"
@@ -37,6 +38,22 @@ Term Nearest::unmet() const {
   std::erase_if(unmet.constraints,
                 [&](const Constraint& constraint) { return ConstraintView::of(constraint).holds_in(event_); });
   return unmet;
+}
+
+std::vector<std::string> Nearest::wrong_types() const {
+  constexpr std::array kNames{"a string", "a number", "a number", "a boolean"};
+  std::vector<std::string> sentences;
+  for (const Constraint& constraint : unmet().constraints) {
+    const Dimension& tested = constraint.dimension;
+    const std::optional<Value> value = event_.find(tested.attribute);
+    if (!value || can_have_value(type_of(*value), tested.facet)) continue;
+    const Type wanted = tested.facet == Facet::number    ? Type::real
+                        : tested.facet == Facet::boolean ? Type::boolean
+                                                         : Type::string;
+    sentences.push_back("the event's " + tested.attribute + " is " + kNames[static_cast<int>(type_of(*value))] +
+                        ", but the filter compares it with " + kNames[static_cast<int>(wanted)]);
+  }
+  return sentences;
 }
 
 }  // namespace weir

@@ -30,6 +30,8 @@ class Nearest {
   bool accepts() const { return term_ && distance_ == Distance{}; }
   /// The constraints of term() that the event does not meet.
   Term unmet() const;
+  /// A sentence for each of those that the event's value cannot meet, because of its type.
+  std::vector<std::string> wrong_types() const;
 
  private:
   EventView event_;

@@ -26,6 +26,7 @@ struct Connection {
   std::uint64_t read_up_to = 0;  ///< See command::Read.
   InputGroup input_group = 0;
   Instant queued_to_read_at;
+  std::string caller;
 
   std::size_t on_the_way_to_socket() const { return handed_over - status.taken; }
   std::size_t backlog() const { return output.size() + on_the_way_to_socket() + status.unsent; }

@@ -130,6 +130,7 @@ void TcpNetwork::take_accepted(Port port, Receiver& receiver) {
     ++counters_.accepted;
     counters_.bytes_read += accepted->bytes.size();
     Connection& connection = add(port);
+    connection.caller = os::remote_host(accepted->socket);
     const Bytes bytes = accepted->bytes;
     const std::size_t whole = whole_frames(bytes, port).bytes;
     Buffer frames, rest;

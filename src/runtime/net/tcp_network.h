@@ -93,6 +93,7 @@ class TcpNetwork final : public Network {
   void share(ConnectionId connection, Bytes frames, const std::shared_ptr<const void>& owner) override;
   std::shared_ptr<const void> retain(Bytes input) override;
   std::size_t backlog(ConnectionId connection) const override;
+  std::string caller(ConnectionId id) const override { return find(id) ? find(id)->caller : Network::caller(id); }
   std::size_t partial_bytes(ConnectionId connection) const override;
   std::size_t bytes_held(ConnectionId connection) const override;
   Duration unacknowledged_for(ConnectionId connection) const override;

@@ -151,6 +151,12 @@ std::optional<Duration> age_of_input(const Descriptor& socket) {
   return std::clamp<Duration>(age, 0s, 1min);  // The time of day may have been set meanwhile.
 }
 
+std::string remote_host(const Descriptor& socket) {
+  Endpoint endpoint{.length = sizeof endpoint.storage};
+  const bool is_known = getpeername(*socket, reinterpret_cast<sockaddr*>(&endpoint.storage), &endpoint.length) == 0;
+  return is_known ? endpoint.address().host : "an unknown host";
+}
+
 Address local_address(const Descriptor& socket) {
   Endpoint endpoint{.length = sizeof endpoint.storage};
   getsockname(*socket, reinterpret_cast<sockaddr*>(&endpoint.storage), &endpoint.length);

@@ -61,5 +61,7 @@ void stamp_input(const Descriptor& socket);
 std::optional<Duration> age_of_input(const Descriptor& socket);
 
 Address local_address(const Descriptor& socket);
+/// For a line of the log.
+std::string remote_host(const Descriptor& socket);
 
 }  // namespace weir::os

@@ -147,7 +147,7 @@ const Registration drain_command("drain", "Move a broker's logs to others, and w
 struct RecoverFlags : ClientFlags {
   std::string log, broker;
   bool empty = false, all = false;
-  int site = -1;
+  std::string site;
 };
 
 Result<std::string> recover(const RecoverFlags& flags) {
@@ -234,15 +234,15 @@ const Registration recover_command("recover", "Restart a log whose other copy is
   command
       .option("--site", flags.site,
               "Give this site up for good: retire its brokers, and start afresh the logs that only it had")
-      .range(0, 63)
-      .value_name("NUMBER");
+      .not_empty()
+      .value_name("SITE");
   command.examples(
       "weir recover stream-3 --on a2\nweir recover stream-3 --on a2 --empty\nweir recover --all\nweir recover --site "
-      "2");
+      "london");
   command.run([&] {
-    if (flags.site >= 0 && flags.log.empty() && flags.broker.empty() && !flags.all)
+    if (!flags.site.empty() && flags.log.empty() && flags.broker.empty() && !flags.all)
       return print_outcome(flags, give_up_site(flags));
-    if (flags.site >= 0 || flags.log.empty() != flags.all || flags.broker.empty() != flags.all)
+    if (!flags.site.empty() || flags.log.empty() != flags.all || flags.broker.empty() != flags.all)
       return print_outcome(flags, Error{Code::invalid_request, "give either LOG and --on BROKER, or --all, or --site"});
     return print_outcome(flags, flags.all ? recover_all(flags) : recover(flags));
   });

@@ -20,20 +20,29 @@ struct ExplainFlags : ClientFlags {
   bool as_stomp = false;
 };
 
+void print_reasons(const boost::json::value& hop) {
+  for (const boost::json::value& reason : list(hop, "reasons"))
+    fmt::print("        {}\n", printable(reason.as_string()));
+}
+
+/// The session's own filters come first. The summaries on the way also have other sessions' bounds, so their entries
+/// are shown only if the session wants the event.
 void print_for_people(const boost::json::value& explanation) {
-  for (const boost::json::value& hop : list(explanation, "hops")) {
+  const std::string outcome = text(explanation, "outcome");
+  fmt::print("Published now, the event would {}.\n", outcome == "delivered" ? "be delivered"
+                                                     : outcome == "kept"
+                                                         ? "be kept in the stream's log until the session catches up"
+                                                         : "not be delivered");
+  const auto& hops = list(explanation, "hops");
+  print_reasons(hops.back());
+  fmt::print("\n");
+  for (const boost::json::value& hop : hops) {
     const std::string role = text(hop, "role") == "stream" ? text(explanation, "stream") : text(hop, "role");
     const char* mark = !flag(hop, "reached") ? "    " : flag(hop, "passes") ? "pass" : "STOP";
-    fmt::print("{}  {} on {} (site {}){} {}\n", mark, role, text(hop, "broker"), number(hop, "site"),
+    fmt::print("{}  {} on {} (site {}){} {}\n", mark, role, text(hop, "broker"), text(hop, "site_name"),
                flag(hop, "reached") ? "" : ", which it does not reach,", printable(text(hop, "verdict")));
-    for (const boost::json::value& reason : list(hop, "reasons"))
-      fmt::print("        {}\n", printable(reason.as_string()));
+    if (flag(hops.back(), "passes") && &hop != &hops.back()) print_reasons(hop);
   }
-  const std::string outcome = text(explanation, "outcome");
-  fmt::print("\nPublished now, the event would {}.\n", outcome == "delivered" ? "be delivered"
-                                                       : outcome == "kept"
-                                                           ? "be kept in the stream's log until the session catches up"
-                                                           : "not be delivered");
 }
 
 /// The event that a SEND with those headers would make.

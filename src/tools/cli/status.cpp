@@ -35,17 +35,18 @@ std::string versions_of(const admin::Health& health) {
 }
 
 void print_for_people(const admin::Health& health) {
-  std::size_t width = 6, serving = 0;
+  std::size_t width = 6, site_width = 4, serving = 0;
   for (const auto& broker : health.brokers) {
     width = std::max(width, broker.name.size());
+    site_width = std::max(site_width, broker.site_name.size());
     if (!broker.retired) ++serving;
   }
   const auto print_row = [&](const auto&... cells) {
-    fmt::print("{1:<{0}}  {2:>4}  {3:<9}  {4:>7}  {5:>6}  {6}\n", width, cells...);
+    fmt::print("{2:<{0}}  {3:<{1}}  {4:<9}  {5:>7}  {6:>6}  {7}\n", width, site_width, cells...);
   };
   if (!health.brokers.empty()) print_row("broker", "site", "state", "primary", "backup", "address");
   for (const auto& broker : health.brokers) {
-    print_row(broker.name, broker.site, state_of(broker), broker.count("primary"), broker.count("backup"),
+    print_row(broker.name, broker.site_name, state_of(broker), broker.count("primary"), broker.count("backup"),
               broker.client);
   }
   if (!health.brokers.empty()) fmt::print("\n{}\n\n", versions_of(health));

@@ -66,7 +66,7 @@ std::string broker_table(const admin::Overview& overview, std::size_t most) {
                          "deliv/s", "changes/s", "p99 ms", "backlog", "lag", "limit", "behind"}};
   for (const admin::BrokerOverview& broker : brokers) {
     const admin::Figures& its = broker.figures;
-    rows.push_back({broker.name, fmt::to_string(broker.site), broker.state});
+    rows.push_back({broker.name, broker.site_name, broker.state});
     if (broker.state == "down") continue;
     rows.back().insert(
         rows.back().end(),

@@ -21,6 +21,7 @@ server::BrokerSpec read_place(Table& table) {
   table.require("name");
   broker.name = read_name(table, "name");
   broker.site = table.integer("site", 0, kMaxSites - 1, 0);
+  if (table.has("site_name")) broker.site_name = read_name(table, "site_name");
   broker.address.host = table.text("host", broker.address.host);
   broker.address.port = table.integer("port", 1, kHighestBasePort, broker.address.port);
   broker.machine = table.text("machine");

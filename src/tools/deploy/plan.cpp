@@ -226,8 +226,9 @@ std::string Plan::broker_file(const server::BrokerSpec& broker, bool may_found,
   const auto neighbours = std::ranges::count_if(
       inventory_.brokers, [&](const server::BrokerSpec& other) { return share_memory(other, broker); });
   if (neighbours > 1) settings.try_emplace("brokers_on_host", std::to_string(neighbours));
-  return fmt::format("name = {}\nsite = {}\nhost = {}\nport = {}\nlisten = {}\n", quote(broker.name), broker.site,
-                     quote(broker.address.host), broker.address.port, quote(to_listen_on(broker.address).host)) +
+  return fmt::format("name = {}\nsite = {}\nsite_name = {}\nhost = {}\nport = {}\nlisten = {}\n", quote(broker.name),
+                     broker.site, quote(inventory_.sites[broker.site]), quote(broker.address.host), broker.address.port,
+                     quote(to_listen_on(broker.address).host)) +
          fmt::format("machine = {}\ndata = {}\ncluster = {}\netcd = {}\n", quote(broker.machine),
                      quote((inventory_.data / broker.name).string()), quote(inventory_.cluster), quote_all(etcd)) +
          (may_found ? fmt::format("founders = \"../{}\"\n", kFoundersFile) : "") +
@@ -237,8 +238,9 @@ std::string Plan::broker_file(const server::BrokerSpec& broker, bool may_found,
 std::string Plan::founders_file() const {
   std::string text = "brokers = [\n";
   for (const server::BrokerSpec& broker : inventory_.brokers) {
-    text += fmt::format("  {{name = {}, site = {}, host = {}, port = {}, machine = {}}},\n", quote(broker.name),
-                        broker.site, quote(broker.address.host), broker.address.port, quote(broker.machine));
+    text += fmt::format("  {{name = {}, site = {}, site_name = {}, host = {}, port = {}, machine = {}}},\n",
+                        quote(broker.name), broker.site, quote(inventory_.sites[broker.site]),
+                        quote(broker.address.host), broker.address.port, quote(broker.machine));
   }
   return text + "]\n" + to_toml(inventory_.shape);
 }

@@ -96,7 +96,7 @@ void ConnectionTable::close(ConnectionId connection, const Error& why) {
 }
 
 void ConnectionTable::reject(ConnectionId connection, const Error& why) {
-  context_.telemetry.notice("client_refused", why.message);
+  context_.telemetry.notice("client_refused", why.message + " (from " + network_.caller(connection) + ")");
   close(connection, why);
 }
 
