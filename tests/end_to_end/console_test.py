@@ -20,7 +20,7 @@ class Console(WeirTest):
     def test_a_filter_is_tried_modified_in_place_explained_and_cleared_away(self):
         self.up("--brokers", 3)
         page = self.visit("a1")
-        self.assertEqual(page.texts(".caption.name"), ["Site 0", "Site 1", "Site 2"])
+        self.assertEqual(page.texts(".caption.name"), ["Site a", "Site b", "Site c"])
         page.enter(FILTER, "n < 2")
         page.await_text("#trial li", "subscribed")
         self.publish("b1", [{"n": 8}, {"n": 1, "note": "<img src=x>"}])

@@ -149,7 +149,7 @@ class Explain(WeirTest):
     def test_it_is_right_about_a_filter_with_accents_and_prints_no_terminal_escapes(self):
         self.subscribe("a1", "odd", "city IN ('Bern', '\x1b[2Jx" + "\u00e9" * 600 + "')")
         printed = self.ask("odd", {"city": "Bern"}).stdout
-        self.assertRegex(printed, r"(?s)\\x1b\[2J.*would be delivered")
+        self.assertRegex(printed, r"(?s)would be delivered.*\\x1b\[2J")
         self.assertNotIn("\x1b", printed)
 
     def test_it_says_which_name_it_does_not_know(self):
