@@ -27,6 +27,12 @@ class Inbox {
 
   /// Takes the body of a `deliveries` frame. Returns false if it is malformed.
   bool deliver(Link& link, Bytes body);
+  /// The highest number that the session has had from the publisher, in the series of that number.
+  std::uint64_t& highest(const Listener& listener, Bytes publisher, std::uint64_t number) {
+    dedup_table_.widen(columns_);
+    const std::size_t cell = dedup_table_.first_cell_of(publisher, number) + listener.column;
+    return dedup_table_.cells()[cell];
+  }
   std::size_t dedup_table_bytes() const { return dedup_table_.bytes(); }
   void prefetch_for_turn() const {
     if (columns_ > 0) prefetch(&listeners_.front(), sizeof(Listener));

@@ -25,6 +25,8 @@ void ChangeIntake::receive(ChannelKey channel_key, const wire::Change& request) 
   ChangePtr change = pool_.make();
   change->op = request.op;
   change->id = request.id;
+  change->wants_snapshot = request.wants_snapshot && request.op != wire::Op::unsubscribe;
+  change->wants_leaves = request.wants_leaves && request.op != wire::Op::unsubscribe;
   change->arrived = clock_.now;
   // One byte too many is enough for the parser to refuse the selector, so the rest need not be kept.
   change->selector = request.selector.substr(0, kMaxTranslatedBytes + 1);
@@ -67,6 +69,7 @@ void ChangeIntake::take(Session& session, Arrival& arrival) {
   if (changes.client_has == changes.answered && !session.batch_size()) changes.unheard_refusal_bytes = 0;
   if (Error error = quotas_.reserve(session, *arrival.change); error.code != Code::ok)
     return sessions_.end(session, std::move(error));
+  changes.may_need_queries |= arrival.change->wants_snapshot || arrival.change->wants_leaves;
   changes.pending.push_back(std::move(arrival.change));
   admitter_.queue(session);
 }
