@@ -71,9 +71,9 @@ For `weir explain`:
 | `name_given_up` | The same, but the name has been made again in another log meanwhile, and perhaps deleted there. A process that uses the older record ends with `data_lost` |
 | `witnesses_replaced` | Other brokers are now the [witnesses](../docs/runbooks.md#too-few-witnesses-answer), usually because one went down or came back |
 | `broker_restarting` | This broker held values from an etcd that had lost writes, or was left out of a rebuild, or has heard of another process with its name and address. It starts again within the same process |
-| `broker_replaced` | Another process has [taken this broker's name](../docs/runbooks.md#changing-the-cluster). This one exits |
+| `broker_replaced` | Another process has [taken this broker's name](../docs/operations.md). This one exits |
 | `credentials_unchecked` | This broker started during a rebuild of etcd, and [cannot admit the operator](../docs/security.md#tenants) until the running brokers that it names have done their part. Let them reach etcd, or stop them. Or it was about to found a cluster, and met a broker with the data of an earlier one. Let that one reach etcd, or stop it and restart this one |
-| `name_withheld` | This broker has an empty folder at an address from which it was [replaced](../docs/runbooks.md#changing-the-cluster), and waits for the present holder to answer or be retired |
+| `name_withheld` | This broker has an empty folder at an address from which it was [replaced](../docs/operations.md), and waits for the present holder to answer or be retired |
 | `foreign_peer` | A broker of [another cluster](../docs/runbooks.md#etcd-has-lost-its-data) called or answered, and was refused. This is logged once a minute at most, and status warns of it for an hour |
 | `peer_incompatible` | A broker has no [protocol version](../docs/internals/wire.md#versions) in common with this one, and was refused. Upgrade the older of the two. Logged once a minute for each peer |
 | `etcd_value_unreadable` | This build [cannot read](../src/protocol/schema/README.md#what-a-reader-does-with-what-it-does-not-know) the value of that key, and leaves it as it is. A newer broker probably wrote it |
