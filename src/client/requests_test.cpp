@@ -277,6 +277,31 @@ TEST_F(Subscribing, ClosesADroppedSessionBeforeConfirmingAnything) {
   EXPECT_EQ(harness.heard("a"), (Lines{"close 1", "confirm 9"}));
 }
 
+/// The sanitizers would notice if a listener or the table of duplicates moved while the frame was being delivered.
+TEST_F(Subscribing, ACallbackMayOpenAndDropSessionsInTheMiddleOfALongFrame) {
+  session("s");
+  SessionChannel* dropped = &session("t");
+  open_at_a(2);
+  int opened = 0;
+  after_event = [&] {
+    if (dropped) harness.core.release(*std::exchange(dropped, nullptr));
+    for (int count = 0; count < 20; ++count) session(fmt::format("new-{}", ++opened));
+  };
+  Buffer frames;
+  Lines expected;
+  const std::size_t start = wire::begin_frame(frames, wire::ClientType::deliveries);
+  for (int count = 0; count < 200; ++count) {
+    const std::string publisher = fmt::format("p{}", count % 100);
+    wire::DeltaEncoder::write_alone(frames, {publisher, 1, event.bytes()});
+    for (const wire::Channel channel : {1, 2}) encode(frames, Recipient{channel, {1}});
+    frames.append_varint(0);
+    if (count < 100) expected.push_back("s gets " + publisher + ":1 for 1");
+  }
+  wire::end_frame(frames, start);
+  harness.feed("a", frames.view());
+  EXPECT_EQ(told(), expected);
+}
+
 TEST_F(Subscribing, GoesOnDeliveringAndConfirmingThroughAGracefulCloseAndAFailover) {
   auto& desk = session();
   open_at_a();
