@@ -39,9 +39,16 @@ bool is_like(std::string_view text, std::string_view pattern, char escape) {
     pattern.remove_prefix(1 + escaped);
     if (wanted == '%' && !escaped) {
       if (pattern.empty()) return true;
-      for (; !is_like(text, pattern, escape); text = after_first_character(text))
+      const auto is_special = [escape](char next) { return next == '%' || next == '_' || (escape && next == escape); };
+      const std::string_view plain(pattern.begin(), std::ranges::find_if(pattern, is_special));
+      if (plain.size() == pattern.size()) return text.ends_with(plain);
+      for (;; text = after_first_character(text)) {
+        const std::size_t at = text.find(plain);
+        if (at == text.npos) return false;
+        text.remove_prefix(at);
+        if (is_like(text.substr(plain.size()), pattern.substr(plain.size()), escape)) return true;
         if (text.empty()) return false;
-      return true;
+      }
     }
     const bool any = wanted == '_' && !escaped;
     if (text.empty() || (!any && text.front() != wanted)) return false;

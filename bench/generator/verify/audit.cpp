@@ -79,12 +79,19 @@ AuditWindow Audit::close_window() {
 
 void Audit::audit(const AuditWindow& window, unsigned threads, Findings& findings) {
   std::mutex adding;
-  in_parallel(sessions_.size(), threads, [&](std::size_t s) {
-    Findings found;
-    sessions_[s].audit(window, found);
-    const std::lock_guard lock(adding);
-    findings.add(found);
-  });
+  constexpr std::size_t kSessionsAtOnce = 1024;
+  for (std::size_t first = 0; first < sessions_.size(); first += kSessionsAtOnce) {
+    const std::span some = std::span(sessions_).subspan(first, std::min(kSessionsAtOnce, sessions_.size() - first));
+    std::vector<Predicate> filters;
+    for (SessionAudit& session : some) session.begin(window, filters);
+    const std::vector<EventTable::Rows> rows = window.table->search(filters, threads);
+    in_parallel(some.size(), threads, [&](std::size_t s) {
+      Findings found;
+      some[s].finish(window, rows, found);
+      const std::lock_guard lock(adding);
+      findings.add(found);
+    });
+  }
 }
 
 }  // namespace weir::bench

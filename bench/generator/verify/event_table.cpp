@@ -4,10 +4,14 @@
 #include <cmath>
 #include <numeric>
 
+#include "bench/generator/workload/parallel.h"
+
 namespace weir::bench {
 namespace {
 
 constexpr int kScansBeforeSorting = 4;
+/// A tile of rows stays in the cache while every filter scans it, which makes a row about this much cheaper to try.
+constexpr std::size_t kTileBytes = 256 << 10, kGainFromScanning = 6;
 
 }  // namespace
 
@@ -17,16 +21,43 @@ EventTable::EventTable(std::size_t columns, std::size_t rows, std::vector<Datum>
   std::iota(everything_.rows.begin(), everything_.rows.end(), 0);
 }
 
-void EventTable::search(const Predicate& filter, std::vector<std::uint32_t>& rows) const {
-  rows.clear();
+std::vector<EventTable::Rows> EventTable::search(std::span<const Predicate> filters, unsigned threads) const {
+  std::vector<Rows> found(filters.size());
+  std::vector<std::size_t> to_scan;
+  std::mutex adding;
+  in_parallel(filters.size(), threads, [&](std::size_t f) {
+    if (look_up(filters[f], found[f])) return;
+    const std::lock_guard lock(adding);
+    to_scan.push_back(f);
+  });
+
+  const std::size_t rows = everything_.rows.size(), tile_rows = 1 + kTileBytes / (1 + columns_ * sizeof(Datum));
+  in_parallel(to_scan.empty() ? 0 : 1 + rows / tile_rows, threads, [&](std::size_t tile) {
+    const std::size_t end = std::min(rows, (tile + 1) * tile_rows);
+    std::vector<std::pair<std::size_t, std::uint32_t>> matches;
+    for (const std::size_t f : to_scan)
+      for (std::uint32_t index = tile * tile_rows; index < end; ++index)
+        if (filters[f].accepts(row(index))) matches.emplace_back(f, index);
+    const std::lock_guard lock(adding);
+    for (const auto& [f, index] : matches) found[f].push_back(index);
+  });
+  return found;
+}
+
+bool EventTable::look_up(const Predicate& filter, Rows& rows) const {
   const Prefilters prefilters = filter.prefilters();
+  boost::container::small_vector<std::span<const std::uint32_t>, 8> to_try;
+  std::size_t count = 0;
   for (const Prefilter& prefilter : prefilters)
-    for (Group* group : groups_for(prefilter))
-      for (const std::uint32_t index : candidates(*group, prefilter))
-        if (filter.accepts(row(index))) rows.push_back(index);
-  if (prefilters.size() == 1) return;
+    for (Group* group : groups_for(prefilter)) count += to_try.emplace_back(candidates(*group, prefilter)).size();
+  if (count * kGainFromScanning > everything_.rows.size()) return false;
+  for (const std::span<const std::uint32_t> some : to_try)
+    for (const std::uint32_t index : some)
+      if (filter.accepts(row(index))) rows.push_back(index);
+  if (prefilters.size() == 1) return true;
   std::ranges::sort(rows);
   rows.erase(std::unique(rows.begin(), rows.end()), rows.end());
+  return true;
 }
 
 /// Those of whichever key leaves the fewest rows.

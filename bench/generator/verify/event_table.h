@@ -13,7 +13,6 @@ namespace weir::bench {
 ///
 /// Brokers index filters and look events up. This does the opposite, so the two are unlikely to share a mistake, and
 /// since past events never change, sorted arrays are all that it needs. They are built where searches turn out to go.
-/// Any number of threads may search at once.
 class EventTable {
  public:
   /// `values` holds one row after another.
@@ -21,8 +20,9 @@ class EventTable {
 
   Row row(std::uint32_t index) const { return {values_.data() + index * columns_, columns_}; }
 
-  /// Replaces `rows` with those accepted, in no particular order.
-  void search(const Predicate& filter, std::vector<std::uint32_t>& rows) const;
+  using Rows = std::vector<std::uint32_t>;
+  /// For each filter, the rows that it accepts, in no particular order.
+  std::vector<Rows> search(std::span<const Predicate> filters, unsigned threads) const;
 
  private:
   struct Sorted {
@@ -43,6 +43,8 @@ class EventTable {
   };
   using Groups = boost::container::small_vector<Group*, 8>;
 
+  /// Returns false, and finds nothing, if it would have to try so many rows that scanning them all is quicker.
+  bool look_up(const Predicate& filter, Rows& rows) const;
   Groups groups_for(const Prefilter& prefilter) const;
   const Grouping& grouping(Column column) const;
   const Sorted& sorted(Group& group, Column column) const;

@@ -11,16 +11,24 @@ constexpr auto identity_of = [](const auto& event) { return std::uint64_t{event.
 
 }  // namespace
 
-void SessionAudit::audit(const AuditWindow& window, Findings& findings) {
+void SessionAudit::begin(const AuditWindow& window, std::vector<Predicate>& filters) {
   auto [changes, deliveries, horizon] = history_->take(window.number);
   horizon_ = horizon;
   add_changes(std::move(changes));
   std::erase_if(versions_, [&](const Version& version) {
     return version.ended.acked < window.earliest && !window.events.empty();
   });
+  deliveries_ = std::move(deliveries);
+  first_filter_ = filters.size();
+  for (filters_ = 0; filters_ < versions_.size() && versions_[filters_].begun.sent <= window.latest; ++filters_)
+    filters.push_back(versions_[filters_].filter);
+}
+
+void SessionAudit::finish(const AuditWindow& window, std::span<const EventTable::Rows> found, Findings& findings) {
+  std::vector<SessionHistory::Delivery> deliveries = std::exchange(deliveries_, {});
   std::ranges::sort(deliveries, {}, identity_of);
 
-  const std::vector<Match> matches = find_matches(window);
+  const std::vector<Match> matches = sort_matches(found.subspan(first_filter_, filters_));
   auto delivery = deliveries.begin();
   for (auto first = matches.begin(), last = first; first != matches.end(); first = last) {
     while (last != matches.end() && last->row == first->row) ++last;
@@ -46,14 +54,10 @@ void SessionAudit::add_changes(std::vector<SessionHistory::Change> changes) {
 }
 
 /// Ordered by event, then subscription, then version.
-std::vector<SessionAudit::Match> SessionAudit::find_matches(const AuditWindow& window) const {
+std::vector<SessionAudit::Match> SessionAudit::sort_matches(std::span<const EventTable::Rows> found) const {
   std::vector<Match> matches;
-  std::vector<std::uint32_t> rows;
-  for (const Version& version : versions_) {
-    if (version.begun.sent > window.latest) break;
-    window.table->search(version.filter, rows);
-    for (const std::uint32_t row : rows) matches.push_back({row, &version});
-  }
+  for (std::size_t version = 0; version < found.size(); ++version)
+    for (const std::uint32_t row : found[version]) matches.push_back({row, &versions_[version]});
   std::ranges::sort(matches, [](const Match& a, const Match& b) {
     return a.row != b.row ? a.row < b.row : std::pair(a.version->id, a.version) < std::pair(b.version->id, b.version);
   });

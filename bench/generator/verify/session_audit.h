@@ -33,8 +33,10 @@ class SessionAudit {
 
   SessionHistory& history() { return *history_; }
 
-  /// Windows must come in order.
-  void audit(const AuditWindow& window, Findings& findings);
+  /// Appends the filters to search the window for. Windows must come in order.
+  void begin(const AuditWindow& window, std::vector<Predicate>& filters);
+  /// Takes the rows that all the filters accept, other sessions' included.
+  void finish(const AuditWindow& window, std::span<const EventTable::Rows> found, Findings& findings);
 
  private:
   struct Moment {
@@ -56,7 +58,7 @@ class SessionAudit {
   };
 
   void add_changes(std::vector<SessionHistory::Change> changes);
-  std::vector<Match> find_matches(const AuditWindow& window) const;
+  std::vector<Match> sort_matches(std::span<const EventTable::Rows> found) const;
   static Obligation obligation(const AuditWindow::Event& event, std::span<const Match> matches);
   void check_event(const AuditWindow::Event& event, std::span<const Match> matches,
                    const SessionHistory::Delivery* delivery, Findings& findings) const;
@@ -64,6 +66,8 @@ class SessionAudit {
   SessionHistory* history_;
   std::vector<Version> versions_;                                 ///< In the order they began.
   boost::unordered_flat_map<std::int64_t, std::uint32_t> begun_;  ///< The ordinal of each live id's latest version.
+  std::vector<SessionHistory::Delivery> deliveries_;              ///< Of the window that has been begun.
+  std::size_t first_filter_ = 0, filters_ = 0;  ///< What begin() appended, for the first so many versions.
   std::uint32_t acks_ = 0;
   Micros horizon_ = -kEndOfTime;
 };

@@ -186,18 +186,23 @@ TEST(EventTable, AgreesWithALinearScan) {
     for (std::size_t row = 0; row < rows; ++row) events->take(std::span(values).subspan(row * columns, columns));
     const EventTable table(columns, rows, std::move(values));
 
-    std::size_t matches = 0;
+    std::vector<std::string> selectors;
+    std::vector<Predicate> filters;
     PlannedChange change;
     for (const auto changes = workload.subscribers[0].changes(); changes->due() == kStanding;) {
       changes->take(change);
-      const Predicate filter = *Predicate::parse(change.selector, workload.columns);
-      std::vector<std::uint32_t> found, expected;
-      table.search(filter, found);
-      std::ranges::sort(found);
+      selectors.push_back(change.selector);
+      filters.push_back(*Predicate::parse(change.selector, workload.columns));
+    }
+    std::vector<EventTable::Rows> found = table.search(filters, /*threads=*/3);
+    std::size_t matches = 0;
+    for (std::size_t f = 0; f < filters.size(); ++f) {
+      EventTable::Rows expected;
       for (std::uint32_t row = 0; row < rows; ++row)
-        if (filter.accepts(table.row(row))) expected.push_back(row);
-      ASSERT_EQ(found, expected) << change.selector;
-      matches += found.size();
+        if (filters[f].accepts(table.row(row))) expected.push_back(row);
+      std::ranges::sort(found[f]);
+      ASSERT_EQ(found[f], expected) << selectors[f];
+      matches += expected.size();
     }
     EXPECT_GT(matches, 100) << shape;
   }
