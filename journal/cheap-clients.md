@@ -63,6 +63,25 @@ and sessions share the timeouts for their progress. These two were not measured 
 
 The default is now 11 for Tidewater, and more for larger events.
 
+## The audit of heavy loads
+
+The audit gave each session to one thread. The heavy loads audit only 15 sessions, so half of the cores had nothing to do, and each filter that could not be looked up
+read a million rows from memory. Now filters are spread over the threads, and those that must scan do so together, 256 KiB of rows at a time. LIKE also skips to
+the next place where its text occurs; it agreed with the old code on 38 million small cases. Together these took the audit of 4 s of `logs` from 3.1 s to 1.2, and
+of random load 12 from 1.7 s to 0.8.
+
+## Where it stands
+
+| Busy machine | Tidewater | `double` | `logs` | `payments` | Random 11 | Random 12 |
+|---|--:|--:|--:|--:|--:|--:|
+| Generator's cores before | 4.9 to 6.5 in three runs | | 4.3, over 2 s | | | |
+| Now | 3.5 | 4.3 | 3.3 | 3.3 | 3.4, with the brokers behind | 3.1 |
+
+For 20 s of `payments`, it took 6 s before the run, 11 s after it, and 4.8 GB. No thread was over 58% busy in any tenth of a second, yet lateness had a p99 of 25 ms there, probably from waiting for a core.
+A run of 210 s at a twentieth of the scale, with slow readers, was checked as it went and took 0.9 GB.
+
+Of Tidewater's 3.5 cores, 1.5 are the kernel's, for 86,000 sends and 140,000 reads a second. The edges' rounds decide the reads, and the generator's quantum most of the sends.
+
 ## What gained little, or was not adopted
 
 - **A TLS record layer of our own** (`experiments/own-tls-records.patch`). OpenSSL did the handshake and the cipher, and 300 lines did the rest of TLS 1.3. It agreed with
