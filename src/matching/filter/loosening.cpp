@@ -271,6 +271,13 @@ class Loosener {
 
 bool is_shared_expression(Bytes expression) { return is_shared(Node::root_of(expression)); }
 
+bool is_exception(Bytes attribute, Interval interval) {
+  if (interval.high == kLeastDivisor) return true;
+  if (!is_expression(attribute)) return false;
+  const Node root = Node::root_of(attribute);
+  return (root.opcode() == Opcode::ratio ? root.left() : root).opcode() >= Opcode::magnitude;
+}
+
 Loosening loosen(Bytes expression, Interval interval) {
   const Node root = Node::root_of(expression);
   interval.low = interval.low < -kMostBound ? -Interval::kInfinity : std::min(interval.low, kMostBound);

@@ -24,4 +24,7 @@ struct Loosening {
 /// Loosens the test that the expression's value is in `interval`. There are no bounds if nothing useful is known.
 Loosening loosen(Bytes expression, Interval interval);
 
+/// Whether a constraint on the attribute looks like one of those exceptions, and so is likely to pass no event.
+bool is_exception(Bytes attribute, Interval interval);
+
 }  // namespace weir

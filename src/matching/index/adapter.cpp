@@ -4,37 +4,37 @@ namespace weir::match {
 namespace {
 
 /// A smaller index is quick enough under any plan.
-constexpr std::size_t kFewestPlanned = 256;
+constexpr std::size_t kFewestPlanned = 64;
 /// A filter with more stays as it was stored, since moving it would take longer than a slice.
 constexpr std::size_t kMostRowsMoved = 512;
 constexpr std::int64_t kShortestSlice = 10'000, kLongestSlice = 200'000;
-constexpr Work kWorkToReadAFilter = 150, kWorkToMoveARow = 600;
+constexpr Work kWorkToMoveAFilter = 700, kWorkToMoveARow = 150;
 
 }  // namespace
 
 std::size_t Adapter::sampling_interval() const {
   if (records_.size() < kFewestPlanned || planner_) return 0;
-  return events_.size() < Sample::kEvents ? 7 : 4001;
+  return events_.size() < kSampledEvents ? 7 : 4001;
 }
 
 void Adapter::on_matched(std::vector<std::string>& sampled, std::size_t matched, Work work) {
   for (std::string& event : sampled) {
     if (planner_) break;
-    if (events_.size() < Sample::kEvents)
+    if (events_.size() < kSampledEvents)
       events_.push_back(std::move(event));
     else
-      events_[oldest_event_++ % Sample::kEvents] = std::move(event);
+      events_[oldest_event_++ % kSampledEvents] = std::move(event);
     ++new_events_;
   }
   sampled.clear();
   watch_for_shifts(matched, work);
-  spend(work);
+  spend(planner_ ? work : work * saving_);
 }
 
 // The sample is renewed only slowly. If events suddenly take twice the work, they are no longer like it.
 void Adapter::watch_for_shifts(std::size_t matched, Work work) {
   constexpr std::size_t kEventsWatched = 16'384;
-  if (is_adapting() || events_.size() < Sample::kEvents) {
+  if (is_adapting() || events_.size() < kSampledEvents) {
     watched_events_ = watched_work_ = usual_work_ = 0;
     return;
   }
@@ -52,7 +52,7 @@ void Adapter::watch_for_shifts(std::size_t matched, Work work) {
 void Adapter::on_added(std::size_t rows, bool is_unplanned) {
   ++added_;
   unplanned_ += is_unplanned;
-  spend(2 * (kWorkToReadAFilter + std::min<std::size_t>(rows, 16) * kWorkToMoveARow));
+  spend(2 * (kWorkToMoveAFilter + std::min<std::size_t>(rows, 16) * kWorkToMoveARow));
 }
 
 // A plan keeps names in the catalog, and the samples take memory.
@@ -70,13 +70,13 @@ bool Adapter::is_plan_due() const {
   const std::size_t size = records_.size();
   if (size < kFewestPlanned) return false;
   return size_at_planning_ == 0 || size >= 2 * size_at_planning_ + kGrowthBetweenPlans ||
-         added_ >= size + kChangesBetweenPlans || new_events_ >= Sample::kEvents ||
+         added_ >= size + kChangesBetweenPlans || new_events_ >= kSampledEvents ||
          unplanned_ >= kFewestPlanned + size / 64;
 }
 
 void Adapter::spend(Work credit) {
   if (!planner_ && is_plan_due()) {
-    const bool has_events = events_.size() == Sample::kEvents;
+    const bool has_events = events_.size() == kSampledEvents;
     planner_ =
         std::make_unique<Planner>(catalog_, kernels_, records_,
                                   std::span(events_).first(has_events ? events_.size() : 0), placer_.plan(), random_);
@@ -94,6 +94,7 @@ Work Adapter::plan() {
   const Work work = planner_->task().advance();
   if (!planner_->task().is_done()) return work;
   std::unique_ptr<Plan> plan = planner_->take_plan();
+  if (plan) saving_ = planner_->saving();
   planner_.reset();
   unplanned_ = 0;
   if (plan) {
@@ -104,24 +105,21 @@ Work Adapter::plan() {
 }
 
 Work Adapter::move_some() {
-  constexpr std::uint32_t kAtOnce = 8, kManyRows = 64;
-  for (std::uint32_t ahead = kAtOnce; ahead < std::min(2 * kAtOnce, unmoved_); ++ahead)
-    records_[unmoved_ - 1 - ahead].filter.prefetch();
+  constexpr std::uint32_t kAtOnce = 16, kManyRows = 128;
   boost::container::static_vector<std::uint32_t, kAtOnce> misplaced;
-  std::size_t read = 0, rows = 0;
-  for (; read < kAtOnce && rows < kManyRows && unmoved_ > 0; ++read) {
-    if (!records_.is_live(--unmoved_) || records_[unmoved_].leaves.all().size() > kMostRowsMoved ||
-        placer_.is_as_planned(unmoved_))
+  std::size_t rows = 0;
+  for (std::size_t read = 0; read < kAtOnce && rows < kManyRows && unmoved_ > 0; ++read) {
+    if (!records_.is_live(--unmoved_) || records_[unmoved_].rows.size() > kMostRowsMoved || placer_.is_as_planned(unmoved_))
       continue;
     misplaced.push_back(unmoved_);
-    rows += records_[unmoved_].leaves.all().size();
+    rows += records_[unmoved_].rows.size();
   }
   placer_.prefetch({misplaced.data(), misplaced.size()});
   for (const std::uint32_t handle : misplaced) {
-    placer_.replace(handle, records_[handle].filter);
-    rows += records_[handle].leaves.all().size();
+    placer_.replace(handle, std::move(records_[handle].filter));
+    rows += records_[handle].rows.size();
   }
-  return read * kWorkToReadAFilter + rows * kWorkToMoveARow / 2;
+  return 10 * kAtOnce + misplaced.size() * kWorkToMoveAFilter + rows * kWorkToMoveARow / 2;
 }
 
 }  // namespace weir::match

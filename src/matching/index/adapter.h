@@ -50,6 +50,7 @@ class Adapter {
 
   std::int64_t credit_ = 0;
   std::unique_ptr<Planner> planner_;
+  double saving_ = 1;  ///< Of the last plan. Matching pays for moving filters only as much as that will save it.
   std::uint32_t unmoved_ = 0;  ///< The handles below this may be stored by an earlier plan.
 };
 

@@ -1,65 +1,71 @@
 #pragma once
 
-#include <algorithm>
 #include <span>
+#include <vector>
 
-#include "matching/index/node.h"
+#include "matching/index/pool.h"
+#include "matching/index/row.h"
 
 namespace weir::match {
 
-/// The trees of one key, one for each layout. Most often there is just one, which is then stored inline. A bucket is
-/// trivially copyable so that hash tables can move it, and so its owner must call destroy().
-class Bucket {
+/// An array of rows in no order. A removed row leaves a hole for the next, so rows move only when the array shrinks.
+struct Page {
+  static constexpr std::size_t kMaxRows = 256;
+
+  Pool::Line line = 0;
+  std::uint16_t capacity = 0, size = 0;
+  std::uint16_t holes = 0, first_hole = 0;
+
+  Row* rows(const Pool& pool) const { return reinterpret_cast<Row*>(pool[line]); }
+  bool is_full() const { return size - holes == kMaxRows; }
+  /// Where add() will put a row.
+  std::size_t next_position() const { return holes > 0 ? first_hole : size; }
+  std::size_t add(Pool& pool, const Row& row);
+  /// Removes and returns a row that has the link. It is at `position` unless it has moved.
+  Row remove(Pool& pool, Link link, std::size_t position);
+
+ private:
+  void reallocate(Pool& pool, std::size_t room);
+};
+
+/// The rows of one key. Most have one page, which lies in the hash table itself.
+struct Bucket {
+  std::uint32_t key = 0;  ///< Zero in an unused slot of the hash table.
+  Page page;              ///< If there are several, this has no capacity, and its line says where Buckets keeps them.
+
+  bool has_several_pages() const { return page.capacity < page.size; }
+  bool empty() const { return page.size == 0; }
+};
+
+static_assert(sizeof(Bucket) == 16);
+
+/// Adds rows to the buckets of one table and removes them, in a time that does not depend on a bucket's size.
+class Buckets {
  public:
-  Bucket() = default;
-  explicit Bucket(Key key) : only_{.key = key} {}
+  explicit Buckets(Pool& pool) : pool_(pool) {}
 
-  Key key() const { return only_.key; }
-  bool empty() const { return !only_.root; }
-  bool has_several() const { return only_.layout == kSeveral; }
-  std::span<Tree> trees() { return has_several() ? several() : std::span(&only_, !empty()); }
-  std::span<const Tree> trees() const { return const_cast<Bucket*>(this)->trees(); }
+  /// Returns the row's position.
+  std::uint32_t add(Bucket& bucket, const Row& row);
+  Row remove(Bucket& bucket, Link link, std::uint32_t position);
+  /// Prefetches the row at that position, and the place for the next one.
+  void prefetch(const Bucket& bucket, std::uint32_t position) const;
 
-  /// If there is no such tree, makes one with no root, which the caller must give it at once.
-  Tree& tree(LayoutId layout) {
-    for (Tree& tree : trees())
-      if (tree.layout == layout) return tree;
-    if (empty()) {
-      only_.layout = layout;
-      return only_;
-    }
-    resize(trees().size() + 1);
-    return several().back() = {key(), 0, layout};
-  }
-
-  /// Forgets a tree that has lost its root.
-  void drop(Tree& tree) {
-    if (!has_several()) return;
-    tree = several().back();
-    resize(several().size() - 1);
-  }
-
-  void destroy() {
-    if (has_several()) delete[] several().data();
+  std::span<const Page> pages(const Bucket& bucket) const {
+    return bucket.has_several_pages() ? std::span(lists_[bucket.page.line].pages) : std::span(&bucket.page, 1);
   }
 
  private:
-  static constexpr LayoutId kSeveral = (1 << 27) - 1;
+  struct PageList {
+    std::vector<Page> pages;
+    std::vector<std::uint32_t> with_room;
+    std::size_t rows = 0;
+  };
 
-  /// With several trees, their span is stored in the bytes of the inline tree's box.
-  std::span<Tree> several() const { return std::bit_cast<std::span<Tree>>(only_.box); }
+  void begin_list(Bucket& bucket);
 
-  void resize(std::size_t count) {
-    Bucket old = *this;
-    if (count > 1)
-      only_ = {key(), ~NodeId{}, kSeveral, 0, std::bit_cast<decltype(Tree::box)>(std::span(new Tree[count], count))};
-    std::copy_n(old.trees().begin(), std::min(count, old.trees().size()), count > 1 ? several().data() : &only_);
-    old.destroy();
-  }
-
-  Tree only_;
+  Pool& pool_;
+  std::vector<PageList> lists_;
+  std::vector<std::uint32_t> unused_lists_;
 };
-
-static_assert(sizeof(Bucket) == 32);
 
 }  // namespace weir::match

@@ -2,141 +2,100 @@
 
 #include <algorithm>
 
+#include "matching/filter/expression.h"
+
 namespace weir::match {
 namespace {
 
-void name_table(Buffer& name, const Recipe& recipe) {
-  name.append_fixed<std::uint8_t>(recipe.keys.size());
-  for (const Feature feature : recipe.keys) name.append_fixed(feature.bits());
-  name.append_fixed<AttributeId>(recipe.needs.value_or(0));
-}
-
-void name_encoding(Buffer& name, const Field& field) {
-  name.append_fixed(field.feature.bits());
-  name.append_fixed(field.scale.origin);
-  name.append_fixed(field.scale.slope);
-  name.append_fixed<std::uint8_t>(field.scale.ramps.size());
-  for (const Scale::Ramp& ramp : field.scale.ramps) name.append_fixed(ramp);
-  name.append_fixed<std::uint8_t>(field.listed.size());
-  for (const Key key : field.listed) name.append_fixed(key);
+bool has_opcode_of_loosening(ExpressionNode node) {
+  if (node.has_name() || node.is_constant()) return false;
+  return node.opcode() >= Opcode::ratio || node.left().opcode() >= Opcode::ratio;
 }
 
 }  // namespace
 
-Layout& Catalog::acquire(const Recipe& recipe) {
-  // Bands come first, then thresholds, and then masks.
-  boost::container::static_vector<const Field*, kMaxColumns> fields;
-  for (const Field& field : recipe.fields) fields.push_back(&field);
-  std::ranges::sort(fields, {}, [](const Field* field) {
-    return std::tuple(field->feature.is_set, !(field->has_low && field->has_high), field->feature);
+// The names in an expression are kept too, so that their values are gathered.
+Attribute& Catalog::acquire(Bytes name) {
+  Attribute& attribute = attributes_.acquire(name);
+  if (attribute.uses > 1 || !is_expression(name)) return attribute;
+  attribute.is_expression = true;
+  attribute.is_from_loosening = has_opcode_of_loosening(ExpressionNode::root_of(name));
+  expressions_.insert(attribute.id);
+  for_each_name_in(ExpressionNode::root_of(name), [&](Bytes each) {
+    if (!is_expression(each)) acquire(each);
   });
+  return attribute;
+}
+
+void Catalog::forget(Attribute& attribute) {
+  const std::unique_ptr<Attribute> gone = attributes_.release(attribute);
+  if (!gone->is_expression) return;
+  expressions_.erase(gone->id);
+  for_each_name_in(ExpressionNode::root_of(gone->name), [&](Bytes each) {
+    if (!is_expression(each)) release(*attributes_.find(each));
+  });
+}
+
+Axis& Catalog::acquire(const Encoding& encoding) {
   name_.clear();
-  name_table(name_, recipe);
-  for (const Field* field : fields) {
-    name_encoding(name_, *field);
-    name_.append_fixed<std::uint8_t>(2 * field->has_low + field->has_high);
-  }
-  Layout& layout = layouts_.acquire(name_.view());
-  if (layout.uses > 1) return layout;
-
-  layout.signature = keyed_hash(name_.view());
-  layout.table = &acquire_table(recipe);
-  layout.table->layouts.push_back(&layout);
-  for (const Field* field : fields) add_columns(layout, *field);
-  Geometry& geometry = layout.geometry;
-  // A search tells used slots from unused ones by their words, so there must be at least one column.
-  if (geometry.columns == 0) geometry.bounds = geometry.columns = 1;
-  geometry.clear_extremes();
-  for (std::size_t c = 0; c < geometry.columns; ++c) layout.box[c] = geometry.unused(c);
-  return layout;
-}
-
-void Catalog::add_columns(Layout& layout, const Field& field) {
-  Geometry& geometry = layout.geometry;
-  const Axis& axis = acquire_axis(field);
-  layout.places.push_back({field.feature, &axis, geometry.columns, field.has_low, field.has_high});
-  if (field.feature.is_set) {
-    if (geometry.columns < kBoxColumns) layout.box_masks[geometry.columns] = kEveryBin;
-    layout.columns[geometry.columns++] = 2 * axis.id;
-    return;
-  }
-  if (field.has_low) layout.columns[geometry.columns++] = 2 * axis.id;
-  if (field.has_high) layout.columns[geometry.columns++] = 2 * axis.id + 1;
-  geometry.bounds = geometry.columns;
-  geometry.bands += field.has_low && field.has_high;
-}
-
-// The names in an indexed expression are kept too, so that their values are gathered.
-void Catalog::retain_indexed(AttributeId attribute) {
-  retain(attribute);
-  if (attributes_[attribute].is_expression && ++indexed_expressions_[attribute] == 1)
-    for_each_name_in(ExpressionNode::root_of(attributes_[attribute].name), [&](Bytes name) { acquire(name); });
-}
-
-void Catalog::release_indexed(AttributeId attribute) {
-  if (attributes_[attribute].is_expression && --indexed_expressions_[attribute] == 0) {
-    indexed_expressions_.erase(attribute);
-    for_each_name_in(ExpressionNode::root_of(attributes_[attribute].name),
-                     [&](Bytes name) { release(attributes_.find(name)->id); });
-  }
-  release(attribute);
-}
-
-void Catalog::release(Layout& layout) {
-  const std::unique_ptr<Layout> gone = layouts_.release(layout);
-  if (!gone) return;
-  for (const Layout::Place& place : gone->places) release_axis(place.axis->id);
-  std::erase(gone->table->layouts, gone.get());
-  release_table(*gone->table);
-}
-
-Axis& Catalog::acquire_axis(const Field& field) {
-  name_.clear();
-  name_encoding(name_, field);
-  Axis& axis = axes_.acquire(name_.view());
-  if (axis.uses > 1) return axis;
-  axis.feature = field.feature;
-  axis.scale = field.scale;
-  if (field.feature.is_set) axis.bins = std::make_unique<Bins>(field.listed);
-  retain_indexed(field.feature.attribute);
-  attributes_[field.feature.attribute].axes.push_back(&axis);
+  name_.append_fixed(encoding.feature.bits());
+  if (encoding.scale.is_fitted()) name_.append_fixed(encoding.scale);
+  for (const Key key : encoding.listed) name_.append_fixed(key);
+  Axis& axis = axes_.acquire(name_.view(), encoding);
+  if (axis.uses == 1) ++attributes_[axis.feature.attribute].uses;
   return axis;
 }
 
-void Catalog::release_axis(AxisId id) {
-  const std::unique_ptr<Axis> gone = axes_.release(axes_[id]);
-  if (!gone) return;
-  std::erase(attributes_[gone->feature.attribute].axes, gone.get());
-  release_indexed(gone->feature.attribute);
-}
+void Catalog::forget(Axis& axis) { release(attributes_[axes_.release(axis)->feature.attribute]); }
 
-Table& Catalog::acquire_table(const Recipe& recipe) {
+Table& Catalog::acquire(Cuts cuts, Conditions term) {
+  std::ranges::sort(cuts, {}, [](const Cut& cut) {
+    return std::tuple(cut.feature.facet == Facet::infix, cut.kind, cut.feature.bits());
+  });
   name_.clear();
-  name_table(name_, recipe);
+  for (const Cut& cut : cuts) {
+    name_.append_fixed(cut.find_in(term)->axis->id);
+    name_.append_fixed(cut.level);
+    name_.append_fixed(cut.kind);
+    if (cut.kind == Cut::Kind::gate) name_.append_fixed(cut.gate);
+  }
   Table& table = tables_.acquire(name_.view(), pool_);
   if (table.uses > 1) return table;
-  table.keys = recipe.keys;
-  table.needs = recipe.keys.empty() ? recipe.needs : recipe.keys.front().attribute;
-  for (const Feature feature : table.keys) retain_indexed(feature.attribute);
-  if (table.needs) {
-    retain_indexed(*table.needs);
-    attributes_[*table.needs].tables.push_back(&table);
-  } else {
-    everywhere_ = &table;
-  }
+  table.cuts = cuts;
+  for (const Cut& cut : cuts) ++table.axes.emplace_back(cut.find_in(term)->axis)->uses;
+  if (cuts.empty())
+    uncut_ = &table;
+  else
+    attributes_[cuts.front().feature.attribute].tables.push_back(&table);
   return table;
 }
 
-void Catalog::release_table(Table& table) {
+void Catalog::forget(Table& table) {
   const std::unique_ptr<Table> gone = tables_.release(table);
-  if (!gone) return;
-  for (const Feature feature : gone->keys) release_indexed(feature.attribute);
-  if (gone->needs) {
-    std::erase(attributes_[*gone->needs].tables, gone.get());
-    release_indexed(*gone->needs);
-  } else {
-    everywhere_ = nullptr;
+  if (gone->cuts.empty())
+    uncut_ = nullptr;
+  else
+    std::erase(attributes_[gone->cuts.front().feature.attribute].tables, gone.get());
+  for (Axis* axis : gone->axes) release(*axis);
+}
+
+std::size_t Catalog::acquire_column(Table& table, Axis& axis, std::uint8_t level) {
+  std::vector<Column>& columns = table.columns;
+  auto found = std::ranges::find_if(columns, [&](const Column& each) { return each.axis == &axis && each.level == level; });
+  if (found == columns.end()) {
+    found = std::ranges::find(columns.begin() + 1, columns.end(), nullptr, &Column::axis);
+    if (found == columns.end() && columns.size() == sizeof(Signature)) return 0;
+    if (found == columns.end()) found = columns.emplace(found);
+    *found = {&axis, level};
+    ++axis.uses;
   }
+  ++found->uses;
+  return found - columns.begin();
+}
+
+void Catalog::free_column(Table& table, std::size_t column) {
+  release(*std::exchange(table.columns[column].axis, nullptr));
+  while (table.columns.size() > 1 && !table.columns.back().axis) table.columns.pop_back();
 }
 
 }  // namespace weir::match

@@ -1,133 +1,110 @@
 #pragma once
 
-#include <map>
+#include <set>
 #include <vector>
 
-#include "matching/filter/expression.h"
-#include "matching/index/bins.h"
-#include "matching/index/geometry.h"
+#include "matching/index/axis.h"
+#include "matching/index/cut.h"
 #include "matching/index/key_table.h"
-#include "matching/index/recipe.h"
 #include "matching/index/registry.h"
 
 namespace weir::match {
 
-using AxisId = std::uint32_t;
-struct Layout;
+using TableId = std::uint32_t;
 
-/// A way of turning an event into words: one for a mask, or one each for a lower and an upper bound.
-struct Axis : Registered {
-  Feature feature;
-  Scale scale;                 ///< For bounds.
-  std::unique_ptr<Bins> bins;  ///< For a mask.
+/// What one byte of a table's signatures holds.
+struct Column {
+  Axis* axis = nullptr;    ///< Null if the column is free.
+  std::uint8_t level = 0;  ///< If not zero, the byte is where in its cell of this level the event lies.
+  std::uint32_t uses = 0;
 };
 
-/// Twice the number of an axis, plus one for an upper bound. Column zero makes every event absent.
-using ColumnId = std::uint32_t;
-
-/// The trees of all the layouts that have the same key features, by key. If there are no such features, the key is
-/// zero.
+/// The rows of all the terms that have the same cuts. Each row counts as a use.
 struct Table : Registered {
-  explicit Table(Pool& pool) : buckets(pool) {}
+  explicit Table(Pool& pool) : keys(pool), buckets(pool) {}
 
-  decltype(Recipe::keys) keys;
-  std::optional<AttributeId> needs;
-  KeyTable buckets;
-  std::vector<const Layout*> layouts;
+  KeyTable keys;
+  Buckets buckets;
+  std::size_t rows = 0;
+  Cuts cuts;  ///< Gates come first, and an infix last.
+  boost::container::static_vector<Axis*, kMaxCuts> axes;  ///< Of the cuts.
+  std::vector<Column> columns = std::vector<Column>(1);   ///< Column zero is for tests that pass everything.
 };
 
-/// A name that is in use, and what must be done for an event that has it.
+/// A name or an expression that is in use.
 struct Attribute : Registered {
-  std::vector<const Axis*> axes;
-  std::vector<const Table*> tables;
+  std::vector<const Table*> tables;  ///< Those whose first cut is on it. Events that lack it skip them.
   bool is_expression = false;
+  bool is_from_loosening = false;  ///< No selector can have this expression.
 };
 
-/// A Recipe that is in use. Each of its trees counts as a use.
-struct Layout : Registered {
-  std::array<ColumnId, kMaxColumns> columns{};
-  /// All bits are set for the columns of a tree's box that hold masks.
-  alignas(16) std::array<Word, kBoxColumns> box_masks{};
-  Geometry geometry;
-  Row box{};  ///< Covers every row that the layout ever held.
-  Table* table = nullptr;
-  std::uint64_t signature = 0;  ///< A hash of the recipe.
-
-  /// The recipe's fields in the order of the columns.
-  struct Place {
-    Feature feature;
-    const Axis* axis;
-    std::uint8_t column;
-    bool has_low, has_high;
-  };
-  boost::container::static_vector<Place, kMaxColumns> places;
-};
-
-/// Joins the keys of a table's features, one at a time. Different keys may give the same result, though very rarely and
-/// not at anybody's choice, so rows under joined keys are always checked.
-inline Key join_keys(Key earlier, Key key) { return keyed_hash(earlier, key) >> 1; }
-
-/// Owns the attributes, axes, tables and layouts of one Index. Names come from clients, so each is forgotten with its
-/// last use, or memory would grow without limit.
+/// Owns the attributes, axes and tables of one Index. Names come from clients, so each is forgotten with its last use,
+/// or memory would grow without limit.
 class Catalog {
  public:
   explicit Catalog(Pool& pool) : pool_(pool) {}
 
-  AttributeId acquire(Bytes name) {
-    Attribute& attribute = attributes_.acquire(name);
-    attribute.is_expression = is_expression(name);
-    return attribute.id;
-  }
-  void retain(AttributeId attribute) { ++attributes_[attribute].uses; }
-  void release(AttributeId attribute) { attributes_.release(attributes_[attribute]); }
+  Attribute& acquire(Bytes name);
+  Axis& acquire(const Encoding& encoding);
+  /// The term must have a condition for each cut, which supplies the axis.
+  Table& acquire(Cuts cuts, Conditions term);
 
-  Layout& acquire(const Recipe& recipe);
-  void release(Layout& layout);
+  /// Gives up one use of an attribute, an axis or a table.
+  void release(auto& item) {
+    if (item.uses > 1)
+      --item.uses;
+    else
+      forget(item);
+  }
+
+  /// Adds a use to a column. Returns zero if the table has no room for another.
+  static std::size_t acquire_column(Table& table, Axis& axis, std::uint8_t level);
+  void release_column(Table& table, std::size_t column) {
+    if (--table.columns[column].uses == 0 && column > 0) free_column(table, column);
+  }
 
   const Registry<Attribute>& attributes() const { return attributes_; }
   const Registry<Axis>& axes() const { return axes_; }
-  Layout& layout(LayoutId id) const { return layouts_[id]; }
-  /// The expressions that axes and tables use, each with how many do. They are computed for every event.
-  const std::map<AttributeId, std::size_t>& indexed_expressions() const { return indexed_expressions_; }
-  /// The table of the rows that need no attribute to be present, if there are any.
-  const Table* everywhere() const { return everywhere_; }
+  const Registry<Table>& tables() const { return tables_; }
+  /// These are computed for every event.
+  const std::set<AttributeId>& expressions() const { return expressions_; }
+  /// The table that has no cuts, if there is one.
+  const Table* uncut() const { return uncut_; }
 
  private:
-  void retain_indexed(AttributeId attribute);
-  void release_indexed(AttributeId attribute);
-  void add_columns(Layout& layout, const Field& field);
-  Axis& acquire_axis(const Field& field);
-  void release_axis(AxisId id);
-  Table& acquire_table(const Recipe& recipe);
-  void release_table(Table& table);
+  void forget(Attribute& attribute);
+  void forget(Axis& axis);
+  void forget(Table& table);
+  void free_column(Table& table, std::size_t column);
 
   Pool& pool_;
   Registry<Attribute> attributes_;
   Registry<Axis> axes_;
   Registry<Table> tables_;
-  Registry<Layout> layouts_;
-  const Table* everywhere_ = nullptr;
-  std::map<AttributeId, std::size_t> indexed_expressions_;
+  const Table* uncut_ = nullptr;
+  std::set<AttributeId> expressions_;
   Buffer name_;
 };
 
-/// Keeps attributes in a Catalog, so that their numbers stay valid while it lives.
-class AttributeHolder {
+/// Keeps attributes, axes or tables in a Catalog while it lives.
+template <class Item>
+class Holder {
  public:
-  explicit AttributeHolder(Catalog& catalog) : catalog_(catalog) {}
-  AttributeHolder(const AttributeHolder&) = delete;
-  ~AttributeHolder() { clear(); }
+  explicit Holder(Catalog& catalog) : catalog_(catalog) {}
+  Holder(const Holder&) = delete;
+  ~Holder() { clear(); }
 
-  AttributeId acquire(Bytes name) { return held_.emplace_back(catalog_.acquire(name)); }
-  void retain(AttributeId attribute) { catalog_.retain(held_.emplace_back(attribute)); }
+  Item& acquire(const auto&... arguments) { return *held_.emplace_back(&catalog_.acquire(arguments...)); }
+  void retain(Item& item) { ++held_.emplace_back(&item)->uses; }
   void clear() {
-    for (const AttributeId attribute : held_) catalog_.release(attribute);
+    for (Item* item : held_) catalog_.release(*item);
     held_.clear();
   }
+  std::span<Item* const> all() const { return held_; }
 
  private:
   Catalog& catalog_;
-  std::vector<AttributeId> held_;
+  std::vector<Item*> held_;
 };
 
 }  // namespace weir::match

@@ -5,13 +5,20 @@
 
 #include "base/buffer.h"
 #include "matching/filter/term.h"
+#include "matching/index/row.h"
+#include "matching/index/scale.h"
 
 namespace weir::match {
+
+class Axis;
 
 /// Stands for a name in one Index. See Catalog.
 using AttributeId = std::uint32_t;
 
-/// What a condition tests, without its values. Terms that have the same features are stored alike.
+/// What an event has on a feature where it has no value. As a number it is NaN.
+inline constexpr Key kAbsentKey = ~Key{0};
+
+/// What a condition tests, without its values.
 struct Feature {
   AttributeId attribute = 0;
   Facet facet = Facet::number;
@@ -21,38 +28,32 @@ struct Feature {
   std::uint64_t bits() const { return std::bit_cast<std::uint64_t>(*this); }
   bool operator==(Feature other) const { return bits() == other.bits(); }
   auto operator<=>(Feature other) const { return bits() <=> other.bits(); }
-
-  /// A string has many infixes, and a column has room for one value.
-  bool can_be_column() const { return facet != Facet::infix; }
 };
 
 /// One test of a term: a Constraint, or a NOT IN from the filter's remainder. It points into what it was read from.
 struct Condition {
   Feature feature;
-  bool is_negated = false;  ///< The event must have a value, and it must be none of the keys.
   Bytes keys;
   Interval interval;
+  bool is_negated = false;  ///< The event must have a value, and it must be none of the keys.
+  bool is_implied = false;  ///< The filter's remainder tests this more exactly, so a check need not.
+
+  // These are set by Axis::locate().
+  Test test;
+  float share = 1;  ///< Of all events, about how many pass the test.
+  Axis* axis = nullptr;
+  Place first = 0, last = 0;  ///< Of the interval.
 
   std::size_t size() const { return keys.size() / sizeof(Key); }
   Key key(std::size_t index) const { return load<Key>(keys.data() + index * sizeof(Key)); }
   bool has_low() const { return interval.low != Interval{}.low; }
   bool has_high() const { return interval.high != Interval{}.high; }
-
-  /// Stands for the feature, and which bounds the condition has.
-  std::uint64_t kind() const { return feature.bits() | std::uint64_t{2u * has_low() + has_high()} << 56; }
-
+  bool is_band() const { return has_low() && has_high(); }
   /// Whether a hash table can find the events that pass it. It never holds events that lack the attribute.
   bool can_be_key() const { return feature.is_set && !is_negated && feature.facet != Facet::presence; }
-  /// Whether only an event that has the attribute can pass it.
-  bool needs_attribute() const { return feature.facet != Facet::presence || key(0) != 0; }
 };
 
-using Conditions = std::span<const Condition>;
-
-inline const Condition* key_condition(Conditions term, Feature feature) {
-  for (const Condition& condition : term)
-    if (condition.feature == feature && condition.can_be_key()) return &condition;
-  return nullptr;
-}
+/// A term. The terms of a filter share the conditions that they have in common.
+using Conditions = std::span<const Condition* const>;
 
 }  // namespace weir::match

@@ -35,18 +35,15 @@ void EventReader::read(std::span<const Bytes> events) {
     else
       read_run(first, end);
   }
-  for (const auto& [expression, uses] : catalog_.indexed_expressions()) compute(catalog_.attributes()[expression]);
+  for (const AttributeId expression : catalog_.expressions()) compute(catalog_.attributes()[expression]);
   std::ranges::sort(sources_);
   for (const Source source : sources_)
     if (source / 4 > 0 && (attributes_.empty() || attributes_.back() != source / 4)) attributes_.push_back(source / 4);
-  for (const AttributeId attribute : attributes_)
-    for (const Axis* axis : catalog_.attributes()[attribute].axes) encode(*axis);
 }
 
 void EventReader::clear() {
   for (const Source source : sources_) values_[source] = &absent_values_;
-  for (const Axis* axis : axes_)
-    words_[2 * axis->id] = words_[2 * axis->id + 1] = (axis->bins ? absent_masks_ : absent_bounds_).data();
+  for (const std::uint32_t axis : axes_) axis_values_[axis] = nullptr;
   sources_.clear();
   axes_.clear();
   attributes_.clear();
@@ -56,8 +53,6 @@ void EventReader::follow_catalog() {
   if (attributes_version_ == 0) {
     absent_values_.keys.fill(kAbsentKey);
     absent_values_.places.fill(kNoValuePlace);
-    absent_bounds_.fill(kAbsentWord);
-    absent_masks_.fill(Bins::kAbsent);
   }
   if (const auto& attributes = catalog_.attributes(); attributes_version_ != attributes.version()) {
     attributes_version_ = attributes.version();
@@ -65,12 +60,7 @@ void EventReader::follow_catalog() {
     known_names_.assign(kNameSlots, {});
     known_count_ = 0;
   }
-  if (const auto& axes = catalog_.axes(); axes_version_ != axes.version()) {
-    axes_version_ = axes.version();
-    words_.resize(2 * axes.limit());
-    for (AxisId id = 0; id < axes.limit(); ++id)
-      words_[2 * id] = words_[2 * id + 1] = (axes.has(id) && axes[id].bins ? absent_masks_ : absent_bounds_).data();
-  }
+  axis_values_.resize(catalog_.axes().limit());
 }
 
 EventReader::Source EventReader::look_up(Bytes name, Type type) const {
@@ -159,9 +149,9 @@ EventReader::Values& EventReader::lend_values(Source source) {
 void EventReader::compute(const Attribute& expression) {
   std::array<double, kGroupSize> results;
   const auto places_of = [this](Bytes name) {
-    const Attribute& named = *catalog_.attributes().find(name);
+    const Attribute* named = is_expression(name) ? nullptr : catalog_.attributes().find(name);
     const auto places = [&](Facet facet) {
-      return (named.is_expression ? absent_values_ : values_for(named.id, facet)).places.data();
+      return (named ? values_for(named->id, facet) : absent_values_).places.data();
     };
     return ValuePlaces{places(Facet::number), places(Facet::text), places(Facet::boolean)};
   };
@@ -171,24 +161,56 @@ void EventReader::compute(const Attribute& expression) {
     values.keys[event] = std::isnan(results[event]) ? kAbsentKey : number_key(results[event]);
 }
 
-void EventReader::encode(const Axis& axis) {
-  if (spare_words_.size() == axes_.size()) spare_words_.push_back(std::make_unique<std::array<Words, 2>>());
-  Word *words = spare_words_[axes_.size()]->front().data(), *upper = spare_words_[axes_.size()]->back().data();
-  axes_.push_back(&axis);
-  words_[2 * axis.id] = words;
-  words_[2 * axis.id + 1] = upper;
-  if (!axis.bins && axis.feature.facet == Facet::number)
-    return kernels_.encode_bounds(values_for(axis.feature.attribute, Facet::number).keys.data(), count_, axis.scale,
-                                  words, upper);
-  with_key_function(axis.feature, [&](auto key_of) {
-    if (const Bins* bins = axis.bins.get()) {
-      for (std::size_t event = 0; event < count_; ++event) words[event] = Word{1} << bins->bin_of(key_of(event));
-      return;
-    }
-    alignas(64) std::array<Key, kGroupSize> numbers{};
-    for (std::size_t event = 0; event < count_; ++event) numbers[event] = key_of(event);
-    kernels_.encode_bounds(numbers.data(), count_, axis.scale, words, upper);
-  });
+EventReader::AxisValues& EventReader::on(const Axis& axis) {
+  if (axis_values_[axis.id]) return *axis_values_[axis.id];
+  if (spare_axis_values_.size() == axes_.size()) spare_axis_values_.push_back(std::make_unique<AxisValues>());
+  AxisValues& values = *spare_axis_values_[axes_.size()];
+  axis_values_[axis.id] = &values;
+  axes_.push_back(axis.id);
+
+  const Feature feature = axis.feature;
+  const Key* cells = keys(source(feature.attribute, feature.facet));
+  values.is_encoded = false;
+  values.keys = cells;
+  const auto derive = [&](auto key_of) {
+    for (std::size_t event = 0; event < count_; ++event) values.own_keys[event] = key_of(event);
+    values.keys = values.own_keys.data();
+  };
+  if (feature.facet == Facet::text) {
+    derive([&](std::size_t event) {
+      const bool is_long = cells[event] >> event_format::kTopByte == event_format::kLongString;
+      return is_long ? text_key(text(feature.attribute, event)) : cells[event];
+    });
+  } else if (feature.facet == Facet::presence) {
+    derive([&](std::size_t event) { return has(feature.attribute, event); });
+  } else if (feature.facet == Facet::order) {
+    derive([&](std::size_t event) {
+      if (cells[event] == kAbsentKey) return kAbsentKey;
+      return number_key(text_order(text(feature.attribute, event), feature.length));
+    });
+  } else if (feature.facet == Facet::prefix || feature.facet == Facet::suffix) {
+    derive([&](std::size_t event) {
+      const Bytes whole = text(feature.attribute, event);
+      if (whole.size() < feature.length) return kAbsentKey;
+      return text_key({whole.data() + (feature.facet == Facet::suffix ? whole.size() - feature.length : 0), feature.length});
+    });
+  }
+  return values;
+}
+
+EventReader::AxisValues& EventReader::encoded_on(const Axis& axis) {
+  AxisValues& values = on(axis);
+  if (std::exchange(values.is_encoded, true)) return values;
+  const std::span keys(values.keys, count_);
+  if (axis.feature.is_set) {
+    for (std::size_t event = 0; event < keys.size(); ++event) values.bytes[event] = axis.byte_of_key(keys[event]);
+    return values;
+  }
+  for (std::size_t event = 0; event < keys.size(); ++event) {
+    const Place place = values.places[event] = axis.scale(number_of(keys[event]));
+    values.bytes[event] = Axis::byte_of_place(place) * (keys[event] != kAbsentKey);
+  }
+  return values;
 }
 
 }  // namespace weir::match

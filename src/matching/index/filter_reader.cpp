@@ -2,28 +2,32 @@
 
 #include <algorithm>
 
+#include "base/same_bytes.h"
+#include "matching/filter/expression.h"
 #include "matching/filter/program.h"
 
 namespace weir::match {
 namespace {
 
 constexpr std::size_t kMaxNegations = 8, kMaxNegatedKeys = 16;
+/// After this many of a term's conditions only sets are read, and after twice as many nothing is.
+constexpr std::size_t kManyConditions = 24;
+constexpr std::size_t kMostConditionsCompared = 64;
 
 /// A key that stands for several values cannot be used to rule an event out.
 bool is_simple_negation(const Step& step) {
-  if (step.op != Op::member || !step.negated) return false;
   const Members members(step);
-  if (members.size() > kMaxNegatedKeys) return false;
+  if (members.size() > kMaxNegatedKeys || is_expression(step.attribute)) return false;
   for (std::size_t i = 0; i < members.size(); ++i)
     if (!members[i].has_own_key()) return false;
   return true;
 }
 
-/// Whether the condition asks only for a value of the type that the negation needs anyway.
-bool is_implied_by(const Condition& negation, const Condition& condition) {
-  return !condition.feature.is_set && condition.interval == Interval{} &&
-         condition.feature.attribute == negation.feature.attribute &&
-         negation.feature.facet == (condition.feature.facet == Facet::order ? Facet::text : Facet::number);
+/// Whether it can only have come from a test that the compiler also kept in the remainder.
+bool is_inexact(const Condition& condition, const Attribute& attribute) {
+  const Facet facet = condition.feature.facet;
+  if (attribute.is_from_loosening || facet == Facet::order) return true;
+  return (facet == Facet::text || facet >= Facet::prefix) && !text_of(condition.key(condition.size() - 1));
 }
 
 }  // namespace
@@ -31,9 +35,13 @@ bool is_implied_by(const Condition& negation, const Condition& condition) {
 void FilterReader::clear() {
   attributes_.clear();
   conditions_.clear();
-  negations_.clear();
+  encoded_.clear();
+  indexes_.clear();
   ends_.clear();
+  members_.clear();
+  negations_ = 0;
   is_complete_ = true;
+  has_inexact_terms_ = false;
 }
 
 void FilterReader::read(const Filter& filter) {
@@ -41,41 +49,62 @@ void FilterReader::read(const Filter& filter) {
   whole_remainder_ = filter.remainder();
   if (!whole_remainder_.empty()) take_negations(whole_remainder_);
   for (Reader in(filter.encoded_terms()); !in.empty();) read_term(in);
+  for (const std::size_t index : indexes_) members_.push_back(&conditions_[index]);
 }
 
+// A remainder of nothing but negations may be a summary's, and then says nothing about the terms.
 void FilterReader::take_negations(Bytes remainder) {
   shorter_remainder_.clear();
   char* keys = negated_keys_.room(kMaxNegations * kMaxNegatedKeys * sizeof(Key));
   while (!remainder.empty()) {
     const Bytes from = remainder;
     const Step step = Step::take(remainder);
-    if (negations_.size() == kMaxNegations || !is_simple_negation(step)) {
+    const bool is_negation = step.op == Op::member && step.negated;
+    has_inexact_terms_ |= !is_negation;
+    if (!is_negation || negations_ == kMaxNegations || !is_simple_negation(step)) {
       shorter_remainder_.append(from.substr(0, from.size() - remainder.size()));
       continue;
     }
     const Members members(step);
     const Bytes written(keys, members.size() * sizeof(Key));
     for (std::size_t i = 0; i < members.size(); ++i, keys += sizeof(Key)) store(keys, members[i].key());
-    negations_.push_back({{attributes_.acquire(step.attribute), step.type, 0, true}, true, written});
+    conditions_.push_back(
+        {.feature = {attributes_.acquire(step.attribute).id, step.type, 0, true}, .keys = written, .is_negated = true});
+    encoded_.emplace_back();
+    ++negations_;
   }
 }
 
 void FilterReader::read_term(Reader& in) {
-  constraints_.clear();
-  for (std::uint64_t left = in.varint(); left > 0; --left) constraints_.push_back(ConstraintView::read(in));
-  if (const std::size_t room = kMaxConditions - negations_.size(); constraints_.size() > room) {
-    std::stable_partition(constraints_.begin(), constraints_.end(),
-                          [](const ConstraintView& each) { return !each.keys.empty(); });
-    constraints_.resize(room);
-    is_complete_ = false;
+  const std::size_t first = indexes_.size();
+  for (std::uint64_t left = in.varint(); left > 0; --left) {
+    const Bytes from = in.rest();
+    const ConstraintView constraint = ConstraintView::read(in);
+    if (indexes_.size() - first < (constraint.keys.empty() ? 1 : 2) * kManyConditions)
+      indexes_.push_back(find_or_add(constraint, from.substr(0, from.size() - in.rest().size())));
+    else
+      is_complete_ = false;
   }
-  for (const auto& [name, facet, length, keys, interval] : constraints_) {
-    const Condition condition{{attributes_.acquire(name), facet, length, !keys.empty()}, false, keys, interval};
-    if (std::ranges::none_of(negations_, [&](const Condition& negation) { return is_implied_by(negation, condition); }))
-      conditions_.push_back(condition);
-  }
-  conditions_.insert(conditions_.end(), negations_.begin(), negations_.end());
-  ends_.push_back(conditions_.size());
+  for (std::size_t negation = 0; negation < negations_; ++negation) indexes_.push_back(negation);
+  ends_.push_back(indexes_.size());
+}
+
+std::size_t FilterReader::find_or_add(const ConstraintView& constraint, Bytes encoded) {
+  for (std::size_t index = 0; !ends_.empty() && index < std::min(encoded_.size(), kMostConditionsCompared); ++index)
+    if (same_bytes(encoded_[index], encoded)) return index;
+  const auto& [name, facet, length, keys, interval] = constraint;
+  const Attribute& attribute = attributes_.acquire(name);
+  Condition& added = conditions_.emplace_back();
+  added.feature = {attribute.id, facet, length, !keys.empty()};
+  added.keys = keys;
+  added.interval = interval;
+  added.is_implied = has_inexact_terms_ && is_inexact(added, attribute);
+  // A term asks for a value of the type that a negation needs anyway.
+  for (const Condition& negation : std::span(conditions_).first(negations_))
+    added.is_implied |= keys.empty() && interval == Interval{} && negation.feature.attribute == attribute.id &&
+                        negation.feature.facet == (facet == Facet::order ? Facet::text : Facet::number);
+  encoded_.push_back(encoded);
+  return conditions_.size() - 1;
 }
 
 }  // namespace weir::match

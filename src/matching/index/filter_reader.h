@@ -8,38 +8,42 @@
 
 namespace weir::match {
 
-/// Reads a Filter as the index sees it: terms that are lists of conditions, and a remainder. What it returns is valid
-/// until the next read() or clear(), while the filter lives.
+/// Reads a Filter as the index sees it: conditions, terms that are lists of them, and a remainder. What it returns is
+/// valid until the next read() or clear(), while the filter lives.
 class FilterReader {
  public:
-  /// Any more of a term's conditions are left out.
-  static constexpr std::size_t kMaxConditions = 32;
-
   explicit FilterReader(Catalog& catalog) : attributes_(catalog) {}
 
   void read(const Filter& filter);
   void clear();
 
+  std::span<Condition> conditions() { return conditions_; }
+  std::span<const Condition> conditions() const { return conditions_; }
   std::size_t terms() const { return ends_.size(); }
   Conditions term(std::size_t index) const {
-    return {conditions_.data() + (index ? ends_[index - 1] : 0), conditions_.data() + ends_[index]};
+    return {members_.data() + (index ? ends_[index - 1] : 0), members_.data() + ends_[index]};
   }
   /// The steps of the filter's remainder that did not become conditions.
-  Bytes remainder() const { return negations_.empty() ? whole_remainder_ : shorter_remainder_.view(); }
-  /// False if conditions were left out.
+  Bytes remainder() const { return negations_ == 0 ? whole_remainder_ : shorter_remainder_.view(); }
+  /// False if a term had so many conditions that some were left out.
   bool is_complete() const { return is_complete_; }
 
  private:
   void take_negations(Bytes remainder);
   void read_term(Reader& in);
+  std::size_t find_or_add(const ConstraintView& constraint, Bytes encoded);
 
-  AttributeHolder attributes_;
-  std::vector<Condition> conditions_, negations_;
-  std::vector<std::size_t> ends_;
-  std::vector<ConstraintView> constraints_;
+  Holder<Attribute> attributes_;
+  std::vector<Condition> conditions_;  ///< The negations come first.
+  std::vector<Bytes> encoded_;         ///< By condition.
+  std::size_t negations_ = 0;
+  // The terms, one after another.
+  std::vector<std::size_t> indexes_, ends_;
+  std::vector<const Condition*> members_;
+
   Bytes whole_remainder_;
   Buffer shorter_remainder_, negated_keys_;
-  bool is_complete_ = true;
+  bool is_complete_ = true, has_inexact_terms_ = false;
 };
 
 }  // namespace weir::match

@@ -37,12 +37,7 @@ struct Index::Parts {
   void store(Handle handle, auto place) {
     const std::size_t unplanned = placer.plan().unplanned();
     place();
-    adapter.on_added(records[handle].leaves.all().size(), placer.plan().unplanned() > unplanned);
-  }
-
-  void remove(Handle handle, SparseLeaf sparse) {
-    placer.remove(handle, sparse);
-    adapter.on_removed();
+    adapter.on_added(records[handle].rows.size(), placer.plan().unplanned() > unplanned);
   }
 
   static inline std::atomic<std::uint64_t> last_serial = 0;
@@ -52,7 +47,7 @@ struct Index::Parts {
   Pool pool;
   Records records{pool};
   Catalog catalog{pool};
-  Placer placer{pool, catalog, records, kernels};
+  Placer placer{pool, catalog, records};
   Adapter adapter{catalog, records, placer, kernels};
 
   // For matching one event at a time.
@@ -73,11 +68,11 @@ Index::Index(Index&&) noexcept = default;
 Index& Index::operator=(Index&&) noexcept = default;
 Index::~Index() = default;
 
-Index::Handle Index::add(const Filter& filter, std::uint32_t tag) { return add_beside(Placer::kNoHandle, filter, tag); }
+Index::Handle Index::add_beside(Handle, const Filter& filter, std::uint32_t tag) { return add(filter, tag); }
 Index::Handle Index::add(const Term& term, std::uint32_t tag) { return add(Filter::of(term), tag); }
-Index::Handle Index::add_beside(Handle like, const Filter& filter, std::uint32_t tag) {
+Index::Handle Index::add(const Filter& filter, std::uint32_t tag) {
   const Handle handle = parts_->records.acquire(tag);
-  parts_->store(handle, [&] { parts_->placer.place(handle, filter, like); });
+  parts_->store(handle, [&] { parts_->placer.place(handle, filter); });
   return handle;
 }
 
@@ -88,8 +83,11 @@ void Index::replace(Handle handle, const Term& term) { replace(handle, Filter::o
 
 void Index::prefetch(std::span<const Handle> handles) { parts_->placer.prefetch(handles); }
 
-void Index::remove(Handle handle) { parts_->remove(handle, SparseLeaf::dissolve); }
-void Index::remove_one_of_many(Handle handle) { parts_->remove(handle, SparseLeaf::keep); }
+void Index::remove(Handle handle) {
+  parts_->placer.remove(handle);
+  parts_->adapter.on_removed();
+}
+void Index::remove_one_of_many(Handle handle) { remove(handle); }
 
 void Index::match(Bytes event, std::vector<std::uint32_t>& tags) {
   match({&event, 1}, parts_->matches, parts_->scratch);
@@ -111,7 +109,7 @@ void Index::absorb(Scratch& scratch) {
   Scratch::State* state = scratch.state_.get();
   if (!state || state->index_serial != parts_->serial) return;
   const auto work_of = [](const MatchCounts& counts) {
-    return kWorkOfAVisit * (4 * counts.events + counts.lookups + counts.visits + counts.checks);
+    return kWorkOfAVisit * (8 * counts.events + 2 * counts.lookups + counts.visits + 2 * counts.checks);
   };
   const MatchCounts now = state->lookup.counts(), before = std::exchange(state->absorbed, now);
   parts_->adapter.on_matched(state->events, now.events - before.events, work_of(now) - work_of(before));

@@ -471,7 +471,7 @@ TEST(IndexPlan, LearnsFromEventsWhichKeyIsSelective) {
     return fmt::format("a IN (0, {}) AND b IN ({}, {})", load.any(1e6), load.any(9000), load.any(9000));
   });
   EXPECT_LT(load.settle([&] { return Event().set("a", 0).set("b", load.any(9000)); }), 6);
-  EXPECT_THAT(load.index.describe_plan(), testing::HasSubstr("keys: b"));
+  EXPECT_THAT(load.index.describe_plan(), testing::HasSubstr("rows by b"));
 }
 
 TEST(IndexPlan, ChangesItsKeyWhenTheEventsShift) {

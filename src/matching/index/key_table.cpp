@@ -5,60 +5,57 @@
 namespace weir::match {
 namespace {
 
-constexpr std::size_t kMinSlots = 4, kMaxSlots = 512;
-
 std::size_t segment_lines(std::size_t slots) { return 1 + Pool::lines_for(slots * (sizeof(Bucket) + 1)); }
 
 }  // namespace
 
-KeyTable::KeyTable(Pool& pool) : pool_(pool), mask_(kMinSlots - 1) { directory_.push_back(make_segment(0)); }
+KeyTable::KeyTable(Pool& pool) : pool_(pool) { segments_.push_back(make_segment(0)); }
 
 // A segment of depth d is listed at every place that ends in its d bits, the first of which is below 2^d.
 KeyTable::~KeyTable() {
-  for (std::size_t place = directory_.size(); place-- > 0;) {
-    Segment* segment = directory_[place];
-    if (place >> segment->depth) continue;
-    for (Bucket& bucket : std::span(segment->slots(), mask_ + 1)) bucket.destroy();
-    pool_.free_unpooled(segment, segment_lines(mask_ + 1));
-  }
+  for (std::size_t place = segments_.size(); place-- > 0;)
+    if (place >> segments_[place]->depth == 0) pool_.free_unpooled(segments_[place], segment_lines(mask_ + 1));
 }
 
-Bucket& KeyTable::find_or_add(Key key) {
-  if (Bucket& found = find(key); !found.empty()) return found;
-  const std::uint64_t hash = keyed_hash(key);
-  while (segment_of(hash)->size >= (mask_ + 1) * 5 / 8) grow(hash);
+const Bucket& KeyTable::near(std::uint32_t key) const {
+  const Bucket* slots = segment_of(key)->slots();
+  std::size_t at = key;
+  for (std::size_t left = mask_; left > 0 && slots[at & mask_].empty(); --left) ++at;
+  return slots[at & mask_];
+}
+
+Bucket& KeyTable::find_or_add(std::uint32_t key) {
+  if (Bucket& found = find(key); found.key == key) return found;
+  while (segment_of(key)->size >= (mask_ + 1) / 2) grow(key);
   count_in(key);
-  ++size_;
-  return find(key) = Bucket(key);
+  return find(key) = {key};
 }
 
 // Closes the gap with later buckets that were pushed past it, so that there are no tombstones.
 void KeyTable::erase(Bucket& bucket) {
-  Segment* segment = segment_of(keyed_hash(bucket.key()));
+  Segment* segment = segment_of(std::exchange(bucket.key, 0));
   --segment->size;
-  --size_;
   Bucket* slots = segment->slots();
   std::size_t gap = &bucket - slots;
-  for (std::size_t at = (gap + 1) & mask_; !slots[at].empty(); at = (at + 1) & mask_) {
-    if (((at - home_of(keyed_hash(slots[at].key()))) & mask_) < ((at - gap) & mask_)) continue;
+  for (std::size_t at = (gap + 1) & mask_; slots[at].key != 0; at = (at + 1) & mask_) {
+    if (((at - (slots[at].key & -kSlotsInALine)) & mask_) < ((at - gap) & mask_)) continue;
     slots[gap] = std::exchange(slots[at], Bucket());
     gap = at;
   }
   if (++segment->stale > mask_ / 4) renew_sieve(segment);
 }
 
-void KeyTable::count_in(Key key) {
-  const std::uint64_t hash = keyed_hash(key);
-  const Cursor cursor = hasher().cursor_for(key);
+void KeyTable::count_in(std::uint32_t key) {
+  const Cursor cursor = directory().cursor_for(key);
   cursor.sieve_word() |= cursor.sieve_bits();
-  ++segment_of(hash)->size;
+  ++segment_of(key)->size;
 }
 
 void KeyTable::renew_sieve(Segment* segment) {
   std::fill_n(sieve_of(segment), mask_ / 8 + 1, 0);
   segment->size = segment->stale = 0;
   for (const Bucket& bucket : std::span(segment->slots(), mask_ + 1))
-    if (!bucket.empty()) count_in(bucket.key());
+    if (bucket.key != 0) count_in(bucket.key);
 }
 
 KeyTable::Segment* KeyTable::make_segment(std::uint32_t depth) {
@@ -69,25 +66,25 @@ KeyTable::Segment* KeyTable::make_segment(std::uint32_t depth) {
 }
 
 // The first segment doubles until it is of full size. From then on a segment splits in two.
-void KeyTable::grow(std::uint64_t hash) {
-  Segment* old = segment_of(hash);
+void KeyTable::grow(std::uint32_t key) {
+  Segment* old = segment_of(key);
   const std::size_t old_slots = mask_ + 1, stride = std::size_t{1} << old->depth;
-  if (old_slots < kMaxSlots) {
+  if (old_slots >> kSlotBits == 0) {
     mask_ = 2 * old_slots - 1;
-    directory_[0] = make_segment(0);
+    segments_[0] = make_segment(0);
   } else {
-    if (stride == directory_.size()) {
-      directory_.resize(2 * stride);
-      std::copy_n(directory_.begin(), stride, directory_.begin() + stride);
+    if (stride == segments_.size()) {
+      segments_.resize(2 * stride);
+      std::copy_n(segments_.begin(), stride, segments_.begin() + stride);
     }
     Segment* halves[] = {make_segment(old->depth + 1), make_segment(old->depth + 1)};
-    for (std::size_t place = place_of(hash) % stride; place < directory_.size(); place += stride)
-      directory_[place] = halves[place / stride % 2];
+    for (std::size_t place = place_of(key) % stride; place < segments_.size(); place += stride)
+      segments_[place] = halves[place / stride % 2];
   }
   for (const Bucket& bucket : std::span(old->slots(), old_slots)) {
-    if (bucket.empty()) continue;
-    find(bucket.key()) = bucket;
-    count_in(bucket.key());
+    if (bucket.key == 0) continue;
+    find(bucket.key) = bucket;
+    count_in(bucket.key);
   }
   pool_.free_unpooled(old, segment_lines(old_slots));
 }

@@ -3,21 +3,28 @@
 #include <algorithm>
 #include <numeric>
 
+#include "matching/index/infixes.h"
+
 namespace weir::match {
 namespace {
 
 using Verdict = CheckObserver::Verdict;
-using FourWords [[gnu::vector_size(16), gnu::may_alias]] = Word;
 
 static_assert(Matches::kMaxEvents == kGroupSize);
 
-constexpr std::size_t kChecksAhead = 24, kTreesPrefetched = 24;
-/// With more layouts than this, a table's lookups are cheaper than finding out which events need them.
-constexpr std::size_t kMaxBoxesTried = 24;
-constexpr std::size_t kMaxObservedMatches = 1 << 18;
+constexpr std::size_t kChecksAhead = 16;
+constexpr std::size_t kMaxObservedCandidates = 1 << 18;
+/// The checks of a group run without asking the observer until they have taken this much.
+constexpr Work kMostWorkUnasked = 400'000;
 /// The mean work between two reports to a CheckObserver. Tenants are compared on a third of a millisecond of work, and
 /// with fewer samples of it, chance could make one of two equals look several times as costly.
 constexpr Work kWorkBetweenSamples = 4'000;
+
+constexpr auto kAllEvents = [] {
+  std::array<std::uint8_t, kGroupSize> events{};
+  std::iota(events.begin(), events.end(), 0);
+  return events;
+}();
 
 /// A long string is charged only to the filters that search it. For short strings it is not worth finding out which do.
 std::size_t bytes_to_search(const Filter& filter, const EventView& event) {
@@ -28,323 +35,254 @@ std::size_t bytes_to_search(const Filter& filter, const EventView& event) {
   return longest <= kShortStringBytes ? longest : filter.longest_string_searched(event);
 }
 
-void prefetch_first(std::span<const Tree> trees) {
-  trees = trees.first(std::min(trees.size(), kTreesPrefetched));
-  for (std::size_t at = 0; at < trees.size(); at += Pool::kLineBytes / sizeof(Tree)) prefetch_line_far(&trees[at]);
-  prefetch_line_far(&trees.back());
-}
-
 }  // namespace
 
 void Lookup::match(std::span<const Bytes> events, Matches& matches, CheckObserver* observer) {
   observer_ = observer;
   for (count_ = events.size(); !walk(events.first(count_)); count_ = std::max<std::size_t>(count_ / 8, 1)) clear();
-  break_ties();
+  run_checks();
   collect(matches);
-  check_candidates(matches);
-  matches.events_ = count_;
   counts_.events += count_;
   counts_.lookups += key_lookups_.size();
-  counts_.visits += search_.inner.size() + search_.leaves.size();
-  counts_.checks += candidates_.size();
+  counts_.visits += visits_.size();
+  counts_.checks += candidates_.links.size();
   clear();
 }
 
 void Lookup::clear() {
   reader_.clear();
+  entered_.clear();
   key_lookups_.clear();
-  search_.probes.clear();
-  search_.inner.clear();
-  search_.leaves.clear();
-  search_.hits.clear();
-  candidates_.clear();
+  signatures_.clear();
+  visits_.clear();
+  candidates_.links.clear();
+  candidates_.events.clear();
+  findings_.clear();
 }
 
 bool Lookup::walk(std::span<const Bytes> events) {
-  meter_.begin(observer_, /*may_give_up=*/count_ > 1);
+  const bool may_give_up = observer_ && count_ > 1;
+  meter_.begin(observer_, may_give_up);
   reader_.read(events);
-  if (const Table* table = catalog_.everywhere()) enter(*table);
+  if (const Table* table = catalog_.uncut()) enter(*table);
   for (const AttributeId attribute : reader_.attributes())
     for (const Table* table : catalog_.attributes()[attribute].tables) enter(*table);
-  finish_key_lookups();
-  search_.most_visits = meter_.visits_left();
-  if (!meter_.has_given_up()) kernels_.search(pool_, search_);
-  if (meter_.has_given_up() || search_.has_too_many_visits()) return false;
-  meter_.add_visits(search_);
-  return true;
+  for (std::size_t first = 0; const auto [table, end] : entered_) {
+    const std::span lookups(&key_lookups_[first], end - first);
+    list_visits(*table, lookups);
+    if (meter_.has_given_up()) break;
+    write_signatures(*table, lookups);
+    first = end;
+  }
+  if (meter_.has_given_up()) return false;
+  const std::span<const Visit> visits(visits_.begin(), visits_.end());
+  kernels_.scan(visits, signatures_.begin(), candidates_);
+  meter_.add_visits(visits);
+  return !may_give_up || candidates_.links.size() <= kMaxObservedCandidates;
 }
 
-// Where all the filters of a table ask for rare values, whatever their keys, most events need no lookup in it.
 void Lookup::enter(const Table& table) {
-  if (table.buckets.empty()) return;
-  if (table.keys.empty()) return probe_unkeyed(table);
-  EventSet open;
-  if (table.layouts.size() > kMaxBoxesTried)
-    open = EventSet::first(count_);
-  else
-    for (const Layout* layout : table.layouts) open |= events_within(*layout, layout->box);
-  if (table.keys.front().facet == Facet::infix)
+  if (table.rows == 0 || meter_.has_given_up()) return;
+  Open open;
+  open.count = count_;
+  open.events = kAllEvents;
+  std::fill_n(open.hashes.begin(), count_, 0);
+  const bool has_infix = !table.cuts.empty() && table.cuts.back().feature.facet == Facet::infix;
+  for (std::size_t i = 0; i + has_infix < table.cuts.size() && open.count > 0; ++i)
+    apply(table.cuts[i], *table.axes[i], open);
+  const std::size_t before = key_lookups_.size();
+  if (has_infix)
     start_infix_lookups(table, open);
   else
     start_key_lookups(table, open);
+  if (key_lookups_.size() > before) entered_.push({&table, key_lookups_.size()});
+  meter_.add_table(table, open.count);
 }
 
-EventSet Lookup::events_within(const Layout& layout, const Row& box) {
-  std::array<const Word*, kMaxColumns> columns;
-  for (std::size_t c = 0; c < layout.geometry.columns; ++c) columns[c] = reader_.words(layout.columns[c]);
-  return kernels_.admit(box, layout.geometry, columns.data(), count_);
-}
-
-// This writes the probe and its visit even if the event is outside the box, because a branch on that would often be
-// mispredicted.
-[[gnu::always_inline]] inline void Lookup::probe(const Tree& tree, std::size_t event) {
-  const Layout& layout = catalog_.layout(tree.layout);
-  Probe* probe = search_.probes.room(1);
-  const auto gather = [&](std::size_t c) {
-    const auto word = [&](std::size_t i) { return reader_.words(layout.columns[c + i])[event]; };
-    return *reinterpret_cast<FourWords*>(&probe->words[c]) = FourWords{word(0), word(1), word(2), word(3)};
-  };
-  const FourWords words = gather(0), box = std::bit_cast<FourWords>(tree.box);
-  const FourWords is_mask = std::bit_cast<FourWords>(layout.box_masks);
-  const auto fails =
-      std::bit_cast<std::array<std::uint64_t, 2>>((is_mask & ((box & words) == 0)) | (~is_mask & (box > words)));
-  const bool is_open = (fails[0] | fails[1]) == 0;
-  for (std::size_t c = kBoxColumns; c < layout.geometry.columns; c += kBoxColumns) gather(c);
-  probe->layout = &layout;
-  probe->width = layout.geometry;
-  probe->event = event;
-  probe->capacity = tree.root_capacity;
-
-  WorkList<Visit>& queue = is_leaf(tree.root) ? search_.leaves : search_.inner;
-  Visit* visit = queue.room(1);
-  *visit = {tree.root, static_cast<std::uint32_t>(search_.probes.size())};
-  queue.commit_to(visit + is_open);
-  search_.probes.commit_to(probe + is_open);
-}
-
-void Lookup::probe_unkeyed(const Table& table) {
-  const std::span<const Tree> trees = table.buckets.find(0).trees();
-  if (!meter_.add_trees(trees, count_)) return;
-  for (const Tree& tree : trees) {
-    const Layout& layout = catalog_.layout(tree.layout);
-    Row box = layout.box;
-    std::ranges::copy(tree.box, box.begin());
-    events_within(layout, box).for_each([&](std::size_t event) { probe(tree, event); });
-    if (!meter_.has_room_for(search_.probes.size())) return;
+// Every event is written, and only those that stay are counted, because a branch would often be mispredicted.
+void Lookup::apply(const Cut& cut, const Axis& axis, Open& open) {
+  const Key* keys = reader_.keys(axis);
+  const std::size_t count = open.count;
+  std::size_t kept = 0;
+  if (cut.kind == Cut::Kind::gate) {
+    const auto [low, high] = cut.gate;
+    for (std::size_t i = 0; i < count; ++i) {
+      const double number = number_of(keys[open.events[kept] = open.events[i]]);
+      kept += (low <= number) & (number <= high);
+    }
+  } else {
+    const std::uint64_t* values = cut.kind == Cut::Kind::grid ? reader_.places(axis) : keys;
+    const unsigned level = cut.level;
+    for (std::size_t i = 0; i < count; ++i) {
+      const std::size_t event = open.events[kept] = open.events[i];
+      open.hashes[kept] = join(open.hashes[i], values[event] >> level);
+      kept += keys[event] != kAbsentKey;
+    }
   }
+  open.count = kept;
 }
 
-void Lookup::start_key_lookups(const Table& table, const EventSet& events) {
-  std::array<Key, kGroupSize> keys;
-  std::array<std::uint8_t, kGroupSize> numbers;
-  std::size_t count = 0;
-  events.for_each([&](std::size_t event) { numbers[count++] = event; });
-  for (const Feature& feature : table.keys)
-    reader_.with_key_function(
-        feature, [&](auto key_of) __attribute__((always_inline)) {
-          const bool is_first = &feature == table.keys.data();
-          std::size_t kept = 0;
-          for (std::size_t i = 0; i < count; ++i) {
-            const Key key = key_of(numbers[i]);
-            keys[kept] = is_first ? key : join_keys(keys[i], key);
-            numbers[kept] = numbers[i];
-            kept += key != kAbsentKey;
-          }
-          count = kept;
-        });
-
-  KeyLookup *const first = key_lookups_.room(count), *end = first;
-  const KeyTable::Hasher hasher = table.buckets.hasher();
-  for (std::size_t i = 0; i < count; ++i) {
-    first[i] = {hasher.cursor_for(keys[i]), numbers[i]};
-    prefetch_line(&first[i].cursor.sieve_word());
+void Lookup::start_key_lookups(const Table& table, const Open& open) {
+  KeyLookup *const first = key_lookups_.room(open.count), *end = first;
+  const KeyTable::Directory directory = table.keys.directory();
+  for (std::size_t i = 0; i < open.count; ++i) {
+    const KeyTable::Cursor cursor = directory.cursor_for(key_of_hash(open.hashes[i]));
+    first[i] = {cursor, open.events[i]};
+    prefetch_line(&cursor.sieve_word());
   }
-  for (const KeyLookup lookup : std::span(first, count)) {
+  for (const KeyLookup lookup : std::span(first, open.count)) {
     *end = lookup;
     end += lookup.cursor.passes_sieve();
   }
-  for (const KeyLookup& lookup : std::span(first, end)) prefetch_line_far(lookup.cursor.slots + lookup.cursor.home);
+  for (const KeyLookup& lookup : std::span(first, end)) prefetch_line_far(lookup.cursor.slots + lookup.cursor.home());
   key_lookups_.commit_to(end);
 }
 
 // An infix that recurs in the text is looked up once, or a long repetitive string would find the same rows many times.
-void Lookup::start_infix_lookups(const Table& table, const EventSet& events) {
-  const auto [attribute, facet, length, is_set] = table.keys.front();
-  events.for_each([&, attribute = attribute, length = length](std::size_t event) {
-    const Bytes text = reader_.text(attribute, event);
+void Lookup::start_infix_lookups(const Table& table, const Open& open) {
+  const Feature feature = table.cuts.back().feature;
+  const KeyTable::Directory directory = table.keys.directory();
+  for (std::size_t i = 0; i < open.count; ++i) {
     infixes_.clear();
-    if (text.size() < length) return;
-    const auto sift = [&](std::size_t count, auto key_at) __attribute__((always_inline)) {
-      const KeyTable::Hasher hasher = table.buckets.hasher();
-      Key previous = kAbsentKey;
-      for (std::size_t at = 0; at < count; ++at) {
-        const Key key = key_at(at);
-        if (hasher.cursor_for(key).passes_sieve() && key != std::exchange(previous, key)) [[unlikely]]
-          infixes_.push(key);
-      }
-    };
-    const std::size_t places = text.size() - length + 1;
-    if (length <= kMaxPlainKeyBytes) {
-      // A key is its bytes and its length, so the next follows from it by dropping a byte and taking one more.
-      Key bytes = text_key(text.substr(0, length - 1)) << 8;
-      sift(places, [&](std::size_t at) {
-        bytes = bytes >> 8 | Key{static_cast<std::uint8_t>(text[at + length - 1])} << 8 * (length - 1);
-        return bytes | Key{length} << event_format::kTopByte;
-      });
-    } else {
-      sift(places, [&](std::size_t at) { return hashed_key({&text[at], length}); });
-    }
+    std::uint32_t previous = 0;
+    for_each_infix(reader_.text(feature.attribute, open.events[i]), feature.length, [&, hash = open.hashes[i]](Key infix) {
+      const std::uint32_t key = key_of_hash(join(hash, infix));
+      if (directory.cursor_for(key).passes_sieve() && key != std::exchange(previous, key)) [[unlikely]]
+        infixes_.push(key);
+    });
     if (infixes_.size() > 1) {
       std::ranges::sort(infixes_);
       infixes_.commit_to(std::unique(infixes_.begin(), infixes_.end()));
     }
-    for (const Key key : infixes_) key_lookups_.push({table.buckets.start(key), static_cast<std::uint8_t>(event)});
-  });
-}
-
-void Lookup::finish_key_lookups() {
-  const std::span<const KeyLookup> lookups(key_lookups_.begin(), key_lookups_.size());
-  Bucket** buckets = buckets_.room(lookups.size());
-  for (std::size_t i = 0; i < lookups.size(); ++i) buckets[i] = &lookups[i].cursor.guess();
-  for (std::size_t i = 0; i < lookups.size(); ++i) {
-    if (buckets[i]->key() != lookups[i].cursor.key && !buckets[i]->empty()) buckets[i] = &lookups[i].cursor.finish();
-    if (buckets[i]->has_several()) prefetch_first(buckets[i]->trees());
-  }
-  for (std::size_t i = 0; i < lookups.size(); ++i) {
-    const std::span<const Tree> trees = buckets[i]->trees();
-    if (trees.size() > 1 && !meter_.add_trees(trees, /*events=*/1)) return;
-    for (const Tree& tree : trees) probe(tree, lookups[i].event);
-    if (!meter_.has_room_for(search_.probes.size())) return;
+    for (const std::uint32_t key : infixes_) {
+      const KeyTable::Cursor cursor = directory.cursor_for(key);
+      prefetch_line_far(cursor.slots + cursor.home());
+      key_lookups_.push({cursor, open.events[i]});
+    }
   }
 }
 
-void Lookup::break_ties() {
-  Hit **first = hits_.room(search_.hits.size()), **end = first;
-  for (Hit& hit : search_.hits) {
-    *end = &hit;
-    end += hit.tied != 0;
+// A few visits are written whatever the size of the page, so that most pages take no branch that depends on it.
+void Lookup::list_visits(const Table& table, std::span<const KeyLookup> lookups) {
+  constexpr std::size_t kAtOnce = 4, kRows = Visit::kMaxRows;
+  for (std::uint32_t signature = signatures_.size(); const KeyLookup& lookup : lookups) {
+    for (const Page& page : table.buckets.pages(lookup.cursor.finish())) {
+      const std::size_t size = page.size, whole = size / kRows;
+      if (size == 0) continue;
+      Visit* const visits = visits_.room(Page::kMaxRows / kRows + kAtOnce);
+      Visit visit{page.rows(pool_), signature, kRows, lookup.event};
+      for (std::size_t at = 0; at * kRows < size;) {
+#pragma GCC unroll 4
+        for (std::size_t i = 0; i < kAtOnce; ++i, visit.rows += kRows) visits[at++] = visit;
+      }
+      visits[whole].count = size % kRows;
+      visits_.commit_to(visits + (size + kRows - 1) / kRows);
+    }
+    if (!meter_.has_room_for(visits_.size())) return;
+    ++signature;
   }
-  meter_.add_ties({first, end});
-  for (const Hit* hit : std::span(first, end)) {
-    const Probe& probe = search_.probes[hit->visit.probe];
-    for (const int slot : {std::countr_zero(hit->tied), 15 - std::countl_zero(hit->tied)})
-      prefetch_line(bounds_of(columns_of(pool_, hit->visit.node), probe.width.bounds, probe.capacity, slot));
-  }
-  for (Hit* hit : std::span(first, end)) hit->slots &= ~slots_failing(*hit);
 }
 
-/// Those of the tied slots that turn out not to accept the event by their exact bounds.
-unsigned Lookup::slots_failing(const Hit& hit) {
-  const Probe& probe = search_.probes[hit.visit.probe];
-  const std::size_t bounds = probe.width.bounds, capacity = probe.capacity;
-  const Word* columns = columns_of(pool_, hit.visit.node);
-  std::array<double, kMaxColumns> values;
-  for (const Layout::Place& place : probe.layout->places) {
-    if (place.feature.is_set) break;
-    const double value =
-        number_of(place.feature.facet == Facet::number ? reader_.number(place.feature.attribute, hit.event)
-                                                       : reader_.key(place.feature, hit.event));
-    values[place.column] = value;
-    if (place.has_high) values[place.column + place.has_low] = -value;
+void Lookup::write_signatures(const Table& table, std::span<const KeyLookup> lookups) {
+  Signature* const signatures = signatures_.room(lookups.size());
+  signatures_.commit_to(std::fill_n(signatures, lookups.size(), Signature{}));
+  for (std::size_t c = 1; c < table.columns.size(); ++c) {
+    const Column column = table.columns[c];
+    if (!column.axis) continue;
+    if (column.level == 0) {
+      const std::uint8_t* bytes = reader_.bytes(*column.axis);
+      for (std::size_t i = 0; i < lookups.size(); ++i) signatures[i][c] = bytes[lookups[i].event];
+    } else {
+      const Place* places = reader_.places(*column.axis);
+      for (std::size_t i = 0; i < lookups.size(); ++i)
+        signatures[i][c] = places[lookups[i].event] >> (column.level - Cut::kBitsInACell);
+    }
   }
-  unsigned failing = 0;
-  for (unsigned slots = hit.tied; slots; slots &= slots - 1) {
-    const int slot = std::countr_zero(slots);
-    const double* exact = bounds_of(columns, bounds, capacity, slot);
-    bool fails = false;
-    for (std::size_t c = 0; c < bounds; ++c) fails |= exact[c] > values[c];
-    failing |= fails << slot;
-  }
-  return failing;
 }
 
-// Groups the hits by event with a counting sort, and writes out their links.
+// Candidates come table by table, so consecutive checks are alike and the processor predicts their branches. The
+// observer must hear of them event by event, which collect() sees to.
+void Lookup::run_checks() {
+  const std::span<const Link> links(candidates_.links.begin(), candidates_.links.end());
+  for (const Link link : links.first(std::min(kChecksAhead, links.size()))) prefetch_check(pool_, link);
+  const Work most_work = observer_ && observer_->wants_only_some ? 0 : kMostWorkUnasked;
+  Finding* finding = findings_.room(links.size());
+  Work work = 0;
+  for (std::size_t i = 0; i < links.size(); ++i) {
+    if (i + kChecksAhead < links.size()) prefetch_check(pool_, links[i + kChecksAhead]);
+    const Check& check = check_at(pool_, links[i]);
+    *finding = {.tag = check.tag, .link = links[i], .event = candidates_.events[i]};
+    if (work < most_work) run_check(check, *finding);
+    work += finding->work_to_report;
+    finding += !finding->has_run | (finding->outcome != Check::Outcome::fails) | (finding->work_to_report > 0);
+  }
+  findings_.commit_to(finding);
+}
+
+[[gnu::always_inline]] inline void Lookup::run_check(const Check& check, Finding& finding) {
+  std::size_t searched = 0;
+  if (observer_) {
+    const CheckObserver::Marker::Step step(observer_->check_marker, check.tag);
+    finding.outcome = check.run(reader_, finding.event, searched);
+    finding.work_to_report = work_to_report(check.work + check.scans * searched);
+  } else {
+    finding.outcome = check.run(reader_, finding.event, searched);
+  }
+  finding.has_run = true;
+  finding.is_settled = (finding.outcome == Check::Outcome::passes) & !check.may_repeat & (finding.work_to_report == 0);
+}
+
+// Groups the findings by event with a counting sort, and writes out the tags of those that are matches.
 void Lookup::collect(Matches& matches) {
-  std::array<std::uint32_t, kGroupSize + 1> places;
-  std::fill_n(places.begin(), count_ + 1, 0);
-  std::fill_n(matches.starts_.begin(), count_ + 1, 0);
-  for (const Hit& hit : search_.hits) {
-    ++places[hit.event + 1];
-    matches.starts_[hit.event + 1] += count_bits(hit.slots);
-  }
-  for (std::size_t event = 0; event < count_; ++event) {
-    places[event + 1] += places[event];
-    matches.starts_[event + 1] += matches.starts_[event];
-  }
-  while (observer_ && count_ > 1 && matches.starts_[count_] > kMaxObservedMatches) --count_;
-  const std::size_t hits = places[count_];
-  Hit** sorted = hits_.room(search_.hits.size());
-  for (Hit& hit : search_.hits) sorted[places[hit.event]++] = &hit;
+  std::array<std::uint32_t, kGroupSize + 1> ends;
+  std::fill_n(ends.begin(), count_ + 1, 0);
+  for (const Finding& finding : findings_) ++ends[finding.event + 1];
+  std::partial_sum(ends.begin(), ends.begin() + count_, ends.begin());
+  Finding* const sorted = sorted_findings_.room(findings_.size());
+  for (const Finding& finding : findings_) sorted[ends[finding.event]++] = finding;
 
-  matches.tags_.clear();
-  Link* links = matches.tags_.room(matches.starts_[count_] + kFanout);
-  kernels_.collect({sorted, hits}, links);
-  matches.tags_.commit_to(links + matches.starts_[count_]);
-}
-
-// Some of the collected links lead to checks. This replaces each with its filter's tag if the filter accepts the event
-// and is not yet listed for it, and otherwise removes it.
-void Lookup::check_candidates(Matches& matches) {
-  WorkList<std::uint32_t>& tags = matches.tags_;
-  if (std::accumulate(tags.begin(), tags.end(), 0u, std::bit_or()) < kCandidate) return;
   is_decided_.resize(records_.issued());
-  Link *next = candidates_.room(tags.size()), *end = next;
-  for (const Link link : tags) {
-    *end = link;
-    end += link >= kCandidate;
-  }
-  candidates_.commit_to(end);
-  for (; next < std::min(end, candidates_.begin() + kChecksAhead); ++next) prefetch_check(pool_, *next);
-
+  matches.tags_.clear();
+  std::uint32_t* const tags = matches.tags_.room(findings_.size());
   std::size_t from = 0, to = 0;
   for (std::size_t event = 0; event < count_; ++event) {
-    for (; from < matches.starts_[event + 1]; ++from) {
-      if (tags[from] < kCandidate) {
-        tags[to++] = tags[from];
-        continue;
-      }
-      if (next < end) prefetch_check(pool_, *next++);
-      const Check& check = check_at(pool_, tags[from]);
-      const Verdict verdict = decide(check, event);
+    for (; from < ends[event]; ++from) {
+      const Verdict verdict = sorted[from].is_settled ? Verdict::accept : settle(sorted[from]);
       if (verdict == Verdict::stop) {
         count_ = event;
         to = matches.starts_[event];
         break;
       }
-      tags[to] = check.tag;
+      tags[to] = sorted[from].tag;
       to += verdict == Verdict::accept;
     }
     for (const std::uint32_t handle : decided_) is_decided_[handle] = false;
     decided_.clear();
     matches.starts_[event + 1] = to;
   }
-  tags.commit_to(tags.begin() + to);
+  matches.tags_.commit_to(tags + to);
+  matches.events_ = count_;
 }
 
-[[gnu::always_inline]] inline Verdict Lookup::decide(const Check& check, std::size_t event) {
-  Check::Outcome outcome = Check::Outcome::passes;
-  if (check.may_repeat && is_decided_[check.handle]) return Verdict::reject;
-  std::size_t searched = 0;
-  if (!observer_) {
-    outcome = check.run(reader_, event, searched);
-  } else if (observer_->wants_only_some && !observer_->wants(check.tag)) {
-    return may_check(check.tag, kWorkOfAMatch, event) ? Verdict::reject : Verdict::stop;
-  } else {
-    // A check is so short that it can be charged for afterwards.
-    {
-      const CheckObserver::Marker::Step step(observer_->check_marker, check.tag);
-      outcome = check.run(reader_, event, searched);
-    }
-    if (!may_check(check.tag, check.work + check.scans * searched, event)) return Verdict::stop;
+Verdict Lookup::settle(Finding& finding) {
+  const Check& check = check_at(pool_, finding.link);
+  const bool is_repeated = check.may_repeat && is_decided_[check.handle];
+  if (!finding.has_run && !is_repeated) {
+    if (observer_->wants_only_some && !observer_->wants(check.tag))
+      finding.work_to_report = work_to_report(kWorkOfAMatch);
+    else
+      run_check(check, finding);
   }
-  if (outcome == Check::Outcome::term_fails) return Verdict::reject;
+  // A check is so short that it can be charged for afterwards.
+  if (finding.work_to_report > 0 && !observer_->on_check(check.tag, finding.work_to_report, finding.event))
+    return Verdict::stop;
+  if (is_repeated || finding.outcome == Check::Outcome::fails) return Verdict::reject;
   if (check.may_repeat) {
     is_decided_[check.handle] = true;
     decided_.push(check.handle);
   }
-  if (outcome == Check::Outcome::remainder_fails) return Verdict::reject;
-  if (outcome == Check::Outcome::passes && check.rest == Check::Rest::none) return Verdict::accept;
-  return run_filter(check, outcome != Check::Outcome::term_undecided && check.rest != Check::Rest::all, event);
+  if (finding.outcome == Check::Outcome::passes) return Verdict::accept;
+  return run_filter(check, finding.outcome == Check::Outcome::needs_remainder, finding.event);
 }
 
 Verdict Lookup::run_filter(const Check& check, bool is_remainder_enough, std::size_t event) {
@@ -359,19 +297,20 @@ Verdict Lookup::run_filter(const Check& check, bool is_remainder_enough, std::si
   const Footprint footprint = filter.footprint();
   const std::size_t bytes = footprint.scans_strings() ? bytes_to_search(filter, view) : 0;
   const bool is_long = bytes > kAssumedStringBytes;
-  if (!may_check(check.tag, footprint.work_to_check(is_long ? 0 : bytes), event)) return Verdict::stop;
+  const Work work = work_to_report(footprint.work_to_check(is_long ? 0 : bytes));
+  if (work > 0 && !observer_->on_check(check.tag, work, event)) return Verdict::stop;
   if (is_long) return observer_->run_long_check(check.tag, LongCheck(filter, view, is_remainder_enough), event);
   const CheckObserver::Marker::Step step(observer_->check_marker, check.tag);
   return run();
 }
 
 // The gap between samples is random, so that no order of filters can get one tenant's work charged to another.
-inline bool Lookup::may_check(std::uint32_t tag, Work work, std::size_t event) {
-  if (work >= kWorkBetweenSamples) return observer_->on_check(tag, work, event);
+inline Work Lookup::work_to_report(Work work) {
+  if (work >= kWorkBetweenSamples) return work;
   until_sample_ -= work;
-  if (until_sample_ > 0) return true;
+  if (until_sample_ > 0) return 0;
   until_sample_ += kWorkBetweenSamples / 2 + sampling_.next() % kWorkBetweenSamples;
-  return observer_->on_check(tag, kWorkBetweenSamples, event);
+  return kWorkBetweenSamples;
 }
 
 }  // namespace weir::match

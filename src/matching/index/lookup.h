@@ -10,43 +10,61 @@
 
 namespace weir::match {
 
-/// Matches events for the Index::Scratch that owns it. A group of events goes through each stage together: the hash
-/// tables, the trees' boxes, the trees level by level, ties between floats, and last the checks. Each stage prefetches
-/// for the next, so that cache misses overlap. It writes to nothing but itself.
+/// Matches events for the Index::Scratch that owns it. A group of events goes through each stage together: the tables'
+/// keys, their buckets, the rows, and last the checks. Each stage prefetches for the next, so that cache misses
+/// overlap. It writes to nothing but itself.
 class Lookup {
  public:
   Lookup(const Pool& pool, const Catalog& catalog, const Records& records, const Kernels& kernels)
-      : pool_(pool), catalog_(catalog), records_(records), kernels_(kernels), reader_(catalog, kernels) {}
+      : pool_(pool), catalog_(catalog), records_(records), kernels_(kernels), reader_(catalog) {}
 
   void match(std::span<const Bytes> events, Matches& matches, CheckObserver* observer);
   const MatchCounts& counts() const { return counts_; }
 
  private:
-  /// A lookup of one event's key in a KeyTable.
+  /// The events that are still to be looked up in a table, with the hashes of their values on the cuts so far.
+  struct Open {
+    std::size_t count;
+    std::array<std::uint8_t, kGroupSize> events;
+    std::array<std::uint64_t, kGroupSize> hashes;
+  };
+  /// A lookup of one event's key.
   struct KeyLookup {
     KeyTable::Cursor cursor;
+    std::uint16_t event;
+  };
+  /// A table, and where its part of `key_lookups_` ends.
+  struct Entered {
+    const Table* table;
+    std::size_t end;
+  };
+  /// A candidate that passed its check, or of which the observer must hear.
+  struct Finding {
+    std::uint32_t tag;
+    Link link;
+    std::uint32_t work_to_report;
     std::uint8_t event;
+    bool has_run, is_settled;  ///< If it is settled, it is a match and nothing else need be done.
+    Check::Outcome outcome;
   };
 
-  /// Finds the hits of the events. Returns false if that is too much work to do at once.
+  /// Finds the candidates of the events. Returns false if that is too much work to do at once.
   bool walk(std::span<const Bytes> events);
   void clear();
   void enter(const Table& table);
-  EventSet events_within(const Layout& layout, const Row& box);
-  void probe_unkeyed(const Table& table);
-  void start_key_lookups(const Table& table, const EventSet& events);
-  void start_infix_lookups(const Table& table, const EventSet& events);
-  void finish_key_lookups();
-  void probe(const Tree& tree, std::size_t event);
-  void break_ties();
-  unsigned slots_failing(const Hit& hit);
-  void collect(Matches& matches);
+  void apply(const Cut& cut, const Axis& axis, Open& open);
+  void start_key_lookups(const Table& table, const Open& open);
+  void start_infix_lookups(const Table& table, const Open& open);
+  void list_visits(const Table& table, std::span<const KeyLookup> lookups);
+  void write_signatures(const Table& table, std::span<const KeyLookup> lookups);
 
-  void check_candidates(Matches& matches);
+  void run_checks();
+  void run_check(const Check& check, Finding& finding);
+  void collect(Matches& matches);
   /// These return accept, reject or stop.
-  CheckObserver::Verdict decide(const Check& check, std::size_t event);
+  CheckObserver::Verdict settle(Finding& finding);
   CheckObserver::Verdict run_filter(const Check& check, bool is_remainder_enough, std::size_t event);
-  bool may_check(std::uint32_t tag, Work work, std::size_t event);
+  Work work_to_report(Work work);
 
   const Pool& pool_;
   const Catalog& catalog_;
@@ -61,12 +79,13 @@ class Lookup {
 
   // Working memory, kept to spare allocations.
   std::size_t count_ = 0;
-  Search search_;
+  WorkList<Entered> entered_;
   WorkList<KeyLookup> key_lookups_;
-  WorkList<Key> infixes_;
-  WorkList<Bucket*> buckets_;
-  WorkList<Hit*> hits_;
-  WorkList<Link> candidates_;
+  WorkList<std::uint32_t> infixes_;
+  WorkList<Signature> signatures_;  ///< One for each lookup.
+  WorkList<Visit> visits_;
+  Candidates candidates_;
+  WorkList<Finding> findings_, sorted_findings_;
   std::vector<bool> is_decided_;  ///< By handle, for the event being matched.
   WorkList<std::uint32_t> decided_;
 };

@@ -14,7 +14,7 @@ namespace match {
 class Lookup;
 }
 
-/// A *check* is a run of a filter that the index cannot decide by itself. The caller of Index::match implements this
+/// A *check* decides whether a filter accepts an event that passed one of its rows. The caller of Index::match implements this
 /// interface to learn what checks and the walk through the index cost, and to stop matching early.
 class CheckObserver {
  public:
@@ -23,8 +23,8 @@ class CheckObserver {
   /// index. If this returns false, that event and the later ones are left unmatched.
   virtual bool on_check(std::uint32_t tag, Work work, std::size_t event) = 0;
 
-  /// Reports a sample of the walk through the index, in the same way. `tag` is that of a filter in a tree or a node
-  /// that was read, whether or not it matched.
+  /// Reports a sample of the walk through the index, in the same way. `tag` is that of a filter whose table or row
+  /// was read, whether or not it matched.
   virtual void on_walk(std::uint32_t tag, Work work) = 0;
 
   enum class Verdict { accept, reject, stop };
@@ -49,7 +49,7 @@ class CheckObserver {
 struct MatchCounts {
   std::uint64_t events = 0;
   std::uint64_t lookups = 0;  ///< Of keys in hash tables, not counting those that a Bloom filter turned away.
-  std::uint64_t visits = 0;   ///< To nodes of trees.
+  std::uint64_t visits = 0;   ///< To up to eight adjacent rows.
   std::uint64_t checks = 0;
   std::uint64_t filters_run = 0;  ///< Where a check was not enough.
 };

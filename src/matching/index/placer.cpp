@@ -5,235 +5,208 @@
 namespace weir::match {
 namespace {
 
-/// What to prefetch of a leaf whose layout is not yet known.
-constexpr std::size_t kUsualColumns = 3;
+/// The cache misses of this many rows are made to overlap.
+constexpr std::size_t kRowsAtOnce = 32;
 
-/// Returns whether the row then accepts no more than the range does.
-bool fill_bounds(const Layout::Place& place, const Condition& range, ExactRow& row) {
-  const auto [low, high] = range.interval;
-  if (place.has_low) {
-    row.bounds[place.column] = low;
-    row.words[place.column] = range.has_low() ? word_of(place.axis->scale(low)) : kAnyNumber;
+const Cut* cut_taking(const Table& table, const Condition& condition) {
+  for (const Cut& cut : table.cuts)
+    if (cut.takes(condition)) return &cut;
+  return nullptr;
+}
+
+/// Of the events that reach a row in the table, about what share would pass its test of the condition.
+float share_within(const Table& table, const Condition& condition) {
+  const Cut* cut = cut_taking(table, condition);
+  if (!cut) return condition.share;
+  if (cut->kind == Cut::Kind::set) return 1;
+  if (cut->kind == Cut::Kind::gate) return std::max(condition.share, 0.4F);
+  const auto steps = std::int64_t((condition.last - condition.first) >> (cut->level - Cut::kBitsInACell));
+  return float(steps + 1) / float(std::int64_t(cut->copies_of(condition) << Cut::kBitsInACell));
+}
+
+/// The conditions that rule out most of the events that reach the term's rows, the best first.
+std::array<const Condition*, Row::kTests> most_selective(const Table& table, Conditions term) {
+  // Positive floats sort as integers do. The lowest byte says which condition it is.
+  constexpr auto kUseless = std::bit_cast<std::uint32_t>(0.97F);
+  std::array<std::uint32_t, Row::kTests> best{kUseless, kUseless, kUseless, kUseless};
+  for (std::uint32_t index = 0; index < term.size(); ++index) {
+    std::uint32_t rank = (std::bit_cast<std::uint32_t>(share_within(table, *term[index])) & ~0xffu) | index;
+#pragma GCC unroll 4
+    for (std::uint32_t& held : best) rank = std::max(rank, std::exchange(held, std::min(held, rank)));
   }
-  if (const std::size_t column = place.column + place.has_low; place.has_high) {
-    row.bounds[column] = -high;
-    row.words[column] = range.has_high() ? word_of(-place.axis->scale(high)) : kAnyNumber;
-  }
-  return place.has_low >= range.has_low() && place.has_high >= range.has_high();
+  std::array<const Condition*, Row::kTests> conditions{};
+  for (std::size_t i = 0; i < Row::kTests && best[i] < kUseless; ++i) conditions[i] = term[best[i] & 0xff];
+  return conditions;
+}
+
+std::uint8_t level_of(const Table& table, const Condition& condition) {
+  const Cut* cut = cut_taking(table, condition);
+  return cut ? cut->level : 0;
 }
 
 }  // namespace
 
-void Placer::prefetch_leaves(Record& record, std::size_t first, std::size_t columns) {
-  const std::span<const NodeId> leaves = record.leaves.all();
-  for (std::size_t i = first; i < std::min(first + TreeWriter::kBatchSize, leaves.size()); ++i)
-    prefetch_node(pool_, leaves[i], columns);
-}
-
-void Placer::prefetch_around(Node& leaf) {
-  catalog_.layout(leaf.layout).table->buckets.start(leaf.key);
-  leaf.prefetch_details(leaf.count - 1, leaf.count + 1);
-  if (leaf.width.columns > kUsualColumns) prefetch_node(pool_, leaf.id, leaf.width.columns, leaf.capacity);
-  if (leaf.parent) prefetch_node(pool_, leaf.parent, leaf.width.columns);
-}
-
 // Each pass reads the memory that the pass before it prefetched.
 void Placer::prefetch(std::span<const std::uint32_t> handles) {
-  constexpr std::size_t kMaxRows = 64;
   records_.prefetch_next_free();
   for (const std::uint32_t handle : handles) records_.prefetch(handle);
   for (const std::uint32_t handle : handles) {
     if (!records_.is_live(handle)) continue;
     Record& record = records_[handle];
-    record.leaves.prefetch();
+    weir::prefetch(record.rows.all().data(), std::min(record.rows.size(), kRowsAtOnce) * sizeof(Location));
     record.filter.prefetch();
-    if (record.checks) weir::prefetch(pool_[record.checks], record.check_lines * Pool::kLineBytes);
+    prefetch_check(pool_, record.check);
   }
-  leaves_.clear();
+  prefetched_.clear();
   for (const std::uint32_t handle : handles) {
     if (!records_.is_live(handle)) continue;
-    const std::span<const NodeId> leaves = records_[handle].leaves.all();
-    leaves_.insert(leaves_.end(), leaves.begin(), leaves.begin() + std::min(kMaxRows, leaves.size()));
+    const std::span<const Location> rows = records_[handle].rows.all();
+    for (const Location& row : rows.first(std::min(kRowsAtOnce, rows.size()))) prefetched_.push_back(row);
   }
-  for (const NodeId leaf : leaves_) prefetch_node(pool_, leaf, kUsualColumns);
-  for (const NodeId leaf : leaves_) prefetch_around(node_at(pool_, leaf));
+  prefetch_rows(prefetched_);
 }
 
-void Placer::place(std::uint32_t handle, const Filter& filter, std::uint32_t similar) {
-  records_.prefetch(similar);
+void Placer::prefetch_rows(std::span<const Location> locations) const {
+  for (const Location& location : locations) catalog_.tables()[location.table].keys.prefetch(location.key);
+  for (const Location& location : locations) {
+    const Table& table = catalog_.tables()[location.table];
+    table.buckets.prefetch(table.keys.find(location.key), location.position);
+  }
+}
+
+void Placer::place(std::uint32_t handle, Filter filter) {
   Record& record = records_[handle];
-  record.filter = filter;
-  reader_.read(filter);
-  if (similar != kNoHandle) {
-    WEIR_CHECK(similar != handle && records_.is_live(similar));
-    prefetch_leaves(records_[similar], 0, kUsualColumns);
-  }
+  record.filter = std::move(filter);
+  record.plan = plan_number_;
+  reader_.read(record.filter);
+  plan_->locate(reader_.conditions(), unplanned_axes_);
+  placings_.clear();
+  for (std::size_t i = 0; i < reader_.terms(); ++i) list_rows(reader_.term(i));
 
-  bool may_repeat = reader_.terms() > 1;
-  placings_.resize(reader_.terms());
-  keys_.clear();
-  key_ends_.clear();
-  for (std::size_t i = 0; i < reader_.terms(); ++i) {
-    placings_[i].layout = &plan_->acquire_layout(reader_.term(i));
-    record.placement = record.placement * SplitMix::kStep + placings_[i].layout->signature;
-    const Table& table = *placings_[i].layout->table;
-    list_keys(table, reader_.term(i));
-    may_repeat |= keys_.size() > 1 && !table.keys.empty() && table.keys.front().facet == Facet::infix;
+  const auto prefetch_bucket = [&](std::size_t i) { placings_[i].table->keys.prefetch(key_of_hash(placings_[i].hash)); };
+  for (std::size_t i = 0; i < std::min(kRowsAtOnce, placings_.size()); ++i) prefetch_bucket(i);
+  record.check = checks_.write({.tag = record.tag, .handle = handle, .may_repeat = may_repeat()}, record.filter, reader_);
+  record.rows.assign(placings_.size(), pool_);
+  const std::span<Location> locations = record.rows.all();
+  for (std::size_t i = 0; i < locations.size(); ++i) {
+    if (i + kRowsAtOnce < locations.size()) prefetch_bucket(i + kRowsAtOnce);
+    auto& [table, hash, row] = placings_[i];
+    row.link = record.check;
+    locations[i] = {table->id, key_of_hash(hash), table->buckets.add(table->keys.find_or_add(key_of_hash(hash)), row)};
   }
-
-  checks_.begin({.tag = record.tag, .handle = handle, .may_repeat = may_repeat}, filter, reader_.remainder(),
-                reader_.terms());
-  const bool can_be_sure =
-      !may_repeat && reader_.remainder().empty() && reader_.is_complete() && record.tag < kCandidate;
-  for (std::size_t i = 0; i < reader_.terms(); ++i) {
-    auto& [layout, slot] = placings_[i];
-    const std::uint32_t undecided = fill_row(*layout, reader_.term(i), slot.row);
-    slot.link = can_be_sure && !undecided ? record.tag : checks_.add(reader_.term(i), undecided, reader_.is_complete());
-    slot.owner.handle = handle;
-  }
-  if (const Bytes block = checks_.block(); !block.empty()) {
-    record.check_lines = block.size() / Pool::kLineBytes;
-    record.checks = pool_.allocate(record.check_lines);
-    std::ranges::copy(block, pool_[record.checks]);
-    for (Placing& placing : placings_) placing.slot.link += record.checks << 2;
-  }
-
-  record.leaves.reserve(keys_.size(), pool_);
-  for (std::size_t i = 0, at = 0; i < placings_.size(); at = key_ends_[i++]) {
-    auto& [layout, slot] = placings_[i];
-    layout->geometry.observe(slot.row.words);
-    for (std::size_t c = 0; c < layout->geometry.columns; ++c)
-      layout->box[c] = layout->geometry.unite(c, layout->box[c], slot.row.words[c]);
-    for (; at < key_ends_[i]; at += TreeWriter::kBatchSize)
-      insert(*layout, {&keys_[at], std::min(TreeWriter::kBatchSize, key_ends_[i] - at)}, slot, similar);
-    catalog_.release(*layout);
-  }
-  checks_.clear();
+  unplanned_tables_.clear();
+  unplanned_axes_.clear();
   reader_.clear();
 }
 
-void Placer::list_keys(const Table& table, Conditions term) {
-  const std::size_t first = keys_.size();
-  keys_.push_back(0);
-  for (const Feature& feature : table.keys) {
-    const Condition& set = *key_condition(term, feature);
-    const std::size_t before = keys_.size() - first;
-    keys_.resize(first + before * set.size());
-    for (std::size_t member = set.size(); member-- > 0;)
-      for (std::size_t i = 0; i < before; ++i)
-        keys_[first + member * before + i] =
-            &feature == table.keys.data() ? set.key(member) : join_keys(keys_[first + i], set.key(member));
-  }
-  for (std::size_t i = first; i < std::min(keys_.size(), first + TreeWriter::kBatchSize); ++i)
-    table.buckets.start(keys_[i]);
-  key_ends_.push_back(keys_.size());
-}
-
-std::uint32_t Placer::fill_row(const Layout& layout, Conditions term, ExactRow& row) const {
-  row.bounds.fill(-Interval::kInfinity);
-  for (std::size_t c = 0; c < kMaxColumns; ++c) row.words[c] = c < layout.geometry.bounds ? kNoBound : kEveryBin;
-  const auto& keys = layout.table->keys;
-  std::uint32_t undecided = 0;
-  for (std::size_t i = 0; i < term.size(); ++i) {
-    const Condition& condition = term[i];
-    if (keys.size() == 1 && keys.front() == condition.feature && condition.can_be_key()) continue;
-    const auto place = std::ranges::find(layout.places, condition.feature, &Layout::Place::feature);
-    bool is_exact = place != layout.places.end();
-    if (is_exact && condition.feature.is_set)
-      row.words[place->column] &= place->axis->bins->mask_for(condition, is_exact);
-    else if (is_exact)
-      is_exact = fill_bounds(*place, condition, row);
-    undecided |= std::uint32_t{!is_exact} << i;
-  }
-  return undecided;
-}
-
-// Two filters with the same keys list their leaves in the same order, which is how a row finds its counterpart.
-void Placer::insert(Layout& layout, std::span<const Key> keys, Slot& slot, std::uint32_t similar) {
-  KeyTable& buckets = layout.table->buckets;
-  const std::size_t placed = records_[slot.owner.handle].leaves.all().size();
-  if (placed > 0)
-    for (const Key key : keys) buckets.start(key);
-  std::span<const NodeId> counterparts;
-  if (similar != kNoHandle && placed + keys.size() <= records_[similar].leaves.all().size()) {
-    counterparts = records_[similar].leaves.all().subspan(placed);
-    prefetch_leaves(records_[similar], placed + TreeWriter::kBatchSize, layout.geometry.columns);
-  }
-
-  std::array<TreeWriter::Descent, TreeWriter::kBatchSize> descents;
-  // A new tree can move others, whose addresses must then be taken again.
-  for (bool moved = true; moved;) {
-    moved = false;
-    for (std::size_t i = 0; i < keys.size(); ++i) {
-      Tree& tree = buckets.find_or_add(keys[i]).tree(layout.id);
-      if (!tree.root) {
-        writer_.create_root(tree, layout.geometry);
-        ++layout.uses;
-        moved = i > 0;
-      }
-      const Node* beside = counterparts.empty() ? nullptr : &node_at(pool_, counterparts[i]);
-      descents[i] = {&tree, beside && beside->layout == layout.id && beside->key == keys[i] ? beside->id : 0};
+void Placer::list_rows(Conditions term) {
+  const Plan::Offer* offer = plan_->choose(term);
+  Table* table = offer ? &plan_->table_of(*offer, term) : &unplanned_tables_.acquire(plan_->improvise(term), term);
+  // Behind gates that no event passes, one row without tests will do for all of a filter's terms.
+  if (offer && offer->is_unread && table->cuts.back().kind == Cut::Kind::gate) {
+    if (const auto earlier = std::ranges::find(placings_, table, &Placing::table); earlier != placings_.end()) {
+      for (std::size_t i = 0; i < Row::kTests; ++i) catalog_.release_column(*table, earlier->row.column(i));
+      earlier->row = {};
+      return;
     }
   }
-  writer_.insert(std::span(descents).first(keys.size()), layout.geometry, slot, similar);
+
+  const Tested tested = most_selective(*table, term);
+  if (table->columns.size() == sizeof(Signature) && tested[0]) table = &with_room_for(*table, term, *tested[0]);
+  Row row;
+  for (std::size_t i = 0; i < Row::kTests && tested[i]; ++i)
+    if (const std::size_t column = Catalog::acquire_column(*table, *tested[i]->axis, level_of(*table, *tested[i])))
+      row.set(i, column, tested[i]->test);
+
+  const std::size_t first = placings_.size();
+  placings_.push_back({table, 0, row});
+  for (const Cut& cut : table->cuts)
+    if (cut.kind != Cut::Kind::gate) multiply(first, cut, *cut.find_in(term), tested);
+  const std::size_t copies = placings_.size() - first;
+  for (std::size_t i = 0; i < Row::kTests; ++i) table->columns[row.column(i)].uses += copies - 1;
+  table->uses += copies;
+  table->rows += copies;
 }
 
-// The old rows pass to another handle, and stay as a guide until the new ones are in.
+// If a table has no column left for a term's best test, the term goes in one that is also cut by that condition.
+Table& Placer::with_room_for(Table& table, Conditions term, const Condition& tested) {
+  const Cut cut{tested.feature, tested.feature.is_set ? Cut::Kind::set : Cut::Kind::gate};
+  const auto is_usable = [&](const Column& column) { return !column.axis || column.axis == tested.axis; };
+  if (std::any_of(table.columns.begin() + 1, table.columns.end(), is_usable) || cut_taking(table, tested) ||
+      !cut.takes(tested) || cut.copies_of(tested) > 1)
+    return table;
+  Cuts cuts = table.cuts;
+  cuts.push_back(cut);
+  return unplanned_tables_.acquire(cuts, term);
+}
+
+void Placer::multiply(std::size_t first, const Cut& cut, const Condition& taken, const Tested& tested) {
+  const std::size_t before = placings_.size() - first, factor = cut.copies_of(taken);
+  const bool is_grid = cut.kind == Cut::Kind::grid;
+  const std::size_t test = std::ranges::find(tested, &taken) - tested.begin();
+  const std::size_t column = is_grid && test < Row::kTests ? placings_[first].row.column(test) : 0;
+  placings_.resize(first + before * factor);
+  for (std::size_t copy = factor; copy-- > 0;) {
+    const std::uint64_t value = is_grid ? (taken.first >> cut.level) + copy : taken.key(copy);
+    for (std::size_t i = 0; i < before; ++i) {
+      Placing& placing = placings_[first + copy * before + i] = placings_[first + i];
+      placing.hash = join(placing.hash, value);
+      if (column == 0) continue;
+      const unsigned shift = cut.level - Cut::kBitsInACell;
+      placing.row.set(test, column,
+                      Test::of_range(copy == 0 ? taken.first >> shift : 0, copy + 1 == factor ? taken.last >> shift : UINT8_MAX));
+    }
+  }
+}
+
+// An event has one key in a table, unless that is cut by an infix. Two rows of a term have the same one only by chance.
+bool Placer::may_repeat() const {
+  if (placings_.size() <= 1) return false;
+  if (reader_.terms() > 1 || placings_.size() > Copies::kMost || placings_[0].table->cuts.back().feature.facet == Facet::infix)
+    return true;
+  std::uint64_t seen[16]{};
+  for (auto placing = placings_.begin(); placing != placings_.end(); ++placing) {
+    const std::uint32_t key = key_of_hash(placing->hash), mark = key >> 22;
+    if ((seen[mark / 64] >> mark % 64 & 1) &&
+        std::any_of(placings_.begin(), placing, [&](const Placing& other) { return key_of_hash(other.hash) == key; }))
+      return true;
+    seen[mark / 64] |= 1ull << mark % 64;
+  }
+  return false;
+}
+
+// The old rows stay until the new ones are in, so that their buckets and names are not freed and made again.
 void Placer::replace(std::uint32_t handle, Filter filter) {
   WEIR_CHECK(records_.is_live(handle));
-  const std::uint32_t outgoing = records_.acquire(records_[handle].tag);
-  std::swap(records_[handle], records_[outgoing]);
-  prefetch_leaves(records_[outgoing], 0, kUsualColumns);
-  for (std::uint32_t place = 0; const NodeId id : records_[outgoing].leaves.all()) {
-    Node& leaf = node_at(pool_, id);
-    leaf.handles()[kernels_.slot_of_owner(leaf, {handle, place++})] = outgoing;
-  }
-  place(handle, filter, outgoing);
-  remove(outgoing, SparseLeaf::dissolve);
+  const Locations rows = std::exchange(records_[handle].rows, {});
+  const Link check = records_[handle].check;
+  place(handle, std::move(filter));
+  erase_rows_and_check(rows, check);
 }
 
-// Erasing one row can move the others, so each leaf is read from the record only when its turn comes.
-void Placer::remove(std::uint32_t handle, SparseLeaf sparse) {
+void Placer::remove(std::uint32_t handle) {
   WEIR_CHECK(records_.is_live(handle));
-  Record& record = records_[handle];
-  const std::span<const NodeId> leaves = record.leaves.all();
-  for (std::uint32_t first = 0; first < leaves.size(); first += TreeWriter::kBatchSize) {
-    const std::uint32_t end = std::min(first + TreeWriter::kBatchSize, leaves.size());
-    prefetch_leaves(record, first, kUsualColumns);
-    for (std::uint32_t place = first; place < end; ++place) prefetch_around(node_at(pool_, leaves[place]));
-    for (std::uint32_t place = first; place < end; ++place)
-      erase({handle, place}, node_at(pool_, leaves[place]), sparse);
-  }
-  for (Pool::Line line = record.checks; line < record.checks + record.check_lines;) {
-    const Check& check = *reinterpret_cast<const Check*>(pool_[line]);
-    check.release(catalog_);
-    line += check.lines();
-  }
-  if (record.checks) pool_.free(record.checks, record.check_lines);
+  erase_rows_and_check(std::exchange(records_[handle].rows, {}), records_[handle].check);
   records_.release(handle);
 }
 
-void Placer::erase(Owner owner, Node& leaf, SparseLeaf sparse) {
-  Layout& layout = catalog_.layout(leaf.layout);
-  Bucket& bucket = layout.table->buckets.find(leaf.key);
-  Tree& tree = bucket.tree(layout.id);
-  writer_.erase(tree, layout.geometry, leaf, owner, sparse);
-  if (tree.root) return;
-  bucket.drop(tree);
-  if (bucket.empty()) layout.table->buckets.erase(bucket);
-  catalog_.release(layout);
-}
-
-bool Placer::is_as_planned(std::uint32_t handle) {
-  reader_.read(records_[handle].filter);
-  std::uint64_t placement = 0;
-  for (std::size_t i = 0; i < reader_.terms(); ++i) {
-    Layout& layout = plan_->acquire_layout(reader_.term(i));
-    placement = placement * SplitMix::kStep + layout.signature;
-    catalog_.release(layout);
+void Placer::erase_rows_and_check(Locations rows, Link check) {
+  prefetch_check(pool_, check);
+  for (std::size_t first = 0; first < rows.size(); first += kRowsAtOnce) {
+    const std::span<const Location> some = rows.all().subspan(first, std::min(kRowsAtOnce, rows.size() - first));
+    if (rows.size() > kRowsAtOnce) prefetch_rows(some);
+    for (const auto [id, key, position] : some) {
+      Table& table = catalog_.tables()[id];
+      Bucket& bucket = table.keys.find(key);
+      const Row row = table.buckets.remove(bucket, check, position);
+      if (bucket.empty()) table.keys.erase(bucket);
+      for (std::size_t i = 0; i < Row::kTests; ++i) catalog_.release_column(table, row.column(i));
+      --table.rows;
+      catalog_.release(table);
+    }
   }
-  reader_.clear();
-  return placement == records_[handle].placement;
+  rows.drop(pool_);
+  checks_.erase(check);
 }
 
 }  // namespace weir::match

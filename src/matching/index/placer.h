@@ -3,65 +3,63 @@
 #include <span>
 #include <vector>
 
-#include "matching/index/check.h"
+#include "matching/index/check_writer.h"
 #include "matching/index/filter_reader.h"
 #include "matching/index/plan.h"
 #include "matching/index/records.h"
-#include "matching/index/tree_writer.h"
 
 namespace weir::match {
 
-/// Stores a handle's filter as the plan says, in rows and checks, and removes them again. It creates and frees trees
-/// and buckets as they are needed. The Index owns it.
+/// Stores a handle's filter as the plan says, in rows and a check, and removes them again. The Index owns it.
 class Placer {
  public:
-  static constexpr std::uint32_t kNoHandle = UINT32_MAX;
-
-  Placer(Pool& pool, Catalog& catalog, Records& records, const Kernels& kernels)
-      : pool_(pool), catalog_(catalog), records_(records), kernels_(kernels) {}
+  Placer(Pool& pool, Catalog& catalog, Records& records) : pool_(pool), catalog_(catalog), records_(records) {}
 
   Plan& plan() { return *plan_; }
   /// Filters stay where they are until they are replaced.
-  void adopt(std::unique_ptr<Plan> plan) { plan_ = std::move(plan); }
+  void adopt(std::unique_ptr<Plan> plan) {
+    plan_ = std::move(plan);
+    ++plan_number_;
+  }
+  bool is_as_planned(std::uint32_t handle) const { return records_[handle].plan == plan_number_; }
 
   void prefetch(std::span<const std::uint32_t> handles);
-  /// The rows of `similar` are likely to be much like the new ones, so its leaves are tried first.
-  void place(std::uint32_t handle, const Filter& filter, std::uint32_t similar = kNoHandle);
+  void place(std::uint32_t handle, Filter filter);
   void replace(std::uint32_t handle, Filter filter);
   /// Also releases the handle.
-  void remove(std::uint32_t handle, SparseLeaf sparse);
-  /// Whether the plan would store the handle's filter as it is stored now.
-  bool is_as_planned(std::uint32_t handle);
+  void remove(std::uint32_t handle);
 
  private:
-  /// One term on its way into the trees.
+  /// A row on its way into a table.
   struct Placing {
-    Layout* layout;
-    Slot slot;
+    Table* table;
+    std::uint64_t hash;
+    Row row;
   };
+  /// For each of a row's tests, its condition or null.
+  using Tested = std::array<const Condition*, Row::kTests>;
 
-  /// Returns a bit for each condition that the keys and the row leave undecided.
-  std::uint32_t fill_row(const Layout& layout, Conditions term, ExactRow& row) const;
-  void list_keys(const Table& table, Conditions term);
-  void insert(Layout& layout, std::span<const Key> keys, Slot& slot, std::uint32_t similar);
-  void erase(Owner owner, Node& leaf, SparseLeaf sparse);
-  void prefetch_around(Node& leaf);
-  void prefetch_leaves(Record& record, std::size_t first, std::size_t columns);
+  void list_rows(Conditions term);
+  Table& with_room_for(Table& table, Conditions term, const Condition& tested);
+  /// Replaces the rows from `first` on by a copy for each of the condition's keys or cells.
+  void multiply(std::size_t first, const Cut& cut, const Condition& taken, const Tested& tested);
+  bool may_repeat() const;
+  void erase_rows_and_check(Locations rows, Link check);
+  void prefetch_rows(std::span<const Location> locations) const;
 
   Pool& pool_;
   Catalog& catalog_;
   Records& records_;
-  const Kernels& kernels_;
   std::unique_ptr<Plan> plan_ = std::make_unique<Plan>(catalog_);
-  TreeWriter writer_{pool_, records_, kernels_};
+  std::uint32_t plan_number_ = 0;
   FilterReader reader_{catalog_};
-  CheckWriter checks_{catalog_};
+  CheckWriter checks_{pool_, catalog_};
 
-  // Working memory, kept to spare allocations.
+  // These last while one filter is placed.
+  Holder<Axis> unplanned_axes_{catalog_};
+  Holder<Table> unplanned_tables_{catalog_};
   std::vector<Placing> placings_;
-  std::vector<std::size_t> key_ends_;  ///< For each term, where its part of `keys_` ends.
-  std::vector<Key> keys_;
-  std::vector<NodeId> leaves_;
+  std::vector<Location> prefetched_;
 };
 
 }  // namespace weir::match

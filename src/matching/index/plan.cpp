@@ -1,100 +1,114 @@
 #include "matching/index/plan.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
+#include "base/split_mix.h"
+#include "matching/filter/expression.h"
+
 namespace weir::match {
+namespace {
 
-Plan::~Plan() {
-  for (const Node& node : nodes)
-    if (node.layout) catalog_.release(*node.layout);
+std::uint64_t bit_of(Feature feature) { return std::uint64_t{1} << (feature.bits() * SplitMix::kStep >> 58); }
+
+}  // namespace
+
+void Plan::add(Axis& axis) {
+  held_axes_.retain(axis);
+  axes_.emplace(axis.feature.bits(), &axis);
 }
 
-bool Plan::can_take(const Branch& branch, Conditions term, bool has_key, std::size_t& copies) {
-  if (!branch.is_key) return std::ranges::count(term, branch.feature, &Condition::feature) > 0;
-  const Condition* set = key_condition(term, branch.feature);
-  if (!set || (has_key && set->size() > 1 && copies * set->size() > kMaxCopies)) return false;
-  copies *= set->size();
-  return true;
+void Plan::set_offers(std::vector<Offer> offers) {
+  offers_ = std::move(offers);
+  std::ranges::stable_sort(offers_, {}, &Offer::price);
+  for (Offer& offer : offers_)
+    for (const Cut& cut : offer.cuts) offer.features |= bit_of(cut.feature);
 }
 
-Plan::Node* Plan::find(Conditions term) {
-  const auto bit_of = [](Feature feature) { return std::uint64_t{1} << (feature.bits() * SplitMix::kStep >> 58); };
+Axis* Plan::axis_of(Feature feature) const {
+  const auto found = axes_.find(feature.bits());
+  return found == axes_.end() ? nullptr : found->second;
+}
+
+void Plan::locate(std::span<Condition> conditions, Holder<Axis>& unplanned) {
+  for (Condition& condition : conditions) {
+    Axis* axis = axis_of(condition.feature);
+    if (!axis) axis = &unplanned.acquire(Encoding{condition.feature});
+    axis->locate(condition);
+  }
+  unplanned_ += !unplanned.all().empty();
+}
+
+const Plan::Offer* Plan::choose(Conditions term) const {
   std::uint64_t features = 0;
-  for (const Condition& condition : term) features |= bit_of(condition.feature);
-
-  Node* node = &nodes.front();
-  for (std::size_t copies = 1;;) {
-    const auto taken = std::ranges::find_if(node->branches, [&](const Branch& branch) {
-      return (features & bit_of(branch.feature)) && can_take(branch, term, !node->recipe.keys.empty(), copies);
+  for (const Condition* condition : term) features |= bit_of(condition->feature);
+  const Offer* best = nullptr;
+  double least = INFINITY;
+  for (const Offer& offer : offers_) {
+    if ((offer.features & ~features) || offer.is_withdrawn) continue;
+    if (offer.price >= least) break;
+    Copies copies;
+    const bool fits = std::ranges::all_of(offer.cuts, [&](const Cut& cut) {
+      const Condition* taken = cut.find_in(term);
+      if (taken) copies = copies.with(cut, *taken);
+      return taken != nullptr;
     });
-    if (taken == node->branches.end()) break;
-    node = &nodes[taken->node];
+    if (!fits || copies.are_too_many() || offer.price * copies.rows >= least) continue;
+    least = offer.price * copies.rows;
+    best = &offer;
   }
-  const auto is_known = [&](const Condition& each) { return std::ranges::binary_search(node->known, each.kind()); };
-  if (!node->is_busy || std::ranges::all_of(term, is_known)) return node;
-  improvise(term, *node);
-  ++unplanned_;
-  return nullptr;
+  return best;
 }
 
-// Nothing is known of the term's features, so its key is the set that looks most selective, and all else gets a column
-// while there is room.
-void Plan::improvise(Conditions term, const Node& node) {
-  own_.keys = node.recipe.keys;
-  own_.fields.clear();
-  own_.needs.reset();
-  if (own_.keys.empty()) {
-    const auto rank = [](const Condition& set) {
-      return std::tuple(!set.can_be_key(), set.feature.facet == Facet::boolean, set.feature.facet == Facet::infix);
-    };
-    if (const auto best = std::ranges::min_element(term, {}, rank); best->can_be_key()) own_.keys = {best->feature};
+Table& Plan::table_of(const Offer& offer, Conditions term) {
+  Table*& table = offers_[&offer - offers_.data()].table;
+  if (!table) table = &held_tables_.acquire(offer.cuts, term);
+  return *table;
+}
+
+// Every table costs each event a little, so a few terms are better left uncut. Otherwise a term is cut by its most
+// selective set. It is cut by its narrowest band if it has no set, or if only a grid lets its row test that band.
+Cuts Plan::improvise(Conditions term) const {
+  constexpr std::size_t kMostUncutRows = 96;
+  constexpr float kSelective = 0.05F;
+  constexpr unsigned kLevelsApart = 4;
+  const Condition *set = nullptr, *band = nullptr, *range = nullptr;
+  const auto rank = [](const Condition* each) { return std::pair(each->feature.facet == Facet::boolean, each->share); };
+  float share = 1;
+  for (const Condition* each : term) {
+    share *= each->share;
+    if (each->can_be_key() && (!set || rank(each) < rank(set))) set = each;
+    if (each->is_band() && (!band || each->last - each->first < band->last - band->first)) band = each;
+    if (!each->feature.is_set && !range) range = each;
   }
-  std::size_t columns = 0;
-  for (const Condition& condition : term) {
-    const Feature feature = condition.feature;
-    if (own_.keys.empty() && !own_.needs && condition.needs_attribute()) own_.needs = feature.attribute;
-    if (!feature.can_be_column() || std::ranges::count(own_.keys, feature) ||
-        std::ranges::count(own_.fields, feature, &Field::feature))
-      continue;
-    Field field{feature, !feature.is_set && (condition.has_low() || !condition.has_high()), condition.has_high()};
-    if (feature.facet == Facet::boolean || feature.facet == Facet::presence) field.listed = {0, 1};
-    if (columns + field.columns() > kMaxColumns) continue;
-    columns += field.columns();
-    own_.fields.push_back(std::move(field));
+  if (share < kSelective && !offers_.empty() && (!catalog_.uncut() || catalog_.uncut()->rows < kMostUncutRows)) return {};
+
+  Cuts cuts;
+  if (set) cuts.push_back({set->feature, Cut::Kind::set});
+  if (band && (!set || (!band->axis->scale.is_fitted() && 2 * set->size() <= Copies::kMost))) {
+    const unsigned level = std::bit_width(band->last - band->first) / kLevelsApart * kLevelsApart + kLevelsApart;
+    cuts.push_back({band->feature, Cut::Kind::grid, std::uint8_t(std::clamp(level, 2 * Cut::kBitsInACell, 62u))});
   }
+  if (cuts.empty() && range) cuts.push_back({range->feature, Cut::Kind::gate});
+  return cuts;
 }
 
 std::string Plan::describe() const {
-  const auto name_of = [&](Feature feature) {
-    constexpr const char* kFacets[] = {"", "", "", ".presence", ".prefix", ".suffix", ".infix", ".order"};
-    return " " + attribute_text(catalog_.attributes()[feature.attribute].name) +
-           kFacets[static_cast<int>(feature.facet)] + (feature.length ? std::to_string(feature.length) : "");
-  };
+  constexpr const char* kFacets[] = {"", "", "", ".presence", ".prefix", ".suffix", ".infix", ".order"};
   std::string text;
-  for (const Node& node : nodes) {
-    if (node.known.empty()) continue;
-    text += "keys:";
-    for (const Feature key : node.recipe.keys) text += name_of(key);
-    text += "; columns:";
-    for (const Field& field : node.recipe.fields)
-      text += name_of(field.feature) + (field.feature.is_set ? "{}" : "") + (field.has_low ? ">" : "") +
-              (field.has_high ? "<" : "");
+  for (TableId id = 0; id < catalog_.tables().limit(); ++id) {
+    if (!catalog_.tables().has(id) || catalog_.tables()[id].rows == 0) continue;
+    text += fmt::format("{} rows by", catalog_.tables()[id].rows);
+    for (const auto& [feature, kind, level, gate] : catalog_.tables()[id].cuts) {
+      text += " " + attribute_text(catalog_.attributes()[feature.attribute].name) +
+              kFacets[static_cast<int>(feature.facet)] + (feature.length ? std::to_string(feature.length) : "");
+      if (kind == Cut::Kind::grid) text += fmt::format("/{:g}", std::ldexp(1, int{Scale::kSpanBits} - level));
+      if (kind == Cut::Kind::gate) text += fmt::format("[{:g}, {:g}]", gate.low, gate.high);
+    }
     text += '\n';
   }
   return text;
-}
-
-const Recipe& Plan::recipe_for(Conditions term) {
-  const Node* node = find(term);
-  return node ? node->recipe : own_;
-}
-
-Layout& Plan::acquire_layout(Conditions term) {
-  Node* node = find(term);
-  if (!node) return catalog_.acquire(own_);
-  if (!node->layout) node->layout = &catalog_.acquire(node->recipe);
-  ++node->layout->uses;
-  return *node->layout;
 }
 
 }  // namespace weir::match

@@ -6,55 +6,55 @@
 
 namespace weir::match {
 
-/// A decision tree that gives each term its Recipe, going by the features that it has. The Planner makes one from
-/// samples. A term that is unlike those in the sample gets a recipe of its own, and so do all under the empty plan.
-/// Any plan gives the same matches.
+/// The cost model, in nanoseconds for each event. See journal/flat-index.md.
+inline constexpr double kCostOfARow = 1.2, kCostOfACheck = 25, kCostOfABucket = 20;
+/// Of one more row for every filter, with a change for every ten events or so.
+inline constexpr double kCostOfACopy = 8;
+
+/// Says on which axis each condition lies, and in which table each term goes. The Planner makes one from samples. Terms
+/// that fit none of its tables get improvised ones, and so do all under the empty plan. Any plan gives the same
+/// matches.
 class Plan {
  public:
-  /// Keys after the first may multiply a term's rows only up to this many.
-  static constexpr std::size_t kMaxCopies = 32;
+  /// A table that terms may go in.
+  struct Offer {
+    Cuts cuts;
+    double price = 0;        ///< What a row in it costs.
+    bool is_unread = false;  ///< No sampled event passed its gates.
+    bool is_withdrawn = false;
 
-  struct Branch {
-    Feature feature;
-    bool is_key = false;
-    std::uint32_t node = 0;
-  };
-  struct Node {
-    std::vector<Branch> branches;  ///< A term takes the first that it can, and stays here if there is none.
-    Recipe recipe;
-    /// Whether so many events reach these terms that it matters if one has a selective feature that gets no column.
-    bool is_busy = true;
-    std::vector<std::uint64_t> known;  ///< Each Condition::kind() of the sampled terms that stay here, ascending.
-    Layout* layout = nullptr;          ///< That of the recipe, once it has been needed.
+    std::uint64_t features = 0;  ///< A Bloom filter of those of the cuts.
+    Table* table = nullptr;      ///< Once it has been needed.
   };
 
-  explicit Plan(Catalog& catalog) : catalog_(catalog), attributes_(catalog) {}
-  ~Plan();
+  explicit Plan(Catalog& catalog) : catalog_(catalog), held_axes_(catalog), held_tables_(catalog) {}
 
-  /// Whether a term that has this many rows so far can take the branch. If so, `copies` is updated.
-  static bool can_take(const Branch& branch, Conditions term, bool has_key, std::size_t& copies);
+  void add(Axis& axis);
+  void set_offers(std::vector<Offer> offers);
+  std::span<Offer> offers() { return offers_; }
+  std::span<const Offer> offers() const { return offers_; }
 
-  /// Returns the term's recipe, which is valid until the next call.
-  const Recipe& recipe_for(Conditions term);
-  /// The same as a layout, which the caller must release.
-  Layout& acquire_layout(Conditions term);
-  /// How many terms have been given recipes of their own.
+  /// Null for a feature that was not in the sample.
+  Axis* axis_of(Feature feature) const;
+  /// See Axis::locate(). `unplanned` keeps the axes that are not the plan's.
+  void locate(std::span<Condition> conditions, Holder<Axis>& unplanned);
+  /// How many filters have had a condition on such an axis.
   std::size_t unplanned() const { return unplanned_; }
+
+  /// The offer in which the term's rows would cost least, if it fits any.
+  const Offer* choose(Conditions term) const;
+  Table& table_of(const Offer& offer, Conditions term);
+  /// The cuts for a term that fits no offer.
+  Cuts improvise(Conditions term) const;
 
   std::string describe() const;
 
-  /// For the Planner. Node zero is the root.
-  std::vector<Node> nodes = std::vector<Node>(1);
-  void retain(AttributeId attribute) { attributes_.retain(attribute); }
-
  private:
-  /// Null if the term needs a recipe of its own, which is then in `own_`.
-  Node* find(Conditions term);
-  void improvise(Conditions term, const Node& node);
-
   Catalog& catalog_;
-  AttributeHolder attributes_;
-  Recipe own_;
+  Holder<Axis> held_axes_;
+  Holder<Table> held_tables_;
+  boost::unordered_flat_map<std::uint64_t, Axis*, KeyedHash> axes_;  ///< By Feature::bits().
+  std::vector<Offer> offers_;                                        ///< The cheapest first.
   std::size_t unplanned_ = 0;
 };
 

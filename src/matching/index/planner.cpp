@@ -1,321 +1,342 @@
 #include "matching/index/planner.h"
 
 #include <algorithm>
-#include <boost/unordered/unordered_flat_set.hpp>
-#include <deque>
-#include <map>
+#include <cmath>
 #include <numeric>
 
 namespace weir::match {
 namespace {
 
-// The cost model, in nanoseconds for each event. See journal/general-index.md.
-constexpr double kCostOfACheck = 35, kCostOfAVisit = 12;
-/// Of one more row for every filter, with a change for every six events or so.
-constexpr double kCostOfACopy = 40;
-/// A branch must save at least this much, or it is likely to be noise.
-constexpr double kLeastSaving = 5;
+/// For every event, for one that passes the gates, and for each of that one's cuts.
+constexpr double kCostOfATable = 3, kCostOfAKey = 3, kCostOfACut = 1.5;
+/// A split must save at least this much, or it is likely to be noise.
+constexpr double kLeastSaving = 4;
 
-constexpr std::size_t kMostNodes = 256;
-constexpr Work kWorkOfAMember = 100;
+constexpr std::size_t kMostDrafts = 256, kMostCells = 16;
+constexpr Work kWorkOfACut = 100, kWorkOfOptions = 200, kWorkOfAChoice = 3000;
 
-/// Of searching trees in which an event's key has so many rows, of which so many pass. The more conditions it takes to
-/// rule a row out, the more leaves overlap.
-double search_cost(double rows, double passing, double conditions) {
-  constexpr double kRowsInALeaf = 11, kUntidiness = 2;
-  if (rows < 1) return kCostOfAVisit * rows;
-  const double leaves = rows / kRowsInALeaf, dimensions = std::max(conditions, 1.0);
-  const double overlapping = std::pow(std::pow((passing + 0.1) / kRowsInALeaf, 1 / dimensions) + 1, dimensions);
-  const double levels = std::log(1 + leaves) / std::log(kRowsInALeaf);
-  return kCostOfAVisit * (1 + levels + std::min(kUntidiness * (overlapping - 1), std::pow(leaves, 0.6)));
+double cost_of_key(const Cut& cut) {
+  const Facet facet = cut.feature.facet;
+  if (facet == Facet::infix) return cut.feature.length > kMaxPlainKeyBytes ? 120 : 60;
+  return kCostOfACut + (facet >= Facet::prefix ? 5 : 0);
 }
 
-/// How many of the term's conditions a search must go by.
-std::size_t telling_conditions(const Sample::Term& term, std::size_t keys) {
-  const std::size_t all = std::ranges::count_if(term.tests, [](const Sample::Test& test) { return test.share < 0.7; });
-  return all - std::min(all, keys);
+Cuts without(Cuts cuts, Feature feature) {
+  cuts.erase(std::remove_if(cuts.begin(), cuts.end(), [&](const Cut& cut) { return cut.feature == feature; }), cuts.end());
+  return cuts;
 }
 
-double lookup_cost(Feature feature) {
-  return feature.facet == Facet::infix ? 50 : feature.facet >= Facet::prefix ? 6 : 3;
-}
-
-bool is_among(const auto& all, const auto& one) { return std::ranges::find(all, one) != all.end(); }
-
-bool is_decided_by_keys(const Condition& condition, const Recipe& recipe) {
-  return condition.can_be_key() && is_among(recipe.keys, condition.feature);
+/// Calls visit(event) for some of the events, beginning at a word of the caller's choice, and returns how many each
+/// stands for.
+double for_some(const SampledEvents& events, const SampledEvents& present, std::size_t first_word, auto visit) {
+  constexpr std::size_t kEnough = 48;
+  std::size_t words = 0;
+  for (std::size_t visited = 0; words < SampledEvents::kWords && visited < kEnough; ++words) {
+    const std::size_t word = (first_word + words) % SampledEvents::kWords;
+    for (std::uint64_t bits = events.words[word] & present.words[word]; bits; bits &= bits - 1, ++visited)
+      visit(64 * word + std::countr_zero(bits));
+  }
+  return double(SampledEvents::kWords) / words;
 }
 
 }  // namespace
 
-Sliced Planner::run(const Records& records, std::span<const std::string> events, Plan& current, SplitMix& random) {
-  for (Sliced drawing = sample_.draw(records, events, current, random); !drawing.is_done();) co_yield drawing.advance();
-  for (const Field& dimension : sample_.dimensions()) plan_->retain(dimension.feature.attribute);
+void Planner::Tally::add(const Tally& other, double sign) {
+  *this = {terms + sign * other.terms, copies + sign * other.copies, reached + sign * other.reached,
+           passed + sign * other.passed};
+}
 
-  std::deque<Group> groups(1);
-  for (const Sample::Term& term : sample_.terms()) groups.front().members.push_back({&term});
-  for (; !groups.empty(); groups.pop_front()) {
-    Group& group = groups.front();
-    Recipe recipe = plan_->nodes[group.node].recipe;
-    const auto has_room = [&] { return plan_->nodes.size() < kMostNodes; };
-    plan_->nodes[group.node].is_busy = 20 * rows(reach_of(group.members)) >= group.members.size();
-
-    if (group.forced.empty() && recipe.keys.size() < kMaxKeyFeatures) {
-      std::vector<KeyTally> tallies(sample_.dimensions().size());
-      for (const Member& member : group.members) {
-        tally_keys(member, recipe, 1, tallies);
-        co_yield kWorkOfAMember;
-      }
-      while (const auto key = has_room() ? best_key(recipe, tallies) : std::nullopt) {
-        Group& child = groups.emplace_back(branch(group, *key, /*is_key=*/true));
-        co_yield 20 * (group.members.size() + child.members.size());
-        for (Member& member : child.members) {
-          tally_keys(member, recipe, -1, tallies);
-          const Conditions term = member.term->conditions;
-          const Condition* set = key_condition(term, sample_.dimensions()[*key].feature);
-          member.reach &= member.term->tests[set - term.data()].passing;
-          member.copies *= set->size();
-          co_yield kWorkOfAMember;
-        }
-      }
-    }
-
-    for (;;) {
-      const std::vector<std::size_t> held = choose_fields(group, recipe);
-      co_yield kWorkOfAMember* group.members.size();
-      const auto column = has_room() ? best_column(group, recipe, held) : std::nullopt;
-      co_yield kWorkOfAMember* group.members.size();
-      if (!column) break;
-      groups.push_back(branch(group, *column, /*is_key=*/false));
-    }
-
-    Plan::Node& node = plan_->nodes[group.node];
-    node.recipe = std::move(recipe);
-    boost::unordered_flat_set<std::uint64_t, KeyedHash> known;
-    for (const Member& member : group.members)
-      for (const Condition& condition : member.term->conditions) known.insert(condition.kind());
-    node.known.assign(known.begin(), known.end());
-    std::ranges::sort(node.known);
+void Planner::for_each_option(const Cuts& cuts, std::size_t d, const Options& options, auto visit) const {
+  const Sample::Dimension& dimension = sample_.dimensions()[d];
+  Cuts changed = without(cuts, dimension.feature);
+  const auto is_infix = [](const Cut& cut) { return cut.feature.facet == Facet::infix; };
+  Cut& cut = changed.emplace_back(Cut{dimension.feature});
+  if (changed.size() == kMaxCuts || std::ranges::count_if(changed, is_infix) > 1) return;
+  for (std::size_t i = 0; i < options.size(); ++i) {
+    if (options[i].after.terms == 0) continue;
+    if (const std::size_t gate = i - kLevels, each = Sample::Dimension::kMaxGates; i >= kLevels)
+      cut = {cut.feature, Cut::Kind::gate, 0, dimension.gates[gate / each].intervals[gate % each]};
+    else if (!cut.feature.is_set)
+      cut = {cut.feature, Cut::Kind::grid, std::uint8_t(Cut::kBitsInACell + i)};
+    visit(changed, options[i]);
   }
+}
 
+Sliced Planner::run(const Records& records, std::span<const std::string> events, const Plan& current,
+                    SplitMix& random) {
+  for (Sliced part = sample_.draw(records, events, current, random); !part.is_done();) co_yield part.advance();
+  for (const Sample::Dimension& dimension : sample_.dimensions()) plan_->add(*dimension.axis);
+
+  drafts_.emplace_back();
+  for (const Sample::Term& term : sample_.terms()) drafts_.front().terms.push_back(&term);
+  for (; !drafts_.empty(); drafts_.pop_front()) {
+    for (Sliced part = adjust(drafts_.front()); !part.is_done();) co_yield part.advance();
+    for (Sliced part = split(drafts_.front()); !part.is_done();) co_yield part.advance();
+  }
+  plan_->set_offers(std::move(offers_));
+  for (int round = 0; round < 2; ++round)
+    for (Sliced part = prune(); !part.is_done();) co_yield part.advance();
+
+  Assignment old, fresh;
+  for (Sliced part = assign(current, old); !part.is_done();) co_yield part.advance();
+  for (Sliced part = assign(*plan_, fresh); !part.is_done();) co_yield part.advance();
   // The new plan was fitted to this very sample, so it looks a little better than it is.
-  double old_cost = 0, new_cost = 0;
-  std::size_t unplanned = 0, none = 0;
-  for (Sliced old = estimate(current, old_cost, unplanned); !old.is_done();) co_yield old.advance();
-  for (Sliced fresh = estimate(*plan_, new_cost, none); !fresh.is_done();) co_yield fresh.advance();
-  const bool is_outdated = sample_.has_new_encodings() || 200 * unplanned > sample_.terms().size();
-  if (!is_outdated && new_cost + 2 * kLeastSaving > 0.9 * old_cost) plan_.reset();
+  constexpr double kCostOfReading = 50, kLeastShareSaved = 0.15;
+  saving_ = 1 - (kCostOfReading + cost(*plan_, fresh)) / (kCostOfReading + cost(current, old));
+  if (sample_.has_new_axes()) saving_ = std::max(saving_, 0.5);
+  if (saving_ < kLeastShareSaved) plan_.reset();
 }
 
-std::size_t Planner::reach_of(std::span<const Member> members) const {
-  std::size_t pairs = 0;
-  for (const Member& member : members) pairs += sample_.count(member.reach, member.reach);
-  return pairs;
-}
-
-void Planner::tally_keys(const Member& member, const Recipe& recipe, int sign, std::vector<KeyTally>& tallies) const {
-  const Sample::Term& term = *member.term;
-  if (!recipe.keys.empty() && !recipe.keys.front().can_be_column()) return;
-  Sample::Events candidates = member.reach;
-  for (const Sample::Test& test : term.tests) candidates &= test.passing_column;
-  const std::size_t reach = sample_.count(member.reach, member.reach), checks = sample_.count(candidates, candidates);
-  for (std::size_t i = 0; i < term.tests.size(); ++i) {
-    const Condition& set = term.conditions[i];
-    std::size_t copies = member.copies;
-    if (!set.can_be_key() || is_among(recipe.keys, set.feature) ||
-        (!recipe.keys.empty() && !set.feature.can_be_column()) ||
-        !Plan::can_take({set.feature, true}, term.conditions, !recipe.keys.empty(), copies))
-      continue;
-    KeyTally& tally = tallies[term.tests[i].dimension];
-    tally.terms += sign;
-    tally.conditions += sign * telling_conditions(term, recipe.keys.size());
-    tally.reach += sign * reach;
-    tally.reach_after += sign * sample_.count(member.reach, term.tests[i].passing);
-    tally.copies += sign * (copies - member.copies);
-    // A row under joined keys is always checked.
-    const std::size_t matches = sample_.count(candidates, term.tests[i].passing);
-    tally.passing += sign * checks;
-    tally.passing_after += sign * matches;
-    if (recipe.keys.size() == 1 && !term.needs_check) tally.checks_added += sign * matches;
+// Each cut was chosen before the later ones, and may now do better at another level, or not at all.
+Sliced Planner::adjust(Draft& draft) {
+  const Cuts original = draft.cuts;
+  for (const Cut& cut : original) {
+    const Cuts others = without(draft.cuts, cut.feature);
+    Tally uncut;
+    Options options{};
+    for (const Sample::Term* term : draft.terms) {
+      const Member member = member_of(others, *term);
+      uncut.add(tally_of(member));
+      tally_options(others, member, Sample::trial_of(cut.find_in(term->conditions)), 1, options);
+      co_yield kWorkOfACut * others.size() + kWorkOfOptions;
+    }
+    double least = INFINITY;
+    if (!others.empty()) {
+      least = cost(others, uncut);
+      draft.cuts = others;
+    }
+    for_each_option(others, dimension_of(cut), options, [&](const Cuts& cuts, const Option& option) {
+      if (option.after.terms < uncut.terms || cost(cuts, option.after) >= least) return;
+      least = cost(cuts, option.after);
+      draft.cuts = cuts;
+    });
+    co_yield kWorkOfAChoice;
   }
 }
 
-// The best is the one that leaves the least share of its terms' cost. The one that saves most would be the commonest.
-std::optional<std::size_t> Planner::best_key(const Recipe& recipe, std::span<const KeyTally> tallies) const {
-  std::optional<std::size_t> best;
-  double least_share = 1;
-  for (std::size_t d = 0; d < tallies.size(); ++d) {
-    const KeyTally& tally = tallies[d];
-    if (tally.reach == 0) continue;
-    const double conditions = double(tally.conditions) / tally.terms;
-    const double before = search_cost(rows(tally.reach), rows(tally.passing), conditions) +
-                          kCostOfACheck * rows(tally.passing - tally.passing_after);
-    const double after = search_cost(rows(tally.reach_after), rows(tally.passing_after), conditions - 1) +
-                         kCostOfACheck * rows(tally.checks_added) + kCostOfACopy * tally.copies / sample_.filters() +
-                         lookup_cost(sample_.dimensions()[d].feature) * (1 + recipe.keys.size());
-    if (after + kLeastSaving >= before || after / before >= least_share) continue;
-    least_share = after / before;
-    best = d;
-  }
-  return best;
-}
-
-/// Returns the dimensions of the fields.
-std::vector<std::size_t> Planner::choose_fields(const Group& group, Recipe& recipe) const {
-  constexpr double kQuiet = 0.5, kUseless = 0.9;
-  struct Tally {
-    std::size_t terms = 0, lows = 0, highs = 0, could_be_sure = 0;
-    double passing = 0;
+// The draft is offered even if all its terms leave, for those that turn out to need too many rows where they went.
+Sliced Planner::split(Draft& draft) {
+  std::vector<Options> options(sample_.dimensions().size());
+  Tally all;
+  double rows = 0;
+  const auto count_in = [&](const Sample::Term& term, double sign) {
+    const Member member = member_of(draft.cuts, term);
+    all.add(tally_of(member), sign);
+    rows += sign * member.copies.rows;
+    for (const Condition* each : term.conditions)
+      tally_options(draft.cuts, member, Sample::trial_of(each), sign, options[Sample::trial_of(each).dimension]);
+    return kWorkOfACut * draft.cuts.size() + kWorkOfOptions * term.conditions.size();
   };
-  std::vector<Tally> tallies(sample_.dimensions().size());
-  for (const Member& member : group.members)
-    for (std::size_t i = 0; i < member.term->tests.size(); ++i) {
-      const Condition& condition = member.term->conditions[i];
-      if (!condition.feature.can_be_column() || is_decided_by_keys(condition, recipe)) continue;
-      const Sample::Test& test = member.term->tests[i];
-      Tally& tally = tallies[test.dimension];
-      ++tally.terms;
-      tally.lows += condition.has_low();
-      tally.highs += condition.has_high();
-      tally.could_be_sure += !member.term->needs_check && recipe.keys.size() < 2;
-      tally.passing += test.share;
-    }
+  for (const Sample::Term* term : draft.terms) co_yield count_in(*term, 1);
+  if (!draft.cuts.empty()) offers_.push_back({draft.cuts, price(all, rows)});
 
-  std::vector<std::size_t> order(tallies.size()), held;
-  std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, std::greater(), [&](std::size_t d) {
-    return std::pair(is_among(group.forced, d), tallies[d].terms - tallies[d].passing);
-  });
-  // Where few events come, columns cost more in changes than they save in checks.
-  const std::size_t most_columns = rows(reach_of(group.members)) < kQuiet ? kBoxColumns : kMaxColumns;
-  // If no event passes a threshold that all the terms have, such as a guard against overflow, they need no other
-  // column.
-  const auto guard = std::ranges::find_if(order, [&](std::size_t d) {
-    const Tally& tally = tallies[d];
-    return tally.terms == group.members.size() && tally.terms > 0 && tally.passing == 0 && tally.could_be_sure == 0 &&
-           tally.lows + tally.highs == tally.terms;
-  });
-  if (guard != order.end()) order = {*guard};
-  recipe.fields.clear();
-  for (const std::size_t d : order) {
-    const auto [terms, lows, highs, could_be_sure, passing] = tallies[d];
-    const bool is_useful = passing < kUseless * terms || 2 * could_be_sure > terms;
-    if (terms == 0 || !(is_among(group.forced, d) || (3 * terms > group.members.size() && is_useful))) continue;
-    Field field = sample_.dimensions()[d];
-    if (!field.feature.is_set) {
-      field.has_high = highs > 0;
-      field.has_low = lows > 0 || !field.has_high;
+  const double open = open_share(draft.cuts);
+  const std::size_t terms_at_first = draft.terms.size();
+  while (!draft.terms.empty() && offers_.size() + drafts_.size() < kMostDrafts) {
+    Draft best;
+    double least = cost(draft.cuts, open, all) * 0.99 - kLeastSaving;
+    for (std::size_t d = 0; d < options.size(); ++d) {
+      Work work = 100;
+      for_each_option(draft.cuts, d, options[d], [&](const Cuts& cuts, const Option& option) {
+        Tally rest = all;
+        rest.add(option.before, -1);
+        work += 150;
+        const double both = cost(draft.cuts, open, rest) + cost(cuts, option.after);
+        if (both >= least) return;
+        least = both;
+        best.cuts = cuts;
+      });
+      co_yield work;
     }
-    if (recipe.columns() + field.columns() > (is_among(group.forced, d) ? kMaxColumns : most_columns)) continue;
-    recipe.fields.push_back(std::move(field));
-    held.push_back(d);
+    if (best.cuts.empty()) break;
+    std::erase_if(draft.terms, [&, &cut = best.cuts.back()](const Sample::Term* term) {
+      const Condition* taken = cut.find_in(term->conditions);
+      if (!taken || (cut.kind == Cut::Kind::grid && cut.copies_of(*taken) > kMostCells)) return false;
+      best.terms.push_back(term);
+      return true;
+    });
+    if (best.terms.empty()) break;
+    co_yield 30 * (draft.terms.size() + best.terms.size());
+    if (!draft.terms.empty())
+      for (const Sample::Term* term : best.terms) co_yield count_in(*term, -1);
+    drafts_.push_back(std::move(best));
   }
-  return held;
+  // The terms that stay may want other cuts than the whole did.
+  if (!draft.cuts.empty() && !draft.terms.empty() && draft.terms.size() < terms_at_first) drafts_.push_back(draft);
 }
 
-std::optional<std::size_t> Planner::best_column(const Group& group, const Recipe& recipe,
-                                                std::span<const std::size_t> held) const {
-  constexpr double kManyRows = 48, kLargeTree = 400, kSharp = 0.25, kLeastFill = 0.6;
-  constexpr std::size_t kFewestPairs = 4;
-  if (group.forced.size() == kMaxColumns / 2) return std::nullopt;
-  std::vector<std::size_t> saved(sample_.dimensions().size()), terms(saved.size());
-  std::vector<double> shares(saved.size());
-  for (const Member& member : group.members) {
-    Sample::Events candidates = member.reach;
-    for (const Sample::Test& test : member.term->tests)
-      if (is_among(held, test.dimension)) candidates &= test.passing_column;
-    const std::size_t checks = sample_.count(candidates, candidates);
-    for (std::size_t i = 0; i < member.term->tests.size(); ++i) {
-      const Sample::Test& test = member.term->tests[i];
-      ++terms[test.dimension];
-      shares[test.dimension] += test.share;
-      if (checks > 0 && !is_decided_by_keys(member.term->conditions[i], recipe))
-        saved[test.dimension] += checks - sample_.count(candidates, test.passing_column);
-    }
-  }
-  const auto best = std::ranges::max_element(saved);
-  if (best != saved.end() && *best >= kFewestPairs && kCostOfACheck * rows(*best) > kCostOfAVisit)
-    return best - saved.begin();
-
-  // A row that is wide open in a column by which a large tree is sorted makes all the nodes above it overlap.
-  const double reach = rows(reach_of(group.members));
-  std::optional<std::size_t> sharpest;
-  for (const std::size_t d : held)
-    if (terms[d] < group.members.size() && shares[d] < kSharp * terms[d] && (!sharpest || terms[d] > terms[*sharpest]))
-      sharpest = d;
-  if (sharpest && reach > kLargeTree) return sharpest;
-
-  // Terms that have few of their columns in common are searched more cheaply apart.
-  std::size_t filled = 0;
-  std::optional<std::size_t> commonest;
-  for (const std::size_t d : held) {
-    filled += terms[d];
-    if (terms[d] < group.members.size() && (!commonest || terms[d] > terms[*commonest])) commonest = d;
-  }
-  const bool is_sparse = filled < kLeastFill * held.size() * group.members.size();
-  return is_sparse && reach > kManyRows ? commonest : std::nullopt;
-}
-
-Planner::Group Planner::branch(Group& group, std::size_t dimension, bool is_key) {
-  const Plan::Branch branch{sample_.dimensions()[dimension].feature, is_key, std::uint32_t(plan_->nodes.size())};
-  plan_->nodes[group.node].branches.push_back(branch);
-  auto keys = plan_->nodes[group.node].recipe.keys;
-  const bool has_key = !keys.empty();
-  Group child{branch.node, {}, group.forced};
-  if (is_key)
-    keys.push_back(branch.feature);
-  else
-    child.forced.push_back(dimension);
-  plan_->nodes.emplace_back().recipe.keys = keys;
-  std::erase_if(group.members, [&](const Member& member) {
-    std::size_t copies = member.copies;
-    if (!Plan::can_take(branch, member.term->conditions, has_key, copies)) return false;
-    child.members.push_back(member);
-    return true;
-  });
-  return child;
-}
-
-Sliced Planner::estimate(Plan& plan, double& cost, std::size_t& unplanned) const {
-  struct Tally {
-    double terms = 0, conditions = 0, reach = 0, passing = 0;
-  };
-  std::map<std::uint64_t, Tally> by_layout;
-  std::map<std::uint64_t, double> cost_by_table;
+Sliced Planner::assign(const Plan& plan, Assignment& assignment) const {
+  const std::size_t offers = plan.offers().size();
+  assignment.tallies.resize(offers + 1);
+  assignment.rows.resize(offers + 1);
+  assignment.terms.resize(offers + 1);
   for (const Sample::Term& term : sample_.terms()) {
-    const std::size_t unplanned_before = plan.unplanned();
-    const Recipe& recipe = plan.recipe_for(term.conditions);
-    unplanned += plan.unplanned() - unplanned_before;
-    Sample::Events reach = Sample::Events::all(), candidates = reach;
-    std::size_t copies = 1;
-    bool needs_check = term.needs_check || recipe.keys.size() > 1;
-    for (std::size_t i = 0; i < term.tests.size(); ++i) {
-      const Condition& condition = term.conditions[i];
-      if (is_decided_by_keys(condition, recipe)) {
-        reach &= term.tests[i].passing;
-        copies *= condition.size();
-      } else if (std::ranges::count(recipe.fields, condition.feature, &Field::feature)) {
-        candidates &= term.tests[i].passing_column;
-      } else {
-        needs_check = true;
-      }
-    }
-    std::uint64_t table = 0, fields = 0;
-    for (const Feature key : recipe.keys) table = SplitMix::scramble(table + key.bits());
-    for (const Field& field : recipe.fields) fields += SplitMix::scramble(field.feature.bits());
-    if (!recipe.keys.empty()) cost_by_table[table] = lookup_cost(recipe.keys.back()) * recipe.keys.size();
-    Tally& tally = by_layout[table + 3 * fields];
-    ++tally.terms;
-    tally.conditions += telling_conditions(term, recipe.keys.size());
-    tally.reach += rows(sample_.count(reach, reach));
-    tally.passing += rows(sample_.count(reach, candidates));
-    cost += needs_check * kCostOfACheck * rows(sample_.count(reach, candidates)) +
-            kCostOfACopy * copies / sample_.filters();
-    co_yield 2 * kWorkOfAMember;
+    const Plan::Offer* offer = plan.choose(term.conditions);
+    const std::size_t index = offer ? offer - plan.offers().data() : offers;
+    const Member member = member_of(offer ? offer->cuts : Cuts(), term);
+    assignment.tallies[index].add(tally_of(member));
+    assignment.rows[index] += member.copies.rows;
+    assignment.terms[index].push_back(&term);
+    co_yield 5 * kWorkOfACut + 2 * offers;
   }
-  for (const auto& [layout, tally] : by_layout)
-    cost += search_cost(tally.reach, tally.passing, tally.conditions / tally.terms);
-  for (const auto& [table, lookup] : cost_by_table) cost += lookup;
+}
+
+// Drops the offers whose terms would do as well elsewhere, the smallest first, and prices the others by the terms that
+// chose them.
+Sliced Planner::prune() {
+  Assignment now;
+  for (Sliced part = assign(*plan_, now); !part.is_done();) co_yield part.advance();
+  const std::span<Plan::Offer> offers = plan_->offers();
+  const auto cuts_of = [&](std::size_t index) { return index < offers.size() ? offers[index].cuts : Cuts(); };
+  std::vector<std::size_t> order(offers.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](std::size_t index) { return now.terms[index].size(); });
+
+  for (const std::size_t index : order) {
+    if (now.terms[index].empty()) continue;
+    offers[index].is_withdrawn = true;
+    std::vector<Tally> tallies = now.tallies;
+    std::vector<double> rows = now.rows;
+    std::vector<std::size_t> destinations;
+    for (const Sample::Term* term : now.terms[index]) {
+      const Plan::Offer* other = plan_->choose(term->conditions);
+      const std::size_t to = destinations.emplace_back(other ? other - offers.data() : offers.size());
+      const Member member = member_of(cuts_of(to), *term);
+      tallies[to].add(tally_of(member));
+      rows[to] += member.copies.rows;
+      co_yield 5 * kWorkOfACut + 2 * offers.size();
+    }
+    tallies[index] = {};
+    double saving = 0;
+    for (std::size_t i = 0; i < tallies.size(); ++i)
+      if (tallies[i].terms != now.tallies[i].terms) saving += cost(cuts_of(i), now.tallies[i]) - cost(cuts_of(i), tallies[i]);
+    co_yield kWorkOfAChoice;
+    offers[index].is_withdrawn = saving > -kLeastSaving / 2;
+    if (!offers[index].is_withdrawn) continue;
+    for (std::size_t i = 0; i < destinations.size(); ++i) now.terms[destinations[i]].push_back(now.terms[index][i]);
+    now.terms[index].clear();
+    now.tallies = std::move(tallies);
+    now.rows = std::move(rows);
+  }
+
+  std::vector<Plan::Offer> kept;
+  for (std::size_t i = 0; i < offers.size(); ++i)
+    if (!now.terms[i].empty())
+      kept.push_back({offers[i].cuts, price(now.tallies[i], now.rows[i]), open_share(offers[i].cuts) == 0});
+  plan_->set_offers(std::move(kept));
+}
+
+Planner::Member Planner::member_of(const Cuts& cuts, const Sample::Term& term) const {
+  Member member{&term, {}, term.events, term.passing_tests};
+  for (const Cut& cut : cuts) {
+    const Sample::Trial& trial = Sample::trial_of(cut.find_in(term.conditions));
+    const Sample::Dimension& dimension = sample_.dimensions()[trial.dimension];
+    const auto in_cells = [&](unsigned level) {
+      const Place inside = (Place{1} << level) - 1;
+      return dimension.within(trial.first & ~inside, trial.last | inside);
+    };
+    member.copies = member.copies.with(cut, trial);
+    if (cut.kind == Cut::Kind::set) {
+      member.reaching &= trial.passing;
+    } else if (cut.kind == Cut::Kind::gate) {
+      member.reaching &= dimension.within(cut.gate);
+    } else {
+      member.reaching &= in_cells(cut.level);
+      if (count(member.passing) > 0) member.passing &= in_cells(cut.level - Cut::kBitsInACell);
+    }
+  }
+  member.passing &= member.reaching;
+  return member;
+}
+
+Planner::Tally Planner::tally_of(const Member& member) const {
+  return {1, member.copies.weight(), double(count(member.reaching)), double(count(member.passing))};
+}
+
+// Cells and gates are nested, so one pass over the events counts them all: it finds the finest that each event shares
+// with the condition. An option replaces any cut that is on the same feature, and must be finer than that.
+void Planner::tally_options(const Cuts& cuts, const Member& member, const Sample::Trial& trial, double sign,
+                            Options& options) const {
+  const Sample::Dimension& dimension = sample_.dimensions()[trial.dimension];
+  const auto replaced = std::ranges::find(cuts, trial.feature, &Cut::feature);
+  const bool is_new = replaced == cuts.end();
+  const Tally before = tally_of(member);
+  const auto add = [&](std::size_t option, Copies copies, double reached, double passed) {
+    options[option].before.add(before, sign);
+    options[option].after.add({1, copies.weight(), reached, passed}, sign);
+  };
+  if (trial.feature.is_set) {
+    if (!is_new || !trial.can_be_key()) return;
+    Member after = member;
+    after.reaching &= trial.passing;
+    after.passing &= trial.passing;
+    return add(0, member.copies.with({trial.feature}, trial), count(after.reaching), count(after.passing));
+  }
+
+  // These count the events whose rank is at most each number.
+  std::array<double, Scale::kSpanBits + 2> reached, passed;
+  const auto count_by = [&](std::size_t ranks, auto rank_of) {
+    for (const auto& [events, counts] : {std::pair(&member.reaching, &reached), {&member.passing, &passed}}) {
+      std::array<std::uint32_t, Scale::kSpanBits + 2> each{};
+      const double weight = for_some(*events, dimension.present, member.term->filter,
+                                    [&](std::size_t event) { ++each[std::min<std::size_t>(rank_of(event), ranks)]; });
+      for (std::uint32_t rank = 0, sum = 0; rank < ranks; ++rank) (*counts)[rank] = weight * double(sum += each[rank]);
+    }
+  };
+  if (trial.is_band()) {
+    count_by(Scale::kSpanBits + 1, [&](std::size_t event) {
+      const Place place = dimension.places[event];
+      return std::bit_width(place ^ std::min(std::max(place, trial.first), trial.last));
+    });
+    Copies others = member.copies;
+    if (!is_new) others.rows /= replaced->copies_of(trial);
+    Cut cut{trial.feature, Cut::Kind::grid, Scale::kSpanBits};
+    if (!is_new && replaced->kind == Cut::Kind::grid) cut.level = replaced->level - 1;
+    for (; cut.level >= Cut::kBitsInACell && cut.copies_of(trial) <= kMostCells; --cut.level)
+      add(cut.level - Cut::kBitsInACell, others.with(cut, trial), reached[cut.level], passed[cut.level - Cut::kBitsInACell]);
+  } else {
+    const bool is_upper = trial.has_high();
+    const Sample::Dimension::Gates& gates = dimension.gates[is_upper];
+    const std::size_t all = gates.intervals.size();
+    count_by(all, [&](std::size_t event) { return all - gates.passed[event]; });
+    for (std::size_t i = 0; i < all && gates.intervals[i].contains(trial.interval); ++i)
+      if (is_new || !gates.intervals[i].contains(replaced->gate))
+        add(kLevels + is_upper * Sample::Dimension::kMaxGates + i, member.copies, reached[all - 1 - i], passed[all - 1 - i]);
+  }
+}
+
+std::size_t Planner::dimension_of(const Cut& cut) const {
+  return std::ranges::find(sample_.dimensions(), cut.feature, &Sample::Dimension::feature) - sample_.dimensions().begin();
+}
+
+double Planner::open_share(const Cuts& cuts) const {
+  SampledEvents open = SampledEvents::all();
+  for (const Cut& cut : cuts) {
+    const Sample::Dimension& dimension = sample_.dimensions()[dimension_of(cut)];
+    open &= cut.kind == Cut::Kind::gate ? dimension.within(cut.gate) : dimension.present;
+  }
+  return double(count(open)) / kSampledEvents;
+}
+
+double Planner::cost(const Cuts& cuts, double open, const Tally& tally) const {
+  if (tally.terms == 0) return 0;
+  double of_a_key = kCostOfAKey;
+  for (const Cut& cut : cuts) of_a_key += cost_of_key(cut);
+  const double rows = for_each_event(std::max(tally.reached, 0.0)), buckets = rows * open / (rows + open + 1e-9);
+  return kCostOfATable + open * of_a_key + kCostOfABucket * buckets + kCostOfARow * rows +
+         kCostOfACheck * for_each_event(tally.passed) + kCostOfACopy * tally.copies / sample_.filters();
+}
+
+double Planner::cost(const Plan& plan, const Assignment& assignment) const {
+  double sum = cost({}, assignment.tallies.back());
+  for (std::size_t i = 0; i < plan.offers().size(); ++i)
+    if (!assignment.terms[i].empty()) sum += cost(plan.offers()[i].cuts, assignment.tallies[i]);
+  return sum;
+}
+
+// A table in which few terms were sampled may have been lucky, so it is given one more pair.
+double Planner::price(const Tally& tally, double rows) const {
+  return kCostOfARow * for_each_event(tally.reached + 1) / rows + kCostOfACopy / sample_.filters();
 }
 
 }  // namespace weir::match

@@ -2,63 +2,92 @@
 
 #include <memory>
 
+#include "matching/index/kernels.h"
 #include "matching/index/sample.h"
 
 namespace weir::match {
 
-/// Makes a Plan from a Sample, in slices. It grows the decision tree from the root. At each node it first branches on
-/// the sets that are worth a hash lookup, the most selective first. The terms that are left share a layout, with
-/// columns for the features that many of them have. It then branches again wherever another column would save enough
-/// checks.
+/// Makes a Plan from a Sample, in slices. All terms begin in one table without cuts. It adds the cut that saves most,
+/// which splits off the terms that can take it, adjusts the new table's other cuts, and goes on with both parts. At the
+/// end each term chooses among all the tables, and those that save less than a lookup costs are dropped.
 class Planner {
  public:
   /// The arguments must outlive it. `events` and `current` must not change meanwhile.
   Planner(Catalog& catalog, const Kernels& kernels, const Records& records, std::span<const std::string> events,
-          Plan& current, SplitMix& random)
-      : sample_(catalog, kernels),
+          const Plan& current, SplitMix& random)
+      : kernels_(kernels),
+        sample_(catalog),
         plan_(std::make_unique<Plan>(catalog)),
         task_(run(records, events, current, random)) {}
 
   Sliced& task() { return task_; }
   /// Once the task is done. Null if the current plan is nearly as good, since moving filters has its cost too.
   std::unique_ptr<Plan> take_plan() { return std::move(plan_); }
+  /// The share of the current plan's cost that the new one saves.
+  double saving() const { return saving_; }
 
  private:
-  /// A sampled term on its way down the tree.
+  /// What some sampled terms cost in one table.
+  struct Tally {
+    double terms = 0, copies = 0;  ///< The latter sums Copies::weight().
+    /// Pairs of a term and an event, in which the event reaches one of the term's rows, and in which it passes it too.
+    double reached = 0, passed = 0;
+
+    void add(const Tally& other, double sign = 1);
+  };
+  /// A sampled term in a table.
   struct Member {
     const Sample::Term* term;
-    Sample::Events reach = Sample::Events::all();  ///< The events that find its rows, by the keys so far.
-    std::size_t copies = 1;
+    Copies copies;
+    SampledEvents reaching, passing;
   };
-  /// A node that has yet to be planned.
-  struct Group {
-    std::uint32_t node = 0;
-    std::vector<Member> members;
-    std::vector<std::size_t> forced;  ///< The dimensions that it was made to have columns for.
+  struct Draft {
+    Cuts cuts;
+    std::vector<const Sample::Term*> terms;
   };
-  /// What one dimension would do as a key. These are sums over the terms that have it.
-  struct KeyTally {
-    std::int64_t terms = 0, conditions = 0, copies = 0;
-    // These count pairs of a term and an event, without the key and with it.
-    std::int64_t reach = 0, reach_after = 0, passing = 0, passing_after = 0, checks_added = 0;
+  /// One more cut for a draft, and the terms that can take it, without it and with it.
+  struct Option {
+    Tally before, after;
+  };
+  /// A dimension's options are its set or its levels of grid, then its lower gates, and then its upper ones.
+  static constexpr std::size_t kLevels = Scale::kSpanBits + 1 - Cut::kBitsInACell;
+  using Options = std::array<Option, kLevels + 2 * Sample::Dimension::kMaxGates>;
+  /// Where a plan puts the sampled terms. These are by offer, with one more for the terms that fit none.
+  struct Assignment {
+    std::vector<Tally> tallies;
+    std::vector<double> rows;
+    std::vector<std::vector<const Sample::Term*>> terms;
   };
 
-  Sliced run(const Records& records, std::span<const std::string> events, Plan& current, SplitMix& random);
-  void tally_keys(const Member& member, const Recipe& recipe, int sign, std::vector<KeyTally>& tallies) const;
-  std::optional<std::size_t> best_key(const Recipe& recipe, std::span<const KeyTally> tallies) const;
-  std::vector<std::size_t> choose_fields(const Group& group, Recipe& recipe) const;
-  std::optional<std::size_t> best_column(const Group& group, const Recipe& recipe,
-                                         std::span<const std::size_t> held) const;
-  /// Moves the members that take the new branch into a group of their own.
-  Group branch(Group& group, std::size_t dimension, bool is_key);
-  Sliced estimate(Plan& plan, double& cost, std::size_t& unplanned) const;
+  Sliced run(const Records& records, std::span<const std::string> events, const Plan& current, SplitMix& random);
+  Sliced adjust(Draft& draft);
+  Sliced split(Draft& draft);
+  Sliced assign(const Plan& plan, Assignment& assignment) const;
+  Sliced prune();
 
-  /// Turns a count of sampled pairs into how many rows an event meets.
-  double rows(double pairs) const { return pairs * sample_.weight() / Sample::kEvents; }
-  std::size_t reach_of(std::span<const Member> members) const;
+  Member member_of(const Cuts& cuts, const Sample::Term& term) const;
+  Tally tally_of(const Member& member) const;
+  void tally_options(const Cuts& cuts, const Member& member, const Sample::Trial& trial, double sign, Options& options) const;
+  /// Calls visit(cuts, option) for each option on the dimension that some term can take.
+  void for_each_option(const Cuts& cuts, std::size_t dimension, const Options& options, auto visit) const;
 
+  std::size_t dimension_of(const Cut& cut) const;
+  /// The share of events that pass the gates and have a value for every cut.
+  double open_share(const Cuts& cuts) const;
+  double cost(const Cuts& cuts, const Tally& tally) const { return cost(cuts, open_share(cuts), tally); }
+  double cost(const Cuts& cuts, double open, const Tally& tally) const;
+  double cost(const Plan& plan, const Assignment& assignment) const;
+  double price(const Tally& tally, double rows) const;
+  /// Turns a count of sampled pairs into how many an event has.
+  double for_each_event(double pairs) const { return pairs * sample_.weight() / kSampledEvents; }
+  std::size_t count(const SampledEvents& events) const { return kernels_.count_bits(events.words); }
+
+  const Kernels& kernels_;
   Sample sample_;
   std::unique_ptr<Plan> plan_;
+  std::deque<Draft> drafts_;  ///< Those that have yet to be adjusted and split.
+  std::vector<Plan::Offer> offers_;
+  double saving_ = 0;
   Sliced task_;
 };
 

@@ -8,56 +8,50 @@
 
 #include "base/check.h"
 #include "matching/filter/filter.h"
-#include "matching/index/node.h"
 #include "matching/index/pool.h"
+#include "matching/index/row.h"
 
 namespace weir::match {
 
-/// The leaves that hold one handle's rows. A few are kept inline. The owner must call drop() before destroying it.
-class Leaves {
- public:
-  std::span<NodeId> all() { return {capacity_ > kFew ? many_.leaves : few_.data(), size_}; }
-  void prefetch() { prefetch_line(all().data()); }
+/// Where one row lies.
+struct Location {
+  std::uint32_t table, key, position;
+};
 
-  void reserve(std::size_t rows, Pool& pool) {
-    if (rows <= capacity_) return;
-    const std::size_t lines = Pool::lines_for(rows * sizeof(NodeId));
-    const Pool::Line line = lines * Pool::kLineBytes <= Pool::kMaxBlockBytes ? pool.allocate(lines) : 0;
-    auto* larger = static_cast<NodeId*>(line ? pool[line] : pool.allocate_unpooled(lines));
-    std::ranges::copy(all(), larger);
-    free(pool);
-    many_ = {larger, line};
-    capacity_ = lines * kInALine;
+/// The locations of one handle's rows. A few are kept inline. The owner must call drop() before destroying it.
+class Locations {
+ public:
+  std::span<Location> all() { return {size_ > kFew ? many_.locations : few_.data(), size_}; }
+  std::size_t size() const { return size_; }
+
+  /// It must be empty.
+  void assign(std::size_t rows, Pool& pool) {
+    size_ = rows;
+    if (rows <= kFew) return;
+    const Pool::Line line = lines() * Pool::kLineBytes <= Pool::kMaxBlockBytes ? pool.allocate(lines()) : 0;
+    many_ = {static_cast<Location*>(line ? pool[line] : pool.allocate_unpooled(lines())), line};
   }
   void drop(Pool& pool) {
-    free(pool);
+    if (size_ > kFew && many_.line)
+      pool.free(many_.line, lines());
+    else if (size_ > kFew)
+      pool.free_unpooled(many_.locations, lines());
     *this = {};
-  }
-  /// Room must have been reserved.
-  void push(NodeId leaf) {
-    ++size_;
-    all().back() = leaf;
   }
 
  private:
-  static constexpr std::uint32_t kFew = 4, kInALine = Pool::kLineBytes / sizeof(NodeId);
+  static constexpr std::uint32_t kFew = 2;
 
   struct Many {
-    NodeId* leaves;
+    Location* locations;
     Pool::Line line;  ///< Zero if it is too large for the pool.
   };
 
-  void free(Pool& pool) {
-    if (capacity_ == kFew) return;
-    if (many_.line)
-      pool.free(many_.line, capacity_ / kInALine);
-    else
-      pool.free_unpooled(many_.leaves, capacity_ / kInALine);
-  }
+  std::size_t lines() const { return Pool::lines_for(size_ * sizeof(Location)); }
 
-  std::uint32_t size_ = 0, capacity_ = kFew;
+  std::size_t size_ = 0;
   union {
-    std::array<NodeId, kFew> few_{};
+    std::array<Location, kFew> few_{};
     Many many_;
   };
 };
@@ -65,12 +59,11 @@ class Leaves {
 /// What the index stores for one handle, in one cache line. Matching reads it only to run the whole filter.
 struct alignas(Pool::kLineBytes) Record {
   Filter filter;
-  Leaves leaves;
-  Pool::Line checks = 0;  ///< The block of its checks, if it has any.
-  std::uint32_t check_lines = 0;
-  std::uint32_t tag = 0;  ///< In a free record, the next free handle.
+  Locations rows;
+  Link check = 0;
+  std::uint32_t tag = 0;   ///< In a free record, the next free handle.
+  std::uint32_t plan = 0;  ///< The number of the plan by which it was stored.
   bool is_live = false;
-  std::uint64_t placement = 0;  ///< A hash of the layouts of its terms, which tells whether a new plan moves it.
 };
 
 static_assert(sizeof(Record) == Pool::kLineBytes);
@@ -82,7 +75,7 @@ class Records {
   explicit Records(Pool& pool) : pool_(pool) {}
   Records(const Records&) = delete;
   ~Records() {
-    for (std::uint32_t handle = 0; handle < issued_; ++handle) (*this)[handle].leaves.drop(pool_);
+    for (std::uint32_t handle = 0; handle < issued_; ++handle) (*this)[handle].rows.drop(pool_);
     for (Record* chunk : chunks_) {
       std::destroy_n(chunk, kChunk);
       pool_.free_unpooled(chunk, kChunk);
@@ -115,7 +108,7 @@ class Records {
 
   void release(std::uint32_t handle) {
     Record& record = (*this)[handle];
-    record.leaves.drop(pool_);
+    record.rows.drop(pool_);
     record = {.tag = std::exchange(first_free_, handle)};
     --live_;
   }
@@ -124,7 +117,7 @@ class Records {
   static constexpr std::size_t kChunk = 256;
 
   std::uint32_t issue() {
-    WEIR_CHECK(issued_ < kCandidate);
+    WEIR_CHECK(issued_ < INT32_MAX);
     if (issued_ % kChunk == 0) {
       chunks_.push_back(static_cast<Record*>(pool_.allocate_unpooled(kChunk)));
       std::uninitialized_default_construct_n(chunks_.back(), kChunk);

@@ -1,51 +1,52 @@
 #pragma once
 
-// Everything in a tree is a row of words, and an event has one word for each column. A column is of one of two kinds.
-//
-// In a column of *bounds*, an event passes if its word is at least the row's. A number's word is its place on a Scale,
-// rounded to a float, as an integer that sorts alike. An upper bound is stored negated, and compared with the negated
-// value. None of that swaps two numbers, so only a tie is undecided, and only then does a search read the bound itself.
-//
-// In a column of *masks*, an event's word has one bit set, for the bin of its value, and it passes if the row's has
-// too.
-//
-// Bounds come first in a row. The row for a subtree has the least of the bounds below it, and the union of the masks.
-
 #include <array>
-#include <bit>
 #include <cstdint>
 
 namespace weir::match {
 
-inline constexpr std::size_t kMaxColumns = 12;
+/// Leads to a filter's Check.
+using Link = std::uint32_t;
 
-using Word = std::int32_t;
-using Row = std::array<Word, kMaxColumns>;
+/// An event as the rows of one table see it: a byte for each of the table's columns.
+struct alignas(32) Signature : std::array<std::uint8_t, 32> {};
 
-/// These lie below every float.
-inline constexpr Word kNoBound = INT32_MIN, kAbsentWord = kNoBound + 1, kAnyNumber = kNoBound + 2;
-/// No event passes these, so a search need not know how many slots of a node are in use.
-inline constexpr Word kUnusedBound = INT32_MAX, kUnusedMask = 0;
-inline constexpr Word kEveryBin = -1;
+/// A test of one byte of a Signature. It passes every event that its condition does, and a few more. The default one
+/// passes all.
+struct Test {
+  static Test of_range(std::uint8_t first, std::uint8_t last) { return {false, first, std::uint8_t(last - first)}; }
+  /// The mask has a bit for each value of the byte's upper four bits.
+  static Test of_mask(std::uint16_t mask) { return {true, std::uint8_t(mask), std::uint8_t(mask >> 8)}; }
 
-/// Turns the bits of a float into its word, and a word back into those bits.
-inline Word flip(Word bits) { return bits ^ (bits >> 31 & INT32_MAX); }
-/// Adding zero turns -0 into 0.
-inline Word word_of(double number) { return flip(std::bit_cast<Word>(static_cast<float>(number + 0.0))); }
-inline double number_in(Word word) { return std::bit_cast<float>(flip(word)); }
+  unsigned mask() const { return a | b << 8; }
+  bool passes(std::uint8_t byte) const { return is_mask ? mask() >> (byte >> 4) & 1 : std::uint8_t(byte - a) <= b; }
 
-struct ExactRow {
-  Row words{};
-  std::array<double, kMaxColumns> bounds{};  ///< As the filter has them, but negated if they are upper bounds.
+  bool is_mask = false;
+  std::uint8_t a = 0, b = UINT8_MAX;
 };
 
-/// How many columns of each kind the rows of a tree have.
-struct Width {
-  std::uint8_t bounds = 0, columns = 0;
+/// One term in one bucket: its four most selective tests, and the link to the check for the events that pass them.
+struct Row {
+  static constexpr std::size_t kTests = 4;
+  /// The parts of an element of `columns`.
+  static constexpr std::uint8_t kColumn = 31, kIsMask = 64, kIsHole = 128;
 
-  Word unused(std::size_t column) const { return column < bounds ? kUnusedBound : kUnusedMask; }
-  /// The word that passes every event that either of these does.
-  Word unite(std::size_t column, Word a, Word b) const { return column >= bounds ? a | b : a < b ? a : b; }
+  /// What a removed row leaves behind. No event passes it.
+  static Row hole(std::uint32_t next_hole) { return {.columns = {0, 0, 0, kIsHole}, .link = next_hole}; }
+  bool is_hole() const { return columns.back() & kIsHole; }
+
+  std::size_t column(std::size_t index) const { return columns[index] & kColumn; }
+  Test test(std::size_t index) const { return {(columns[index] & kIsMask) != 0, a[index], b[index]}; }
+  void set(std::size_t index, std::size_t column, Test test) {
+    columns[index] = column | test.is_mask * kIsMask;
+    a[index] = test.a;
+    b[index] = test.b;
+  }
+
+  std::array<std::uint8_t, kTests> columns{}, a{}, b{UINT8_MAX, UINT8_MAX, UINT8_MAX, UINT8_MAX};
+  Link link = 0;
 };
+
+static_assert(sizeof(Row) == 16);
 
 }  // namespace weir::match

@@ -1,226 +1,299 @@
 #include "matching/index/sample.h"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <cmath>
+
+#include "matching/filter/loosening.h"
+#include "matching/index/infixes.h"
 
 namespace weir::match {
 namespace {
 
-constexpr std::size_t kFewestFilters = 128, kMostFilters = 2048, kMostTests = 16'384, kMostDimensions = 200;
-constexpr std::size_t kLikelySize = 100'000;
-constexpr std::size_t kMostKeysTested = 256, kMostInfixesOfAString = 64;
+constexpr std::size_t kFewestFilters = 128, kMostFilters = 2048, kMostTerms = 3072, kMostTrials = 12'288;
+constexpr std::size_t kMostDimensions = 200, kLikelySize = 100'000;
+constexpr std::size_t kMostKeysTried = 256, kMostBytesSearched = 128, kMostValuesFitted = 2048;
 
-const Field* field_in(const Plan& plan, Feature feature) {
-  for (const Plan::Node& node : plan.nodes)
-    for (const Field& field : node.recipe.fields)
-      if (field.feature == feature) return &field;
-  return nullptr;
+/// As std::partition_point(), without a branch to mispredict.
+template <class Value>
+std::size_t count_while(const std::vector<Value>& sorted, auto is_before) {
+  if (sorted.empty()) return 0;
+  std::size_t first = 0;
+  for (std::size_t count = sorted.size(); count > 1; count -= count / 2)
+    first += is_before(sorted[first + count / 2]) * (count / 2);
+  return first + is_before(sorted[first]);
+}
+
+Scale fit_scale(std::span<Sample::Trial* const> trials) {
+  std::vector<double> bounds;
+  for (const Condition* range : trials)
+    for (const double bound : {range->interval.low, range->interval.high})
+      if (std::abs(bound) < 1e100 && bounds.size() < kMostValuesFitted) bounds.push_back(bound);
+  std::ranges::sort(bounds);
+  return Scale(bounds);
 }
 
 }  // namespace
 
-Sample::Events Sample::Events::all() {
-  Events events;
-  events.words.fill(~0ull);
+SampledEvents Sample::Dimension::within(Interval interval) const {
+  return of_ranks(count_while(sorted_numbers_, [&](double number) { return number < interval.low; }),
+                  count_while(sorted_numbers_, [&](double number) { return number <= interval.high; }));
+}
+
+SampledEvents Sample::Dimension::within(Place first, Place last) const {
+  return of_ranks(count_while(sorted_places_, [&](Place place) { return place < first; }),
+                  count_while(sorted_places_, [&](Place place) { return place <= last; }));
+}
+
+SampledEvents Sample::Dimension::of_ranks(std::size_t first, std::size_t end) const {
+  SampledEvents events = before_[end / kStride];
+  events -= before_[first / kStride];
+  for (std::size_t rank = end / kStride * kStride; rank < end; ++rank) events.add(sorted_events_[rank]);
+  for (std::size_t rank = first / kStride * kStride; rank < first; ++rank) events.remove(sorted_events_[rank]);
   return events;
-}
-
-void Sample::Events::operator&=(const Events& other) {
-  for (std::size_t i = 0; i < words.size(); ++i) words[i] &= other.words[i];
-}
-
-void Sample::Events::operator|=(const Events& other) {
-  for (std::size_t i = 0; i < words.size(); ++i) words[i] |= other.words[i];
 }
 
 Sliced Sample::draw(const Records& records, std::span<const std::string> events, const Plan& current,
                     SplitMix& random) {
-  const std::size_t wanted = std::min(kMostFilters, kFewestFilters + records.size() / 16);
+  // A large prime steps through all handles in a scattered order.
+  constexpr std::uint64_t kStep = 2'654'435'761;
+  const std::size_t wanted = std::min(kMostFilters, kFewestFilters + records.size() / 32), handles = records.issued();
   FilterReader reader(catalog_);
-  for (std::size_t tests = 0, tries = 0;
-       filters_.size() < wanted && tests < kMostTests && tries < 2 * wanted * records.issued() / (records.size() + 1);
-       ++tries) {
-    const std::uint32_t handle = random.next() % records.issued();
-    Work work = 50;
-    if (records.is_live(handle)) {
+  terms_.reserve(std::min(kMostTerms + kMaxTerms, 2 * records.size()));
+  for (std::size_t tried = 0, handle = random.next() % handles;
+       tried < handles && filters_.size() < wanted && terms_.size() < kMostTerms && trials_.size() < kMostTrials;
+       ++tried, handle = (handle + kStep) % handles) {
+    const bool is_live = records.is_live(handle);
+    if (is_live) {
       reader.read(records[handle].filter);
       add_filter(records[handle].filter, reader);
-      for (std::size_t i = 0; i < reader.terms(); ++i) {
-        tests += reader.term(i).size() + 1;
-        work += 150 * (reader.term(i).size() + 1);
-      }
     }
-    co_yield work;
+    co_yield 100 + is_live * 200 * (reader.conditions().size() + reader.terms());
   }
   // An index that has seen no events is probably still being loaded. A plan for its later size spares moving filters.
   const std::size_t size = events.empty() ? std::max(records.size() * 3 / 2, kLikelySize) : records.size();
   weight_ = double(size) / std::max<std::size_t>(filters_.size(), 1);
+  made_from_.resize(filters_.size());
 
-  std::vector<std::vector<Use>> uses(dimensions_.size());
-  for (Term& term : terms_)
-    for (std::size_t i = 0; i < term.tests.size(); ++i) uses[term.tests[i].dimension].push_back({&term, i});
   const std::uint64_t seed = random.next();
-  for (std::size_t d = 0; d < dimensions_.size(); ++d) {
-    Field& field = dimensions_[d];
-    std::vector<Point> points = events.empty() ? invent_points(uses[d], seed) : read_points(field.feature, events);
-    co_yield 50 * points.size();
-    if (field.feature.is_set)
+  for (Dimension& dimension : dimensions_) {
+    std::vector<Point> points;
+    for (Sliced reading = read_points(dimension, events, points); !reading.is_done();) co_yield reading.advance();
+    if (points.empty()) points = invent_points(dimension, seed);
+    if (dimension.feature.is_set)
       std::ranges::sort(points, {}, &Point::key);
     else
       std::ranges::sort(points, {}, [](const Point& point) { return number_of(point.key); });
-    co_yield 40 * points.size();
-    choose_encoding(field, uses[d], points, current);
-    const Bins bins(field.listed);
-    std::array<Events, Bins::kCount> by_bin;
-    for (const Point& point : points) {
-      const bool is_absent = field.feature.facet == Facet::presence && point.key == 0;
-      by_bin[bins.bin_of(is_absent ? kAbsentKey : point.key)].add(point.event);
+    for (const Point& point : points) dimension.present.add(point.event);
+    co_yield 80 * points.size();
+    choose_axis(dimension, points, current.axis_of(dimension.feature));
+    co_yield 100 * std::min(dimension.trials.size(), kMostValuesFitted);
+    if (!dimension.feature.is_set) {
+      rank(dimension, points);
+      for (const bool are_upper : std::array{false, true}) {
+        choose_gates(dimension, are_upper);
+        co_yield 15 * points.size() + 15 * dimension.trials.size();
+      }
     }
-    co_yield 100 * uses[d].size();
-    for (const Use& use : uses[d]) {
-      if (field.feature.is_set)
-        test_set(use, points, bins, by_bin);
-      else
-        test_range(use, points);
-      Test& test = use.term->tests[use.index];
-      test.share = double(count(test.passing_column, test.passing_column)) / kEvents;
-      co_yield 300 + 30 * std::min(use.condition().size(), kMostKeysTested);
-    }
+    for (Sliced trying = try_conditions(dimension, points); !trying.is_done();) co_yield trying.advance();
+  }
+
+  for (Term& term : terms_) {
+    term.events = SampledEvents::all();
+    term.events -= made_from_[term.filter];
+    term.passing_tests = term.events;
+    for (const Condition* condition : term.conditions) term.passing_tests &= trial_of(condition).passing_test;
+    co_yield 50 + 30 * term.conditions.size();
   }
 }
 
 void Sample::add_filter(const Filter& filter, const FilterReader& reader) {
   filters_.push_back(filter);
-  for (std::size_t i = 0; i < reader.terms(); ++i) {
-    Term term{{reader.term(i).begin(), reader.term(i).end()},
-              {},
-              filters_.size() - 1,
-              reader.terms() > 1 || !reader.remainder().empty()};
-    term.tests.reserve(term.conditions.size());
-    for (Condition& condition : term.conditions) {
-      const std::size_t d = std::ranges::find(dimensions_, condition.feature, &Field::feature) - dimensions_.begin();
-      if (d == kMostDimensions) break;
-      if (d == dimensions_.size()) {
-        dimensions_.push_back({condition.feature});
-        attributes_.retain(condition.feature.attribute);
-      }
-      if (condition.is_negated) condition.keys = negated_keys_.emplace_back(condition.keys);
-      term.tests.push_back({d});
+  std::vector<const Condition*> copies;
+  for (const Condition& condition : reader.conditions()) {
+    const std::size_t d = std::ranges::find(dimensions_, condition.feature, &Dimension::feature) - dimensions_.begin();
+    if (d == kMostDimensions) {
+      copies.push_back(nullptr);
+      continue;
     }
-    if (term.tests.size() == term.conditions.size()) terms_.push_back(std::move(term));
+    if (d == dimensions_.size()) {
+      dimensions_.emplace_back().feature = condition.feature;
+      attributes_.retain(catalog_.attributes()[condition.feature.attribute]);
+    }
+    Trial& trial = trials_.emplace_back(Trial{condition, d, filters_.size() - 1});
+    if (trial.is_negated) trial.keys = negated_keys_.emplace_back(trial.keys);
+    dimensions_[d].trials.push_back(&trial);
+    copies.push_back(&trial);
+  }
+  for (std::size_t i = 0; i < reader.terms(); ++i) {
+    Term& term = terms_.emplace_back(Term{.filter = filters_.size() - 1});
+    term.conditions.reserve(reader.term(i).size());
+    for (const Condition* condition : reader.term(i))
+      if (const Condition* copy = copies[condition - reader.conditions().data()]) term.conditions.push_back(copy);
   }
 }
 
-std::vector<Sample::Point> Sample::read_points(Feature feature, std::span<const std::string> events) const {
+// Of a string's many infixes, only a few that filters name become points, and one more says that it is present.
+Sliced Sample::read_points(const Dimension& dimension, std::span<const std::string> events,
+                           std::vector<Point>& points) const {
+  constexpr std::size_t kMostInfixes = 4;
+  const Feature feature = dimension.feature;
   const ConstraintView view{catalog_.attributes()[feature.attribute].name, feature.facet};
-  std::vector<Point> points;
-  // Infixes are many, so only a few events give theirs. That understates how many pass, which seldom matters.
-  const bool is_infix = feature.facet == Facet::infix;
-  for (std::uint32_t event = 0; event < events.size(); event += is_infix ? 16 : 1) {
+  boost::unordered_flat_set<Key, KeyedHash> infixes;
+  if (feature.facet == Facet::infix)
+    for (const Condition* set : dimension.trials) infixes.insert(set->key(0));
+  for (std::uint32_t event = 0; event < events.size(); ++event) {
     const std::optional<Value> value = view.value_in(EventView(events[event]));
     if (!value) {
       if (feature.facet == Facet::presence) points.push_back({0, event});
-    } else if (const Bytes* text = std::get_if<Bytes>(&*value); text && is_infix) {
-      for (std::size_t at = 0; at + feature.length <= text->size() && at < kMostInfixesOfAString; ++at)
-        points.push_back({text_key(text->substr(at, feature.length)), event});
+    } else if (const Bytes* text = std::get_if<Bytes>(&*value); text && feature.facet == Facet::infix) {
+      const std::size_t most = points.size() + kMostInfixes;
+      points.push_back({0, event});
+      for_each_infix(text->substr(0, kMostBytesSearched), feature.length, [&](Key key) {
+        if (infixes.contains(key) && points.size() < most) points.push_back({key, event});
+      });
     } else if (const auto key = key_of(*value, feature.facet, feature.length);
                key && (feature.is_set || !std::isnan(number_of(*key)))) {
       points.push_back({*key, event});
     }
+    co_yield feature.facet == Facet::infix ? 500 : 50 + 4 * view.attribute.size();
   }
-  return points;
 }
 
-// An event takes all the values that it can from one term, so that attributes depend on each other as they do in
-// filters.
-std::vector<Sample::Point> Sample::invent_points(std::span<const Use> uses, std::uint64_t seed) const {
+// An event takes all the values that it can from one filter, so that attributes depend on each other as they do in
+// filters. It lies in the middle of a band. Most events fail a threshold, so it lies at the loosest of a few of those.
+std::vector<Sample::Point> Sample::invent_points(const Dimension& dimension, std::uint64_t seed) {
+  constexpr int kThresholdsCompared = 3;
+  const Bytes name = catalog_.attributes()[dimension.feature.attribute].name;
+  std::vector<const Trial*> donors;
+  for (const Trial* trial : dimension.trials)
+    if (!is_exception(name, trial->interval)) donors.push_back(trial);
   std::vector<Point> points;
-  if (uses.empty()) return points;
-  SplitMix bases(seed), random(seed + uses.front().condition().feature.bits());
-  for (std::uint32_t event = 0; event < kEvents; ++event) {
-    const Term* base = &terms_[bases.next() % terms_.size()];
-    auto use = std::ranges::lower_bound(uses, base, {}, &Use::term);
-    if (use == uses.end() || use->term != base) use = uses.begin() + random.next() % uses.size();
-    const Condition& condition = use->condition();
-    const auto [low, high] = condition.interval;
-    const double number = !condition.has_low() ? high : !condition.has_high() ? low : low / 2 + high / 2;
-    points.push_back({condition.feature.is_set ? condition.key(random.next() % condition.size()) : number_key(number),
-                      event, static_cast<std::uint32_t>(use->term->filter)});
+  SplitMix filters(seed), random(seed + dimension.feature.bits());
+  for (std::uint32_t event = 0; event < kSampledEvents; ++event) {
+    if (donors.empty()) {
+      points.push_back({number_key(0x1p-64), event});
+      continue;
+    }
+    const std::size_t filter = filters.next() % filters_.size();
+    const std::size_t own = count_while(donors, [&](const Trial* trial) { return trial->filter < filter; });
+    const Trial* donor = donors[own < donors.size() && donors[own]->filter == filter ? own : random.next() % donors.size()];
+    for (int i = 0; i < kThresholdsCompared && donor->has_low() != donor->has_high(); ++i)
+      if (const Trial* other = donors[random.next() % donors.size()]; other->interval.contains(donor->interval)) donor = other;
+    const auto [low, high] = donor->interval;
+    double number = donor->is_band() ? low / 2 + high / 2 : donor->has_low() ? low : high;
+    if (!donor->is_band() && random.next() % 2) number = std::nextafter(number, donor->has_low() ? -INFINITY : INFINITY);
+    points.push_back({dimension.feature.is_set ? donor->key(random.next() % donor->size()) : number_key(number), event});
+    made_from_[donor->filter].add(event);
   }
   return points;
 }
 
 // If filters name few values, each gets a bin. If they name many, only the values that are common in events do.
-void Sample::choose_encoding(Field& field, std::span<const Use> uses, std::span<const Point> points,
-                             const Plan& current) {
-  constexpr std::size_t kMostKeysCounted = 1024, kMostCommon = 8;
-  const Field* before = field_in(current, field.feature);
-  if (!field.feature.is_set) {
-    std::vector<Interval> intervals;
-    for (const Use& use : uses.first(std::min(uses.size(), kMostKeysCounted)))
-      intervals.push_back(use.condition().interval);
-    field.scale = fit_scale(intervals, before ? before->scale : Scale());
-    has_new_encodings_ |= before && before->scale != field.scale;
-    return;
-  }
-  if (field.feature.facet == Facet::boolean || field.feature.facet == Facet::presence) {
-    field.listed = {0, 1};
-    return;
-  }
-
-  std::vector<Key> named;
-  for (const Use& use : uses)
-    for (std::size_t i = 0; i < use.condition().size() && named.size() < kMostKeysCounted; ++i)
-      named.push_back(use.condition().key(i));
-  std::ranges::sort(named);
-  std::ranges::unique_copy(named, std::back_inserter(field.listed));
-  const bool are_few = field.listed.size() <= Field::kMaxListed && 3 * field.listed.size() <= named.size();
-  if (!are_few) {
-    field.listed.clear();
-    for (std::size_t at = 0, run = kEvents / kMostCommon; at + run < points.size(); at += run / 4)
-      if (points[at].key == points[at + run].key && !std::ranges::count(field.listed, points[at].key) &&
-          field.listed.size() < kMostCommon)
-        field.listed.push_back(points[at].key);
-  }
-  if (!before) return;
-  const std::size_t missed =
-      std::ranges::count_if(named, [&](Key key) { return !std::ranges::binary_search(before->listed, key); });
-  // A small sample may have too few keys to show that they are few.
-  if (20 * missed <= named.size() || (!are_few && before->listed.size() <= kMostCommon))
-    field.listed = before->listed;
-  else
-    has_new_encodings_ = true;
-}
-
-void Sample::test_range(const Use& use, std::span<const Point> points) {
-  const auto number = [](const Point& point) { return number_of(point.key); };
-  const auto [low, high] = use.condition().interval;
-  Test& test = use.term->tests[use.index];
-  for (const Point& point :
-       std::span(std::ranges::lower_bound(points, low, {}, number), std::ranges::upper_bound(points, high, {}, number)))
-    if (point.donor != use.term->filter) test.passing.add(point.event);
-  test.passing_column = test.passing;
-}
-
-void Sample::test_set(const Use& use, std::span<const Point> points, const Bins& bins, std::span<const Events> by_bin) {
-  const Condition& set = use.condition();
-  Test& test = use.term->tests[use.index];
-  if (set.is_negated)
-    for (const Events& events : by_bin) test.passing |= events;
-  for (std::size_t i = 0; i < std::min(set.size(), kMostKeysTested); ++i)
-    for (const Point& point : std::span(std::ranges::lower_bound(points, set.key(i), {}, &Point::key),
-                                        std::ranges::upper_bound(points, set.key(i), {}, &Point::key))) {
-      if (set.is_negated)
-        test.passing.remove(point.event);
-      else if (point.donor != use.term->filter)
-        test.passing.add(point.event);
+void Sample::choose_axis(Dimension& dimension, std::span<const Point> points, Axis* before) {
+  constexpr std::size_t kMostCommon = 4;
+  Encoding encoding{dimension.feature};
+  bool is_as_good = false;
+  if (!encoding.feature.is_set) {
+    const Bytes name = catalog_.attributes()[dimension.feature.attribute].name;
+    std::vector<Trial*> usual = dimension.trials;
+    std::erase_if(usual, [&](const Trial* trial) { return is_exception(name, trial->interval); });
+    encoding.scale = fit_scale(usual.empty() ? dimension.trials : usual);
+    is_as_good = before && before->scale.serves_as_well_as(encoding.scale);
+  } else if (encoding.feature.facet == Facet::boolean || encoding.feature.facet == Facet::presence) {
+    encoding.listed = {0, 1};
+  } else if (encoding.feature.facet != Facet::infix) {
+    std::vector<Key> named, &listed = encoding.listed;
+    for (const Condition* set : dimension.trials)
+      for (std::size_t i = 0; i < set->size() && named.size() < kMostValuesFitted; ++i) named.push_back(set->key(i));
+    std::ranges::sort(named);
+    std::ranges::unique_copy(named, std::back_inserter(listed));
+    const bool are_few = listed.size() <= Encoding::kMaxListed && 3 * listed.size() <= named.size();
+    if (!are_few) {
+      listed.clear();
+      for (std::size_t at = 0, run = kSampledEvents / 8; at + run < points.size(); at += run / 4)
+        if (points[at].key == points[at + run].key && points[at].key != kAbsentKey &&
+            !std::ranges::count(listed, points[at].key) && listed.size() < kMostCommon)
+          listed.push_back(points[at].key);
     }
-  if (!set.feature.can_be_column() || set.size() > kMostKeysTested) {
-    test.passing_column = Events::all();
-    return;
+    const auto is_missed = [&](Key key) { return !std::ranges::binary_search(before->listed, key); };
+    is_as_good = before && (20 * std::size_t(std::ranges::count_if(named, is_missed)) <= named.size() ||
+                            (!are_few && before->listed.size() <= kMostCommon));
   }
-  bool is_exact = true;
-  for (std::uint32_t mask = bins.mask_for(set, is_exact); mask; mask &= mask - 1)
-    test.passing_column |= by_bin[std::countr_zero(mask)];
+  dimension.axis = &axes_.acquire(is_as_good ? static_cast<const Encoding&>(*before) : encoding);
+  if (dimension.axis != before) on_new_axes_ += dimension.trials.size();
+}
+
+void Sample::rank(Dimension& dimension, std::span<const Point> points) {
+  dimension.places.resize(kSampledEvents);
+  SampledEvents before;
+  dimension.before_.reserve(points.size() / Dimension::kStride + 1);
+  dimension.before_.push_back(before);
+  for (const auto [key, event] : points) {
+    dimension.places[event] = dimension.axis->scale(number_of(key));
+    dimension.sorted_numbers_.push_back(number_of(key));
+    dimension.sorted_places_.push_back(dimension.places[event]);
+    dimension.sorted_events_.push_back(event);
+    before.add(event);
+    if (dimension.sorted_events_.size() % Dimension::kStride == 0) dimension.before_.push_back(before);
+  }
+}
+
+// Each gate passes about half as many events as the last. It lies a little outside the loosest sampled bound that it
+// is meant for, since some that were not sampled are looser. Upper bounds are handled as negated lower ones.
+void Sample::choose_gates(Dimension& dimension, bool are_upper) {
+  constexpr std::size_t kMostPassing[] = {768, 512, 256, 128, 64, 32, 16, 8, 4, 2, 1, 0};
+  const std::vector<double>& numbers = dimension.sorted_numbers_;
+  Dimension::Gates& gates = dimension.gates[are_upper];
+  gates.intervals.emplace_back();
+  double previous = -Interval::kInfinity;
+  for (const std::size_t passing : kMostPassing) {
+    if (passing >= numbers.size()) continue;
+    const double failing = are_upper ? -numbers[passing] : numbers[numbers.size() - 1 - passing];
+    if (failing < previous) continue;
+    double loosest = Interval::kInfinity;
+    for (const Condition* range : dimension.trials) {
+      const double bound = are_upper ? -range->interval.high : range->interval.low;
+      if (bound > failing && !range->is_band()) loosest = std::min(loosest, bound);
+    }
+    if (!std::isfinite(loosest - failing)) continue;
+    previous = std::max(loosest - (loosest - failing) / 4, std::nextafter(failing, loosest));
+    gates.intervals.push_back(are_upper ? Interval{.high = -previous} : Interval{.low = previous});
+  }
+  gates.passed.resize(kSampledEvents);
+  for (const Interval gate : gates.intervals)
+    for (std::size_t rank = 0; rank < numbers.size(); ++rank)
+      gates.passed[dimension.sorted_events_[rank]] += gate.contains(numbers[rank]);
+}
+
+Sliced Sample::try_conditions(Dimension& dimension, std::span<const Point> points) {
+  Axis& axis = *dimension.axis;
+  std::vector<std::uint8_t> bytes(kSampledEvents);
+  for (const Point& point : points)
+    bytes[point.event] = axis.feature.is_set ? axis.byte_of_key(point.key) : Axis::byte_of_place(dimension.places[point.event]);
+  axis.learn_shares(bytes);
+  std::vector<SampledEvents> below(257);
+  for (std::size_t event = 0; event < kSampledEvents; ++event) below[bytes[event] + 1].add(event);
+  for (std::size_t byte = 0; byte < 256; ++byte) below[byte + 1] |= below[byte];
+  co_yield 20'000;
+
+  for (Trial* trial : dimension.trials) {
+    axis.locate(*trial);
+    const auto pass = [&](std::size_t first, std::size_t count) {
+      SampledEvents events = below[std::min<std::size_t>(first + count, 256)];
+      events -= below[first];
+      trial->passing_test |= events;
+    };
+    if (!trial->test.is_mask) pass(trial->test.a, trial->test.b + 1);
+    for (unsigned bins = trial->test.is_mask ? trial->test.mask() : 0; bins; bins &= bins - 1)
+      pass(16 * std::size_t(std::countr_zero(bins)), 16);
+    Work work = 200;
+    for (std::size_t i = 0; trial->can_be_key() && i < std::min(trial->size(), kMostKeysTried); ++i, work += 60)
+      for (auto point = std::ranges::lower_bound(points, trial->key(i), {}, &Point::key);
+           point != points.end() && point->key == trial->key(i); ++point, ++work)
+        trial->passing.add(point->event);
+    co_yield work;
+  }
 }
 
 }  // namespace weir::match

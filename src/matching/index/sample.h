@@ -4,93 +4,107 @@
 #include <string>
 #include <vector>
 
+#include "base/split_mix.h"
 #include "matching/index/filter_reader.h"
-#include "matching/index/kernels.h"
 #include "matching/index/plan.h"
 #include "matching/index/records.h"
+#include "matching/index/sampled_events.h"
 #include "matching/index/sliced.h"
 
 namespace weir::match {
 
-/// Some terms of an index, and which of a sample of events pass each of their conditions. From this the Planner can
-/// count what any way of storing them would cost, whatever the skew, and however attributes depend on each other.
+/// Some terms of an index, and some events. From these the Planner can count what any table would cost, whatever the
+/// skew, and however attributes depend on each other. It also chooses the axes.
 class Sample {
  public:
-  static constexpr std::size_t kEvents = 1024;
-
-  struct Events {
-    static Events all();
-    void add(std::size_t event) { words[event / 64] |= 1ull << event % 64; }
-    void remove(std::size_t event) { words[event / 64] &= ~(1ull << event % 64); }
-    void operator&=(const Events& other);
-    void operator|=(const Events& other);
-
-    std::array<std::uint64_t, kEvents / 64> words{};
+  /// A condition, with the events that pass it.
+  struct Trial : Condition {
+    std::size_t dimension = 0, filter = 0;
+    SampledEvents passing;       ///< For a set.
+    SampledEvents passing_test;  ///< Those that its Test lets through.
   };
+  static const Trial& trial_of(const Condition* condition) { return *static_cast<const Trial*>(condition); }
 
-  /// What is known about one condition.
-  struct Test {
-    std::size_t dimension;
-    Events passing;
-    Events passing_column;  ///< Those that its column would let through, which may be more.
-    double share = 0;       ///< Of all events, how many that is.
-  };
   struct Term {
-    std::vector<Condition> conditions;
-    std::vector<Test> tests;  ///< One for each condition.
+    std::vector<const Condition*> conditions;  ///< Each is a Trial.
     std::size_t filter;
-    bool needs_check;  ///< However it is stored.
+    SampledEvents events;         ///< Those that count for it: all but any that were made up from its own filter.
+    SampledEvents passing_tests;  ///< Those of `events` that all its conditions' tests let through.
   };
 
-  Sample(Catalog& catalog, const Kernels& kernels) : catalog_(catalog), kernels_(kernels), attributes_(catalog) {}
+  /// The events, as they lie on one axis.
+  struct Dimension {
+    static constexpr std::size_t kMaxGates = 14;
+    /// The bounds on one side that are worth trying as gates, from none at all to the tightest.
+    struct Gates {
+      std::vector<Interval> intervals;
+      std::vector<std::uint8_t> passed;  ///< By event, how many it passes.
+    };
 
-  /// `events` are kEvents real ones, or none, in which case they are made up to lie where the filters do. Encodings
-  /// are taken from `current` while they still serve. The arguments must outlive the computation.
+    Feature feature;
+    Axis* axis = nullptr;
+    std::vector<Trial*> trials;
+    SampledEvents present;
+
+    // For intervals.
+    std::vector<Place> places;  ///< By event.
+    std::array<Gates, 2> gates;
+    SampledEvents within(Interval interval) const;
+    SampledEvents within(Place first, Place last) const;
+
+   private:
+    friend class Sample;
+    static constexpr std::size_t kStride = 8;
+    SampledEvents of_ranks(std::size_t first, std::size_t end) const;
+
+    // By rank.
+    std::vector<double> sorted_numbers_;
+    std::vector<Place> sorted_places_;
+    std::vector<std::uint16_t> sorted_events_;
+    std::vector<SampledEvents> before_;  ///< For every kStride-th rank.
+  };
+
+  explicit Sample(Catalog& catalog) : catalog_(catalog), attributes_(catalog), axes_(catalog) {}
+
+  /// `events` are kSampledEvents real ones, or none. Values that no event has are made up, to lie where the filters do.
+  /// Axes are taken from `current` while they still serve. The arguments must outlive the computation.
   Sliced draw(const Records& records, std::span<const std::string> events, const Plan& current, SplitMix& random);
 
   const std::vector<Term>& terms() const { return terms_; }
-  /// The features that the terms test, each with the best encoding for a column.
-  const std::vector<Field>& dimensions() const { return dimensions_; }
-  /// Whether some encoding of the current plan no longer serves.
-  bool has_new_encodings() const { return has_new_encodings_; }
+  const std::vector<Dimension>& dimensions() const { return dimensions_; }
+  /// Whether more than a few filters would get an axis that the current plan lacks.
+  bool has_new_axes() const { return 100 * on_new_axes_ > filters_.size(); }
 
   std::size_t filters() const { return filters_.size(); }
   /// How many filters each sampled one stands for.
   double weight() const { return weight_; }
-  std::size_t count(const Events& a, const Events& b) const {
-    return kernels_.count_common(a.words.data(), b.words.data(), a.words.size());
-  }
 
  private:
   /// An event's key on one dimension.
   struct Point {
     Key key;
     std::uint32_t event;
-    std::uint32_t donor = UINT32_MAX;  ///< The filter from which a made-up key was taken, and which must not count it.
-  };
-  /// A condition on one dimension.
-  struct Use {
-    Term* term;
-    std::size_t index;
-    const Condition& condition() const { return term->conditions[index]; }
   };
 
   void add_filter(const Filter& filter, const FilterReader& reader);
-  std::vector<Point> read_points(Feature feature, std::span<const std::string> events) const;
-  std::vector<Point> invent_points(std::span<const Use> uses, std::uint64_t seed) const;
-  void choose_encoding(Field& field, std::span<const Use> uses, std::span<const Point> points, const Plan& current);
-  static void test_range(const Use& use, std::span<const Point> points);
-  static void test_set(const Use& use, std::span<const Point> points, const Bins& bins, std::span<const Events> by_bin);
+  Sliced read_points(const Dimension& dimension, std::span<const std::string> events, std::vector<Point>& points) const;
+  std::vector<Point> invent_points(const Dimension& dimension, std::uint64_t seed);
+  void choose_axis(Dimension& dimension, std::span<const Point> points, Axis* before);
+  static void rank(Dimension& dimension, std::span<const Point> points);
+  static void choose_gates(Dimension& dimension, bool are_upper);
+  static Sliced try_conditions(Dimension& dimension, std::span<const Point> points);
 
   Catalog& catalog_;
-  const Kernels& kernels_;
-  AttributeHolder attributes_;
+  Holder<Attribute> attributes_;
+  Holder<Axis> axes_;
   std::vector<Filter> filters_;
+  std::vector<SampledEvents> made_from_;  ///< By filter, the events that have a value made up from it.
   std::deque<std::string> negated_keys_;
+  std::deque<Trial> trials_;
   std::vector<Term> terms_;
-  std::vector<Field> dimensions_;
+  std::vector<Dimension> dimensions_;
   double weight_ = 1;
-  bool has_new_encodings_ = false;
+  std::size_t on_new_axes_ = 0;
 };
 
 }  // namespace weir::match

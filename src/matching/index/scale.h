@@ -2,49 +2,52 @@
 
 #include <emmintrin.h>
 
+#include <array>
+#include <cstdint>
 #include <span>
-#include <vector>
-
-#include "matching/filter/term.h"
 
 namespace weir::match {
 
-/// Maps an attribute's numbers to where they lie in a tree, before they are rounded to floats. It never reverses the
-/// order of two numbers, however it rounds. The default one leaves them as they are.
-///
-/// Its origin lets floats tell apart numbers that crowd far from zero, such as times. Its ramps spread unevenly
-/// distributed numbers evenly, so that a band's width says how many events it takes. Without that, a long tail makes
-/// a tree of several bands up to eight times as slow (journal/general-index.md).
-struct Scale {
-  static constexpr std::size_t kMaxRamps = 16;
+/// Where a number lies on a Scale. It is below 2^63.
+using Place = std::uint64_t;
 
-  struct Ramp {
-    double from, to;
-    double zero;  ///< Where it adds nothing: its nearest point to the origin.
-    double slope;
-    bool operator==(const Ramp&) const = default;
-  };
+/// Maps an attribute's numbers to places, and never reverses the order of two. It is fitted to a sample of the bounds
+/// that filters have, and spreads those evenly over its *span* of 2^32 places, so that each cell of a grid and each
+/// value of a byte holds about as many. It goes on in a straight line on both sides, for numbers that drift.
+class Scale {
+ public:
+  static constexpr unsigned kSpanBits = 32;
+  static constexpr Place kSpanStart = Place{1} << 44;
 
-  double origin = 0, slope = 1;
-  std::vector<Ramp> ramps;
-  std::size_t fitted_to = 0;  ///< How many bounds the ramps were taken from.
+  /// A scale that has not been fitted is logarithmic.
+  Scale() = default;
+  /// `bounds` must be ascending and finite.
+  explicit Scale(std::span<const double> bounds);
 
-  /// Kernels::encode_bounds() does just the same operations, in the same order.
-  double operator()(double number) const {
-    double place = (number - origin) * slope;
-    for (const Ramp& ramp : ramps) place += (clamped(number, ramp) - ramp.zero) * ramp.slope;
-    return place;
+  bool is_fitted() const { return fitted_to_ > 0; }
+  /// Whether it is nearly as good as one that has just been fitted.
+  bool serves_as_well_as(const Scale& fresh) const;
+
+  /// NaN gets some place too.
+  Place operator()(double number) const {
+    if (!is_fitted()) return logarithmic_place(number);
+    std::size_t at = 0;
+#pragma GCC unroll 8
+    for (std::size_t step = kPieces / 2; step > 0; step /= 2) at += step * (from_[at + step] <= number);
+    // The compiler would make std::clamp() two branches.
+    const __m128d along = _mm_max_sd(_mm_set_sd((number - from_[at]) * slope_[at]), _mm_setzero_pd());
+    return start_[at] + _mm_cvttsd_si64(_mm_min_sd(along, _mm_set_sd(length_[at])));
   }
-  bool operator==(const Scale&) const = default;
 
  private:
-  /// The compiler would make std::clamp() two branches, each mispredicted as often as not.
-  static double clamped(double number, const Ramp& ramp) {
-    return _mm_min_sd(_mm_max_sd(_mm_set_sd(number), _mm_set_sd(ramp.from)), _mm_set_sd(ramp.to))[0];
-  }
-};
+  static constexpr std::size_t kPieces = 32;
 
-/// Returns `current` if it still suits these intervals, and otherwise the simplest scale that does.
-Scale fit_scale(std::span<const Interval> intervals, const Scale& current);
+  static Place logarithmic_place(double number);
+
+  // The straight pieces. Unused ones begin at NaN.
+  std::array<double, kPieces> from_{}, slope_{}, length_{};
+  std::array<Place, kPieces> start_{};
+  std::size_t fitted_to_ = 0;  ///< How many bounds.
+};
 
 }  // namespace weir::match

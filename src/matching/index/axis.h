@@ -1,0 +1,57 @@
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "matching/index/condition.h"
+#include "matching/index/registry.h"
+
+namespace weir::match {
+
+/// How the values of a feature become bytes. Byte zero is for absence.
+///
+/// A number's byte is its place on the scale, roughly. The values of a set fall into 16 *bins*, which are the byte's
+/// upper four bits. Each listed value has a bin to itself, and all others share the remaining bytes by their hashes.
+struct Encoding {
+  static constexpr std::size_t kMaxListed = 13;
+
+  Feature feature;
+  Scale scale;
+  std::vector<Key> listed;  ///< Ascending.
+};
+
+/// An Encoding that is in use. It gives events their bytes, and conditions their tests. The Catalog owns it.
+class Axis : public Registered, public Encoding {
+ public:
+  explicit Axis(const Encoding& encoding);
+
+  static std::uint8_t byte_of_place(Place place) {
+    return std::clamp<std::int64_t>(std::int64_t(place - Scale::kSpanStart) >> (Scale::kSpanBits - 8), 1, UINT8_MAX);
+  }
+  std::uint8_t byte_of_key(Key key) const {
+    const std::uint64_t hash = key * multiplier_;
+    const unsigned bin = guesses_[hash >> 56], is_own = -unsigned{keys_[bin] == key};
+    const unsigned shared = first_shared_ + (((hash ^ hash >> 32) * multiplier_ >> 32) * (256 - first_shared_) >> 32);
+    return (bin << 4 & is_own) | (shared & ~is_own);
+  }
+
+  /// Fills in the part of a condition on this feature that depends on the encoding.
+  void locate(Condition& condition);
+  /// Takes the bytes of a sample of events, from which locate() estimates shares.
+  void learn_shares(std::span<const std::uint8_t> bytes);
+
+ private:
+  bool has_own_bin(Key key) const { return keys_[guesses_[key * multiplier_ >> 56]] == key; }
+  bool try_multiplier(std::uint64_t multiplier);
+  Test test_of_set(const Condition& set) const;
+  float share_passing(Test test) const;
+
+  // A perfect hash from the listed values to their bins.
+  std::uint64_t multiplier_ = 0, first_shared_;
+  std::array<Key, 16> keys_;
+  std::array<std::uint8_t, 256> guesses_;
+
+  std::array<float, 257> share_below_;  ///< By byte.
+};
+
+}  // namespace weir::match

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <algorithm>
+#include <boost/container/static_vector.hpp>
+
+#include "matching/index/condition.h"
+
+namespace weir::match {
+
+/// One way in which a table divides events and terms among its buckets.
+struct Cut {
+  enum class Kind : std::uint8_t {
+    /// The table takes only terms whose interval lies within `gate`, so events outside that skip it.
+    gate,
+    /// A bucket for each value. A term has a row under each value of its set.
+    set,
+    /// A bucket for each cell of 2^level places. A term has a row in each cell that its band touches.
+    grid,
+  };
+  /// A row tests where in its cell an event lies, with this many bits. No level is lower.
+  static constexpr unsigned kBitsInACell = 8;
+
+  Feature feature;
+  Kind kind = Kind::set;
+  std::uint8_t level = 0;
+  Interval gate;
+
+  bool takes(const Condition& condition) const {
+    if (condition.feature != feature) return false;
+    if (kind == Kind::gate) return gate.contains(condition.interval);
+    return kind == Kind::set ? condition.can_be_key() : condition.is_band();
+  }
+  /// The condition of the term that it takes, if any.
+  const Condition* find_in(Conditions term) const {
+    for (const Condition* condition : term)
+      if (takes(*condition)) return condition;
+    return nullptr;
+  }
+  std::uint64_t copies_of(const Condition& taken) const {
+    if (kind == Kind::grid) return (taken.last >> level) - (taken.first >> level) + 1;
+    return kind == Kind::set ? taken.size() : 1;
+  }
+};
+
+/// A plan uses one fewer, which leaves room for Placer::with_room_for().
+inline constexpr std::size_t kMaxCuts = 9;
+/// What defines a table. Each is on a different feature, and at most one on an infix.
+using Cuts = boost::container::static_vector<Cut, kMaxCuts>;
+
+/// Counts the rows that a table's cuts make of one term.
+struct Copies {
+  /// One set may have any size, but cuts may multiply a term's rows only up to this many.
+  static constexpr double kMost = 64;
+
+  double rows = 1, largest_set = 1;
+
+  Copies with(const Cut& cut, const Condition& taken) const {
+    const auto factor = double(std::int64_t(cut.copies_of(taken)));
+    return {rows * factor, cut.kind == Cut::Kind::set ? std::max(largest_set, factor) : largest_set};
+  }
+  bool are_too_many() const { return rows > std::max(kMost, largest_set); }
+  /// Rises steeply before there are too many, because rows take memory as well as time.
+  double weight() const {
+    const double excess = std::min((rows - largest_set) * 3 / kMost, 30.0);
+    return std::min(rows, 1e6) * (1 + excess * excess);
+  }
+};
+
+}  // namespace weir::match
