@@ -152,7 +152,7 @@ std::optional<Sum> multiple_of(Node node) {
 /// How large variables may be before their rounding blurs a difference of about `offset`. It is one of few values, so
 /// that many filters have the same exception.
 double limit_beside(double offset) {
-  constexpr int kHeadroomBits = 36, kBitsBetweenLimits = 8, kMostBits = 56;
+  constexpr int kHeadroomBits = 30, kBitsBetweenLimits = 2, kMostBits = 56;
   const int bits = std::ilogb(std::clamp(offset, kLeastFactor, kMostFactor)) + kHeadroomBits;
   return std::ldexp(1, std::min(bits & -kBitsBetweenLimits, kMostBits));
 }

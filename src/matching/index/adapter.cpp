@@ -34,16 +34,17 @@ void Adapter::on_matched(std::vector<std::string>& sampled, std::size_t matched,
 // The sample is renewed only slowly. If events suddenly take twice the work, they are no longer like it.
 void Adapter::watch_for_shifts(std::size_t matched, Work work) {
   constexpr std::size_t kEventsWatched = 16'384;
+  constexpr Work kWorkWatched = 50'000'000;
   if (is_adapting() || events_.size() < kSampledEvents) {
-    watched_events_ = watched_work_ = usual_work_ = 0;
+    watched_events_ = watched_work_ = 0;
     return;
   }
   watched_events_ += matched;
   watched_work_ += work;
-  if (watched_events_ < kEventsWatched) return;
+  if (watched_events_ < (watched_work_ < kWorkWatched ? kEventsWatched : kSampledEvents)) return;
   const Work recent = std::exchange(watched_work_, 0) / std::exchange(watched_events_, 0);
-  if (usual_work_ == 0) usual_work_ = recent;
   if (recent <= 2 * usual_work_) return;
+  usual_work_ = recent;
   events_.clear();
   new_events_ = 0;
 }
@@ -94,6 +95,7 @@ Work Adapter::plan() {
   const Work work = planner_->task().advance();
   if (!planner_->task().is_done()) return work;
   std::unique_ptr<Plan> plan = planner_->take_plan();
+  usual_work_ = std::max(plan ? 0 : usual_work_, planner_->expected_work());
   if (plan) saving_ = planner_->saving();
   planner_.reset();
   unplanned_ = 0;

@@ -46,7 +46,7 @@ class Adapter {
 
   std::size_t watched_events_ = 0;
   Work watched_work_ = 0;
-  Work usual_work_ = 0;  ///< For each event, since the last plan. Zero until it is known.
+  Work usual_work_ = 0;  ///< For each event: what the plan expects, or more if planning again did not help.
 
   std::int64_t credit_ = 0;
   std::unique_ptr<Planner> planner_;

@@ -57,7 +57,7 @@ void Page::reallocate(Pool& pool, std::size_t room) {
   pool.free(old.line, old.capacity / kRowsInALine);
 }
 
-std::uint32_t Buckets::add(Bucket& bucket, const Row& row) {
+std::uint32_t Pages::add(Bucket& bucket, const Row& row) {
   if (bucket.page.is_full()) begin_list(bucket);
   if (!bucket.has_several_pages()) return bucket.page.add(pool_, row);
   PageList& list = lists_[bucket.page.line];
@@ -71,17 +71,17 @@ std::uint32_t Buckets::add(Bucket& bucket, const Row& row) {
   return number * Page::kMaxRows + position;
 }
 
-void Buckets::begin_list(Bucket& bucket) {
+void Pages::begin_list(Bucket& bucket) {
   if (unused_lists_.empty()) {
-    unused_lists_.push_back(lists_.size());
-    lists_.emplace_back();
+    lists_.resize(std::max<std::size_t>(lists_.size(), 1) + 1);
+    unused_lists_.push_back(lists_.size() - 1);
   }
   lists_[unused_lists_.back()] = {.pages = {bucket.page}, .rows = Page::kMaxRows};
   bucket.page = {.line = unused_lists_.back(), .size = 1};
   unused_lists_.pop_back();
 }
 
-Row Buckets::remove(Bucket& bucket, Link link, std::uint32_t position) {
+Row Pages::remove(Bucket& bucket, Link link, std::uint32_t position) {
   if (!bucket.has_several_pages()) return bucket.page.remove(pool_, link, position);
   PageList& list = lists_[bucket.page.line];
   Page& page = list.pages[position / Page::kMaxRows];
@@ -94,9 +94,9 @@ Row Buckets::remove(Bucket& bucket, Link link, std::uint32_t position) {
   return removed;
 }
 
-void Buckets::prefetch(const Bucket& bucket, std::uint32_t position) const {
+void Pages::prefetch(const Bucket& bucket, std::uint32_t position) const {
   if (bucket.empty()) return;
-  const Page& page = pages(bucket)[position / Page::kMaxRows];
+  const Page& page = of(bucket)[position / Page::kMaxRows];
   if (page.capacity == 0) return;
   prefetch_to_write(page.rows(pool_) + position % Page::kMaxRows);
   prefetch_to_write(page.rows(pool_) + page.next_position());

@@ -3,8 +3,7 @@
 #include <span>
 #include <vector>
 
-#include "matching/index/pool.h"
-#include "matching/index/row.h"
+#include "matching/index/node.h"
 
 namespace weir::match {
 
@@ -12,9 +11,9 @@ namespace weir::match {
 struct Page {
   static constexpr std::size_t kMaxRows = 256;
 
-  Pool::Line line = 0;
-  std::uint16_t capacity = 0, size = 0;
-  std::uint16_t holes = 0, first_hole = 0;
+  Pool::Line line;
+  std::uint16_t capacity, size;
+  std::uint16_t holes, first_hole;
 
   Row* rows(const Pool& pool) const { return reinterpret_cast<Row*>(pool[line]); }
   bool is_full() const { return size - holes == kMaxRows; }
@@ -28,21 +27,25 @@ struct Page {
   void reallocate(Pool& pool, std::size_t room);
 };
 
-/// The rows of one key. Most have one page, which lies in the hash table itself.
+/// The rows of one key. They are in a tree if the table has boxes, and otherwise in pages.
 struct Bucket {
-  std::uint32_t key = 0;  ///< Zero in an unused slot of the hash table.
-  Page page;              ///< If there are several, this has no capacity, and its line says where Buckets keeps them.
+  std::uint64_t key = 0;
+  union {
+    Tree tree{};
+    Page page;  ///< If there are several, this has no capacity, and its line says where Pages keeps them.
+  };
 
+  /// This reads the line of a page too.
+  bool empty() const { return tree.root == 0; }
   bool has_several_pages() const { return page.capacity < page.size; }
-  bool empty() const { return page.size == 0; }
 };
 
-static_assert(sizeof(Bucket) == 16);
+static_assert(sizeof(Bucket) == 32);
 
-/// Adds rows to the buckets of one table and removes them, in a time that does not depend on a bucket's size.
-class Buckets {
+/// Adds rows to the pages of one table's buckets and removes them, in a time that does not depend on a bucket's size.
+class Pages {
  public:
-  explicit Buckets(Pool& pool) : pool_(pool) {}
+  explicit Pages(Pool& pool) : pool_(pool) {}
 
   /// Returns the row's position.
   std::uint32_t add(Bucket& bucket, const Row& row);
@@ -50,7 +53,7 @@ class Buckets {
   /// Prefetches the row at that position, and the place for the next one.
   void prefetch(const Bucket& bucket, std::uint32_t position) const;
 
-  std::span<const Page> pages(const Bucket& bucket) const {
+  std::span<const Page> of(const Bucket& bucket) const {
     return bucket.has_several_pages() ? std::span(lists_[bucket.page.line].pages) : std::span(&bucket.page, 1);
   }
 
@@ -64,7 +67,7 @@ class Buckets {
   void begin_list(Bucket& bucket);
 
   Pool& pool_;
-  std::vector<PageList> lists_;
+  std::vector<PageList> lists_;  ///< The first is not used.
   std::vector<std::uint32_t> unused_lists_;
 };
 

@@ -62,7 +62,14 @@ Table& Catalog::acquire(Cuts cuts, Conditions term) {
   Table& table = tables_.acquire(name_.view(), pool_);
   if (table.uses > 1) return table;
   table.cuts = cuts;
-  for (const Cut& cut : cuts) ++table.axes.emplace_back(cut.find_in(term)->axis)->uses;
+  for (const Cut& cut : cuts) {
+    table.extents[table.axes.size()] = cut.kind == Cut::Kind::gate ? cut.gate : cut.find_in(term)->interval;
+    ++table.axes.emplace_back(cut.find_in(term)->axis)->uses;
+    table.geometry.sides += cut.sides();
+    if (cut.kind == Cut::Kind::band) table.geometry.first_threshold += 2;
+  }
+  table.has_exact_keys = std::ranges::count_if(cuts, &Cut::is_hashed) == 1 && cuts.back().kind == Cut::Kind::set &&
+                         cuts.back().feature.facet != Facet::infix;
   if (cuts.empty())
     uncut_ = &table;
   else

@@ -5,6 +5,7 @@
 
 #include "matching/index/axis.h"
 #include "matching/index/cut.h"
+#include "matching/index/geometry.h"
 #include "matching/index/key_table.h"
 #include "matching/index/registry.h"
 
@@ -21,12 +22,18 @@ struct Column {
 
 /// The rows of all the terms that have the same cuts. Each row counts as a use.
 struct Table : Registered {
-  explicit Table(Pool& pool) : keys(pool), buckets(pool) {}
+  explicit Table(Pool& pool) : keys(pool), pages(pool) {}
+
+  bool has_trees() const { return geometry.sides > 0; }
 
   KeyTable keys;
-  Buckets buckets;
+  Pages pages;
+  Geometry geometry;
   std::size_t rows = 0;
-  Cuts cuts;  ///< Gates come first, and an infix last.
+  Cuts cuts;  ///< In the order of their kinds, but with an infix last.
+  bool has_exact_keys = false;  ///< Its keys are those of one set, so they decide that condition.
+  /// By cut that is not hashed, the numbers outside which an event reaches no row. They never shrink.
+  std::array<Interval, kMaxCuts> extents;
   boost::container::static_vector<Axis*, kMaxCuts> axes;  ///< Of the cuts.
   std::vector<Column> columns = std::vector<Column>(1);   ///< Column zero is for tests that pass everything.
 };

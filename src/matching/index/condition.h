@@ -36,7 +36,7 @@ struct Condition {
   Bytes keys;
   Interval interval;
   bool is_negated = false;  ///< The event must have a value, and it must be none of the keys.
-  bool is_implied = false;  ///< The filter's remainder tests this more exactly, so a check need not.
+  bool is_implied = false;  ///< The filter's remainder or its rows' keys decide it, so a check need not.
 
   // These are set by Axis::locate().
   Test test;

@@ -12,6 +12,10 @@ struct Cut {
   enum class Kind : std::uint8_t {
     /// The table takes only terms whose interval lies within `gate`, so events outside that skip it.
     gate,
+    /// These make the table's buckets into R-trees, whose boxes have sides for both bounds, or for one.
+    band,
+    low,
+    high,
     /// A bucket for each value. A term has a row under each value of its set.
     set,
     /// A bucket for each cell of 2^level places. A term has a row in each cell that its band touches.
@@ -25,9 +29,18 @@ struct Cut {
   std::uint8_t level = 0;
   Interval gate;
 
+  /// The one that puts a range in the boxes.
+  static Cut boxing(const Condition& range) {
+    return {range.feature, range.is_band() ? Kind::band : range.has_low() ? Kind::low : Kind::high};
+  }
+  /// Whether it is part of the buckets' keys.
+  bool is_hashed() const { return kind >= Kind::set; }
+  std::size_t sides() const { return kind == Kind::band ? 2 : kind == Kind::low || kind == Kind::high; }
+
   bool takes(const Condition& condition) const {
     if (condition.feature != feature) return false;
     if (kind == Kind::gate) return gate.contains(condition.interval);
+    if (sides() == 1) return condition.has_low() == (kind == Kind::low) && condition.has_high() == (kind == Kind::high);
     return kind == Kind::set ? condition.can_be_key() : condition.is_band();
   }
   /// The condition of the term that it takes, if any.

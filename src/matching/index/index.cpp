@@ -40,6 +40,11 @@ struct Index::Parts {
     adapter.on_added(records[handle].rows.size(), placer.plan().unplanned() > unplanned);
   }
 
+  void remove(Handle handle, SparseLeaf sparse) {
+    placer.remove(handle, sparse);
+    adapter.on_removed();
+  }
+
   static inline std::atomic<std::uint64_t> last_serial = 0;
 
   const std::uint64_t serial = ++last_serial;
@@ -47,7 +52,7 @@ struct Index::Parts {
   Pool pool;
   Records records{pool};
   Catalog catalog{pool};
-  Placer placer{pool, catalog, records};
+  Placer placer{pool, catalog, records, kernels};
   Adapter adapter{catalog, records, placer, kernels};
 
   // For matching one event at a time.
@@ -68,11 +73,11 @@ Index::Index(Index&&) noexcept = default;
 Index& Index::operator=(Index&&) noexcept = default;
 Index::~Index() = default;
 
-Index::Handle Index::add_beside(Handle, const Filter& filter, std::uint32_t tag) { return add(filter, tag); }
+Index::Handle Index::add(const Filter& filter, std::uint32_t tag) { return add_beside(Placer::kNoHandle, filter, tag); }
 Index::Handle Index::add(const Term& term, std::uint32_t tag) { return add(Filter::of(term), tag); }
-Index::Handle Index::add(const Filter& filter, std::uint32_t tag) {
+Index::Handle Index::add_beside(Handle like, const Filter& filter, std::uint32_t tag) {
   const Handle handle = parts_->records.acquire(tag);
-  parts_->store(handle, [&] { parts_->placer.place(handle, filter); });
+  parts_->store(handle, [&] { parts_->placer.place(handle, filter, like); });
   return handle;
 }
 
@@ -83,11 +88,8 @@ void Index::replace(Handle handle, const Term& term) { replace(handle, Filter::o
 
 void Index::prefetch(std::span<const Handle> handles) { parts_->placer.prefetch(handles); }
 
-void Index::remove(Handle handle) {
-  parts_->placer.remove(handle);
-  parts_->adapter.on_removed();
-}
-void Index::remove_one_of_many(Handle handle) { remove(handle); }
+void Index::remove(Handle handle) { parts_->remove(handle, SparseLeaf::dissolve); }
+void Index::remove_one_of_many(Handle handle) { parts_->remove(handle, SparseLeaf::keep); }
 
 void Index::match(Bytes event, std::vector<std::uint32_t>& tags) {
   match({&event, 1}, parts_->matches, parts_->scratch);

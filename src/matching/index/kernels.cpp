@@ -6,13 +6,15 @@
 #include <cstring>
 
 #include "base/prefetch.h"
+#include "matching/index/tree_kernels.h"
 
 namespace weir::match {
 namespace {
 
 void scan_plainly(std::span<const Visit> visits, const Signature* signatures, Candidates& candidates) {
   for (const Visit& visit : visits)
-    for (const Row& row : std::span(visit.rows, visit.count)) {
+    for (unsigned rest = visit.wanted; rest; rest &= rest - 1) {
+      const Row& row = visit.rows[std::countr_zero(rest)];
       bool passes = !row.is_hole();
       for (std::size_t i = 0; i < Row::kTests; ++i)
         passes &= row.test(i).passes(signatures[visit.signature][row.column(i)]);
@@ -22,14 +24,10 @@ void scan_plainly(std::span<const Visit> visits, const Signature* signatures, Ca
     }
 }
 
-[[gnu::always_inline]] inline std::size_t sum_of_bits(std::span<const std::uint64_t> words) {
+std::size_t count_bits(std::span<const std::uint64_t> words) {
   std::size_t count = 0;
   for (const std::uint64_t word : words) count += __builtin_popcountll(word);
   return count;
-}
-std::size_t count_bits_plainly(std::span<const std::uint64_t> words) { return sum_of_bits(words); }
-[[gnu::target("popcnt")]] std::size_t count_bits_quickly(std::span<const std::uint64_t> words) {
-  return sum_of_bits(words);
 }
 
 /// For each set of eight lanes, their numbers side by side.
@@ -41,8 +39,9 @@ constexpr auto kPackedLanes = [] {
   return table;
 }();
 
-/// If all the rows are in the first line, this is that again.
-const Row* second_line(const Visit& visit) { return visit.rows + ((visit.count - 1) & 4); }
+/// A half in which no row is wanted is not read. The other is read in its place.
+const Row* first_half(const Visit& visit) { return visit.rows + ((visit.wanted % 16 - 1) >> 2 & 4); }
+const Row* second_half(const Visit& visit) { return visit.rows + ((visit.wanted + 240) >> 6 & 4); }
 
 [[gnu::target("avx2")]] __m256i in_both_halves(const void* bytes) {
   return _mm256_broadcastsi128_si256(_mm_load_si128(static_cast<const __m128i*>(bytes)));
@@ -54,8 +53,8 @@ const Row* second_line(const Visit& visit) { return visit.rows + ((visit.count -
   __m256i rows[4];
 #pragma GCC unroll 4
   for (std::size_t i = 0; i < 4; ++i)
-    rows[i] = _mm256_loadu2_m128i(reinterpret_cast<const __m128i*>(second_line(visit) + i),
-                                  reinterpret_cast<const __m128i*>(visit.rows + i));
+    rows[i] = _mm256_loadu2_m128i(reinterpret_cast<const __m128i*>(second_half(visit) + i),
+                                  reinterpret_cast<const __m128i*>(first_half(visit) + i));
   // Transposed, each vector holds one field of all eight rows.
   const __m256i front[] = {_mm256_unpacklo_epi32(rows[0], rows[1]), _mm256_unpacklo_epi32(rows[2], rows[3])};
   const __m256i back[] = {_mm256_unpackhi_epi32(rows[0], rows[1]), _mm256_unpackhi_epi32(rows[2], rows[3])};
@@ -74,15 +73,15 @@ const Row* second_line(const Visit& visit) { return visit.rows + ((visit.count -
                           (_mm256_shuffle_epi8(_mm256_setr_epi64x(0, kEachBit, 0, kEachBit), bins) & b);
   const __m256i fails = _mm256_blendv_epi8(beyond_range, _mm256_cmpeq_epi8(in_mask, zero), _mm256_slli_epi32(columns, 1));
   const __m256i passes = _mm256_andnot_si256(columns, _mm256_cmpeq_epi32(fails, zero));  // The sign marks a hole.
-  return _mm256_movemask_ps(_mm256_castsi256_ps(passes)) & ((1u << visit.count) - 1);
+  return _mm256_movemask_ps(_mm256_castsi256_ps(passes)) & visit.wanted;
 }
 
 [[gnu::target("avx2,popcnt")]] void scan_with_avx2(std::span<const Visit> visits, const Signature* signatures,
                                                    Candidates& candidates) {
   constexpr std::size_t kAhead = 32, kAtOnce = 512;
   const auto prefetch_rows = [](const Visit& visit) {
-    prefetch_line_far(visit.rows);
-    prefetch_line_far(second_line(visit));
+    prefetch_line_far(first_half(visit));
+    prefetch_line_far(second_half(visit));
   };
   for (const Visit& visit : visits.first(std::min(kAhead, visits.size()))) prefetch_rows(visit);
   for (std::size_t at = 0; at < visits.size();) {
@@ -105,14 +104,32 @@ const Row* second_line(const Visit& visit) { return visit.rows + ((visit.count -
   }
 }
 
+using FourWords [[gnu::vector_size(16)]] = Word;
+using FourFloats [[gnu::vector_size(16)]] = float;
+using EightWords [[gnu::vector_size(32)]] = Word;
+using EightFloats [[gnu::vector_size(32)]] = float;
+unsigned signs_of_four(const FourWords& words) { return _mm_movemask_ps(__m128(words)); }
+[[gnu::target("avx2")]] unsigned signs_of_eight(const EightWords& words) { return _mm256_movemask_ps(__m256(words)); }
+using PlainTrees = TreeKernels<4, FourWords, FourFloats, signs_of_four>;
+using WideTrees = TreeKernels<8, EightWords, EightFloats, signs_of_eight>;
+
+/// The function, compiled for AVX2.
+template <auto& kFunction, class Result, class... Arguments>
+[[gnu::target("avx2,bmi,popcnt"), gnu::flatten]] Result with_avx2(Arguments... arguments) {
+  return kFunction(arguments...);
+}
+
 }  // namespace
 
 std::span<const Kernels> usable_kernels() {
-  static constexpr Kernels kAll[] = {{"avx2", scan_with_avx2, count_bits_quickly},
-                                     {"plain", scan_plainly, count_bits_plainly}};
+  static constexpr Kernels kAll[] = {
+      {"avx2", scan_with_avx2, with_avx2<WideTrees::search>, with_avx2<WideTrees::best_children>,
+       with_avx2<WideTrees::hull>, with_avx2<WideTrees::slots_holding>, with_avx2<count_bits>},
+      {"plain", scan_plainly, PlainTrees::search, PlainTrees::best_children, PlainTrees::hull,
+       PlainTrees::slots_holding, count_bits}};
   static const bool has_avx2 = [] {
     __builtin_cpu_init();
-    return __builtin_cpu_supports("avx2") && __builtin_cpu_supports("popcnt");
+    return __builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi") && __builtin_cpu_supports("popcnt");
   }();
   return std::span(kAll).subspan(has_avx2 ? 0 : 1);
 }

@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "matching/index/row.h"
+#include "matching/index/geometry.h"
 #include "matching/index/work_list.h"
 
 namespace weir::match {
@@ -11,9 +11,10 @@ namespace weir::match {
 struct Visit {
   static constexpr std::size_t kMaxRows = 8;
 
-  const Row* rows;  ///< They begin a cache line.
+  const Row* rows;
   std::uint32_t signature;
-  std::uint16_t count, event;
+  std::uint16_t wanted;  ///< A bit for each row.
+  std::uint16_t event;
 };
 
 /// The rows that events have passed.
@@ -22,12 +23,46 @@ struct Candidates {
   WorkList<std::uint8_t> events;
 };
 
+/// One event's search of one tree.
+struct alignas(32) Probe {
+  Box words;
+  std::uint32_t signature;
+  std::uint8_t event, sides, capacity;
+};
+
+/// A node that a probe has yet to read.
+struct NodeVisit {
+  NodeId node;
+  std::uint32_t probe;
+};
+
+/// The buckets that a group of events must read, and what the trees among them yield.
+struct Search {
+  WorkList<Probe> probes;
+  WorkList<NodeVisit> inner, leaves;
+  WorkList<Visit> visits;
+  Candidates matches;                  ///< These have tags in place of links.
+  std::size_t most_visits = SIZE_MAX;  ///< A search that needs more is left unfinished.
+
+  std::size_t all_visits() const { return inner.size() + leaves.size() + visits.size(); }
+  bool has_too_many_visits() const { return all_visits() > most_visits; }
+};
+
 /// The inner loops, once in plain C++ and once for AVX2. Both give the same results.
 struct Kernels {
   const char* name;
 
   /// Appends the rows that pass all their tests, in order.
   void (*scan)(std::span<const Visit> visits, const Signature* signatures, Candidates& candidates);
+  /// Reads the queued nodes and every matching node below them, and appends to the matches and the visits.
+  void (*search)(const Pool& pool, Search& search);
+
+  /// A bit for each slot of an inner node in whose child a new box would add least to the cost of searches.
+  unsigned (*best_children)(Node& node, const Box& box, const Selectivity& selectivity);
+  /// The box that stands for the node in its parent. Its unused sides are zero.
+  Box (*hull)(Node& node);
+  unsigned (*slots_holding)(Node& node, const std::uint32_t* field, std::uint32_t wanted);
+
   std::size_t (*count_bits)(std::span<const std::uint64_t> words);
 };
 

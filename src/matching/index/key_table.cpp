@@ -17,15 +17,15 @@ KeyTable::~KeyTable() {
     if (place >> segments_[place]->depth == 0) pool_.free_unpooled(segments_[place], segment_lines(mask_ + 1));
 }
 
-const Bucket& KeyTable::near(std::uint32_t key) const {
+const Bucket& KeyTable::near(std::uint64_t key) const {
   const Bucket* slots = segment_of(key)->slots();
   std::size_t at = key;
   for (std::size_t left = mask_; left > 0 && slots[at & mask_].empty(); --left) ++at;
   return slots[at & mask_];
 }
 
-Bucket& KeyTable::find_or_add(std::uint32_t key) {
-  if (Bucket& found = find(key); found.key == key) return found;
+Bucket& KeyTable::find_or_add(std::uint64_t key) {
+  if (Bucket& found = find(key); !found.empty()) return found;
   while (segment_of(key)->size >= (mask_ + 1) / 2) grow(key);
   count_in(key);
   return find(key) = {key};
@@ -33,11 +33,11 @@ Bucket& KeyTable::find_or_add(std::uint32_t key) {
 
 // Closes the gap with later buckets that were pushed past it, so that there are no tombstones.
 void KeyTable::erase(Bucket& bucket) {
-  Segment* segment = segment_of(std::exchange(bucket.key, 0));
+  Segment* segment = segment_of(std::exchange(bucket, Bucket()).key);
   --segment->size;
   Bucket* slots = segment->slots();
   std::size_t gap = &bucket - slots;
-  for (std::size_t at = (gap + 1) & mask_; slots[at].key != 0; at = (at + 1) & mask_) {
+  for (std::size_t at = (gap + 1) & mask_; !slots[at].empty(); at = (at + 1) & mask_) {
     if (((at - (slots[at].key & -kSlotsInALine)) & mask_) < ((at - gap) & mask_)) continue;
     slots[gap] = std::exchange(slots[at], Bucket());
     gap = at;
@@ -45,7 +45,7 @@ void KeyTable::erase(Bucket& bucket) {
   if (++segment->stale > mask_ / 4) renew_sieve(segment);
 }
 
-void KeyTable::count_in(std::uint32_t key) {
+void KeyTable::count_in(std::uint64_t key) {
   const Cursor cursor = directory().cursor_for(key);
   cursor.sieve_word() |= cursor.sieve_bits();
   ++segment_of(key)->size;
@@ -55,7 +55,7 @@ void KeyTable::renew_sieve(Segment* segment) {
   std::fill_n(sieve_of(segment), mask_ / 8 + 1, 0);
   segment->size = segment->stale = 0;
   for (const Bucket& bucket : std::span(segment->slots(), mask_ + 1))
-    if (bucket.key != 0) count_in(bucket.key);
+    if (!bucket.empty()) count_in(bucket.key);
 }
 
 KeyTable::Segment* KeyTable::make_segment(std::uint32_t depth) {
@@ -66,7 +66,7 @@ KeyTable::Segment* KeyTable::make_segment(std::uint32_t depth) {
 }
 
 // The first segment doubles until it is of full size. From then on a segment splits in two.
-void KeyTable::grow(std::uint32_t key) {
+void KeyTable::grow(std::uint64_t key) {
   Segment* old = segment_of(key);
   const std::size_t old_slots = mask_ + 1, stride = std::size_t{1} << old->depth;
   if (old_slots >> kSlotBits == 0) {
@@ -82,7 +82,7 @@ void KeyTable::grow(std::uint32_t key) {
       segments_[place] = halves[place / stride % 2];
   }
   for (const Bucket& bucket : std::span(old->slots(), old_slots)) {
-    if (bucket.key == 0) continue;
+    if (bucket.empty()) continue;
     find(bucket.key) = bucket;
     count_in(bucket.key);
   }

@@ -4,21 +4,28 @@
 
 #include "base/keyed_hash.h"
 #include "base/prefetch.h"
+#include "base/split_mix.h"
 #include "matching/index/bucket.h"
 #include "matching/index/pool.h"
 
 namespace weir::match {
 
-/// A bucket's key is a hash of its values on all of the table's cuts, which begins as zero. Different values may have
-/// the same key, though not at anybody's choice. That only costs time, because every row leads to a check.
-inline std::uint64_t join(std::uint64_t hash, std::uint64_t value) { return keyed_hash(hash, value); }
-inline std::uint32_t key_of_hash(std::uint64_t hash) { return hash >> 32 | 1; }
+/// A bucket's key is a hash of its values on all of the table's cuts, which begins as zero. Each step can be undone, so
+/// the key of one value stands for that value alone. Keys of several may collide, though not at anybody's choice, and
+/// their rows are always checked.
+inline std::uint64_t join(std::uint64_t key, std::uint64_t value) {
+  using keyed_hash_detail::secret;
+  key = (key ^ value ^ secret[0]) * (secret[1] | 1);
+  key = (key ^ key >> 32) * (secret[2] | 1);
+  key = (key ^ key >> 32) * SplitMix::kStep;
+  return key ^ key >> 32;
+}
 
 /// A hash table of buckets. Each Table owns one. It uses extendible hashing: it grows by splitting one small segment,
 /// and never pauses to rehash the whole table. A reference to a bucket is valid only until the table changes.
 class KeyTable {
   struct Segment;
-  static constexpr unsigned kSlotBits = 10;
+  static constexpr unsigned kSlotBits = 9;
   static constexpr std::size_t kSlotsInALine = Pool::kLineBytes / sizeof(Bucket);
 
  public:
@@ -30,21 +37,21 @@ class KeyTable {
   /// overlap. It is valid until the table changes.
   struct Cursor {
     Bucket* slots;
-    std::uint32_t key;
+    std::uint64_t key;
     std::uint16_t mask;
 
     /// The first slot of a line.
     std::size_t home() const { return key & mask & -kSlotsInALine; }
     std::uint64_t& sieve_word() const { return reinterpret_cast<std::uint64_t*>(slots + mask + 1)[(key & mask) / 8]; }
-    std::uint64_t sieve_bits() const { return 1ull << (key >> 26) | 1ull << (key >> 20) % 64; }
+    std::uint64_t sieve_bits() const { return 1ull << (key >> 58) | 1ull << (key >> 52) % 64; }
     /// False for nearly every key that is not in the table.
     bool passes_sieve() const { return (sieve_bits() & ~sieve_word()) == 0; }
 
     /// The key's bucket, or else an empty one. It is usually in the first line, and is then found without a branch.
     Bucket& finish() const {
-      const Bucket* line = slots + home();
-      std::size_t at = home() + (line[1].key == key) + 2 * (line[2].key == key) + 3 * (line[3].key == key);
-      while (slots[at].key != key && slots[at].key != 0) at = (at + 1) & mask;
+      const auto is_passed = [&](std::size_t at) { return (slots[at].key != key) & !slots[at].empty(); };
+      std::size_t at = home() + is_passed(home());
+      while (is_passed(at)) at = (at + 1) & mask;
       return slots[at];
     }
   };
@@ -54,22 +61,22 @@ class KeyTable {
     Segment* const* segments;
     std::size_t last_segment, mask;
 
-    Cursor cursor_for(std::uint32_t key) const {
+    Cursor cursor_for(std::uint64_t key) const {
       return {segments[key >> kSlotBits & last_segment]->slots(), key, std::uint16_t(mask)};
     }
   };
   Directory directory() const { return {segments_.data(), segments_.size() - 1, mask_}; }
 
-  void prefetch(std::uint32_t key) const {
+  void prefetch(std::uint64_t key) const {
     const Cursor cursor = directory().cursor_for(key);
     prefetch_to_write(cursor.slots + cursor.home());
   }
-  Bucket& find(std::uint32_t key) const { return directory().cursor_for(key).finish(); }
+  Bucket& find(std::uint64_t key) const { return directory().cursor_for(key).finish(); }
   /// The first bucket after where that key would be. It may be empty, if the table has lost most of its keys.
-  const Bucket& near(std::uint32_t key) const;
+  const Bucket& near(std::uint64_t key) const;
 
   /// A new bucket is empty, and must be filled before the next call.
-  Bucket& find_or_add(std::uint32_t key);
+  Bucket& find_or_add(std::uint64_t key);
   /// Call at once for a bucket that has become empty.
   void erase(Bucket& bucket);
 
@@ -82,19 +89,19 @@ class KeyTable {
     Bucket* slots() { return reinterpret_cast<Bucket*>(this + 1); }
   };
 
-  std::size_t place_of(std::uint32_t key) const { return key >> kSlotBits & (segments_.size() - 1); }
-  Segment* segment_of(std::uint32_t key) const { return segments_[place_of(key)]; }
+  std::size_t place_of(std::uint64_t key) const { return key >> kSlotBits & (segments_.size() - 1); }
+  Segment* segment_of(std::uint64_t key) const { return segments_[place_of(key)]; }
   std::uint64_t* sieve_of(Segment* segment) const {
     return reinterpret_cast<std::uint64_t*>(segment->slots() + mask_ + 1);
   }
-  void count_in(std::uint32_t key);
+  void count_in(std::uint64_t key);
   void renew_sieve(Segment* segment);
   Segment* make_segment(std::uint32_t depth);
-  void grow(std::uint32_t key);
+  void grow(std::uint64_t key);
 
   Pool& pool_;
   std::vector<Segment*> segments_;
-  std::size_t mask_ = kSlotsInALine - 1;
+  std::size_t mask_ = 3;
 };
 
 }  // namespace weir::match

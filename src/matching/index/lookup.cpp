@@ -44,7 +44,7 @@ void Lookup::match(std::span<const Bytes> events, Matches& matches, CheckObserve
   collect(matches);
   counts_.events += count_;
   counts_.lookups += key_lookups_.size();
-  counts_.visits += visits_.size();
+  counts_.visits += search_.all_visits();
   counts_.checks += candidates_.links.size();
   clear();
 }
@@ -54,7 +54,12 @@ void Lookup::clear() {
   entered_.clear();
   key_lookups_.clear();
   signatures_.clear();
-  visits_.clear();
+  search_.probes.clear();
+  search_.inner.clear();
+  search_.leaves.clear();
+  search_.visits.clear();
+  search_.matches.links.clear();
+  search_.matches.events.clear();
   candidates_.links.clear();
   candidates_.events.clear();
   findings_.clear();
@@ -69,16 +74,21 @@ bool Lookup::walk(std::span<const Bytes> events) {
     for (const Table* table : catalog_.attributes()[attribute].tables) enter(*table);
   for (std::size_t first = 0; const auto [table, end] : entered_) {
     const std::span lookups(&key_lookups_[first], end - first);
-    list_visits(*table, lookups);
+    if (table->has_trees())
+ list_probes(*table, lookups);
+ else
+ list_visits(*table, lookups);
     if (meter_.has_given_up()) break;
     write_signatures(*table, lookups);
     first = end;
   }
   if (meter_.has_given_up()) return false;
-  const std::span<const Visit> visits(visits_.begin(), visits_.end());
-  kernels_.scan(visits, signatures_.begin(), candidates_);
-  meter_.add_visits(visits);
-  return !may_give_up || candidates_.links.size() <= kMaxObservedCandidates;
+  search_.most_visits = meter_.visits_left();
+  kernels_.search(pool_, search_);
+  if (search_.has_too_many_visits()) return false;
+  kernels_.scan({search_.visits.begin(), search_.visits.end()}, signatures_.begin(), candidates_);
+  meter_.add_visits(search_);
+  return !may_give_up || candidates_.links.size() + search_.matches.links.size() <= kMaxObservedCandidates;
 }
 
 void Lookup::enter(const Table& table) {
@@ -89,7 +99,7 @@ void Lookup::enter(const Table& table) {
   std::fill_n(open.hashes.begin(), count_, 0);
   const bool has_infix = !table.cuts.empty() && table.cuts.back().feature.facet == Facet::infix;
   for (std::size_t i = 0; i + has_infix < table.cuts.size() && open.count > 0; ++i)
-    apply(table.cuts[i], *table.axes[i], open);
+    apply(table, i, open);
   const std::size_t before = key_lookups_.size();
   if (has_infix)
     start_infix_lookups(table, open);
@@ -100,12 +110,14 @@ void Lookup::enter(const Table& table) {
 }
 
 // Every event is written, and only those that stay are counted, because a branch would often be mispredicted.
-void Lookup::apply(const Cut& cut, const Axis& axis, Open& open) {
+void Lookup::apply(const Table& table, std::size_t index_of_cut, Open& open) {
+  const Cut& cut = table.cuts[index_of_cut];
+  const Axis& axis = *table.axes[index_of_cut];
   const Key* keys = reader_.keys(axis);
   const std::size_t count = open.count;
   std::size_t kept = 0;
-  if (cut.kind == Cut::Kind::gate) {
-    const auto [low, high] = cut.gate;
+  if (!cut.is_hashed()) {
+    const auto [low, high] = table.extents[index_of_cut];
     for (std::size_t i = 0; i < count; ++i) {
       const double number = number_of(keys[open.events[kept] = open.events[i]]);
       kept += (low <= number) & (number <= high);
@@ -126,7 +138,7 @@ void Lookup::start_key_lookups(const Table& table, const Open& open) {
   KeyLookup *const first = key_lookups_.room(open.count), *end = first;
   const KeyTable::Directory directory = table.keys.directory();
   for (std::size_t i = 0; i < open.count; ++i) {
-    const KeyTable::Cursor cursor = directory.cursor_for(key_of_hash(open.hashes[i]));
+    const KeyTable::Cursor cursor = directory.cursor_for(open.hashes[i]);
     first[i] = {cursor, open.events[i]};
     prefetch_line(&cursor.sieve_word());
   }
@@ -144,9 +156,9 @@ void Lookup::start_infix_lookups(const Table& table, const Open& open) {
   const KeyTable::Directory directory = table.keys.directory();
   for (std::size_t i = 0; i < open.count; ++i) {
     infixes_.clear();
-    std::uint32_t previous = 0;
+    std::optional<std::uint64_t> previous;
     for_each_infix(reader_.text(feature.attribute, open.events[i]), feature.length, [&, hash = open.hashes[i]](Key infix) {
-      const std::uint32_t key = key_of_hash(join(hash, infix));
+      const std::uint64_t key = join(hash, infix);
       if (directory.cursor_for(key).passes_sieve() && key != std::exchange(previous, key)) [[unlikely]]
         infixes_.push(key);
     });
@@ -154,7 +166,7 @@ void Lookup::start_infix_lookups(const Table& table, const Open& open) {
       std::ranges::sort(infixes_);
       infixes_.commit_to(std::unique(infixes_.begin(), infixes_.end()));
     }
-    for (const std::uint32_t key : infixes_) {
+    for (const std::uint64_t key : infixes_) {
       const KeyTable::Cursor cursor = directory.cursor_for(key);
       prefetch_line_far(cursor.slots + cursor.home());
       key_lookups_.push({cursor, open.events[i]});
@@ -166,21 +178,56 @@ void Lookup::start_infix_lookups(const Table& table, const Open& open) {
 void Lookup::list_visits(const Table& table, std::span<const KeyLookup> lookups) {
   constexpr std::size_t kAtOnce = 4, kRows = Visit::kMaxRows;
   for (std::uint32_t signature = signatures_.size(); const KeyLookup& lookup : lookups) {
-    for (const Page& page : table.buckets.pages(lookup.cursor.finish())) {
+    for (const Page& page : table.pages.of(lookup.cursor.finish())) {
       const std::size_t size = page.size, whole = size / kRows;
       if (size == 0) continue;
-      Visit* const visits = visits_.room(Page::kMaxRows / kRows + kAtOnce);
-      Visit visit{page.rows(pool_), signature, kRows, lookup.event};
+      Visit* const visits = search_.visits.room(Page::kMaxRows / kRows + kAtOnce);
+      Visit visit{page.rows(pool_), signature, UINT8_MAX, lookup.event};
       for (std::size_t at = 0; at * kRows < size;) {
 #pragma GCC unroll 4
         for (std::size_t i = 0; i < kAtOnce; ++i, visit.rows += kRows) visits[at++] = visit;
       }
-      visits[whole].count = size % kRows;
-      visits_.commit_to(visits + (size + kRows - 1) / kRows);
+      visits[whole].wanted = (1 << size % kRows) - 1;
+      search_.visits.commit_to(visits + (size + kRows - 1) / kRows);
     }
-    if (!meter_.has_room_for(visits_.size())) return;
+    if (!meter_.has_room_for(search_.visits.size())) return;
     ++signature;
   }
+}
+
+// This writes a probe and its visit even if the event is outside the tree's box, because a branch on that would often
+// be mispredicted.
+void Lookup::list_probes(const Table& table, std::span<const KeyLookup> lookups) {
+  Probe* const probes = search_.probes.room(lookups.size());
+  for (std::size_t c = 0, side = 0; side < table.geometry.sides; side += table.cuts[c++].sides()) {
+    if (table.cuts[c].sides() == 0) continue;
+    const Axis& axis = *table.axes[c];
+    const Place* places = reader_.places(axis);
+    Box kept{}, negated{};
+    std::fill_n(kept.begin(), side, -1);
+    if (table.cuts[c].kind != Cut::Kind::low) std::fill(&negated[side + table.cuts[c].sides() - 1], negated.end(), -1);
+    for (std::size_t i = 0; i < lookups.size(); ++i) {
+      const Word word = axis.word_of(places[lookups[i].event]);
+      for (std::size_t s = 0; s < kMaxSides; ++s)
+        probes[i].words[s] = (probes[i].words[s] & kept[s]) | (((word ^ negated[s]) - negated[s]) & ~kept[s]);
+    }
+  }
+  NodeVisit *inner = search_.inner.room(lookups.size()), *leaves = search_.leaves.room(lookups.size());
+  for (std::size_t i = 0; i < lookups.size(); ++i) {
+    const Tree tree = lookups[i].cursor.finish().tree;
+    Probe& probe = probes[i];
+    probe = {probe.words, std::uint32_t(signatures_.size() + i), std::uint8_t(lookups[i].event), table.geometry.sides,
+             std::uint8_t(tree.capacity)};
+    Word margins = 0;
+    for (std::size_t s = 0; s < kMaxSides; ++s) margins |= (probe.words[s] - tree.box[s]) & -Word{s < probe.sides};
+    const bool is_inside = (margins >= 0) & (tree.root != 0);
+    *inner = *leaves = {tree.root, std::uint32_t(search_.probes.size() + i)};
+    inner += is_inside & !is_leaf(tree.root);
+    leaves += is_inside & is_leaf(tree.root);
+  }
+  search_.inner.commit_to(inner);
+  search_.leaves.commit_to(leaves);
+  search_.probes.commit_to(probes + lookups.size());
 }
 
 void Lookup::write_signatures(const Table& table, std::span<const KeyLookup> lookups) {
@@ -206,17 +253,24 @@ void Lookup::run_checks() {
   const std::span<const Link> links(candidates_.links.begin(), candidates_.links.end());
   for (const Link link : links.first(std::min(kChecksAhead, links.size()))) prefetch_check(pool_, link);
   const Work most_work = observer_ && observer_->wants_only_some ? 0 : kMostWorkUnasked;
-  Finding* finding = findings_.room(links.size());
+  std::uint32_t* tags = search_.matches.links.room(links.size());
+  std::uint8_t* events = search_.matches.events.room(links.size());
   Work work = 0;
   for (std::size_t i = 0; i < links.size(); ++i) {
     if (i + kChecksAhead < links.size()) prefetch_check(pool_, links[i + kChecksAhead]);
     const Check& check = check_at(pool_, links[i]);
-    *finding = {.tag = check.tag, .link = links[i], .event = candidates_.events[i]};
-    if (work < most_work) run_check(check, *finding);
-    work += finding->work_to_report;
-    finding += !finding->has_run | (finding->outcome != Check::Outcome::fails) | (finding->work_to_report > 0);
+    Finding finding{.link = links[i], .event = candidates_.events[i]};
+    if (work < most_work) run_check(check, finding);
+    work += finding.work_to_report;
+    if (finding.has_run && finding.outcome == Check::Outcome::fails && finding.work_to_report == 0) continue;
+    const bool is_settled = finding.outcome == Check::Outcome::passes && !check.may_repeat &&
+                            finding.work_to_report == 0 && check.tag < kUndecided;
+    *events++ = finding.event;
+    *tags++ = is_settled ? check.tag : kUndecided + findings_.size();
+    if (!is_settled) findings_.push(finding);
   }
-  findings_.commit_to(finding);
+  search_.matches.links.commit_to(tags);
+  search_.matches.events.commit_to(events);
 }
 
 [[gnu::always_inline]] inline void Lookup::run_check(const Check& check, Finding& finding) {
@@ -229,38 +283,41 @@ void Lookup::run_checks() {
     finding.outcome = check.run(reader_, finding.event, searched);
   }
   finding.has_run = true;
-  finding.is_settled = (finding.outcome == Check::Outcome::passes) & !check.may_repeat & (finding.work_to_report == 0);
 }
 
-// Groups the findings by event with a counting sort, and writes out the tags of those that are matches.
+// Groups the matches by event with a counting sort. Some of them stand for findings. It replaces each of those with its
+// filter's tag if the filter accepts the event and is not yet listed for it, and otherwise removes it.
 void Lookup::collect(Matches& matches) {
+  const auto& [unsorted, events] = search_.matches;
   std::array<std::uint32_t, kGroupSize + 1> ends;
   std::fill_n(ends.begin(), count_ + 1, 0);
-  for (const Finding& finding : findings_) ++ends[finding.event + 1];
+  for (const std::size_t event : events) ++ends[event + 1];
   std::partial_sum(ends.begin(), ends.begin() + count_, ends.begin());
-  Finding* const sorted = sorted_findings_.room(findings_.size());
-  for (const Finding& finding : findings_) sorted[ends[finding.event]++] = finding;
-
-  is_decided_.resize(records_.issued());
   matches.tags_.clear();
-  std::uint32_t* const tags = matches.tags_.room(findings_.size());
-  std::size_t from = 0, to = 0;
-  for (std::size_t event = 0; event < count_; ++event) {
-    for (; from < ends[event]; ++from) {
-      const Verdict verdict = sorted[from].is_settled ? Verdict::accept : settle(sorted[from]);
-      if (verdict == Verdict::stop) {
-        count_ = event;
-        to = matches.starts_[event];
-        break;
+  std::uint32_t* const tags = matches.tags_.room(unsorted.size());
+  for (std::size_t i = 0; i < unsorted.size(); ++i) tags[ends[events[i]]++] = unsorted[i];
+
+  if (findings_.empty())
+    std::copy_n(ends.begin(), count_, &matches.starts_[1]);
+  else
+    is_decided_.resize(records_.issued());
+  for (std::size_t event = 0, from = 0, to = 0; event < count_ && !findings_.empty(); ++event) {
+    for (; from < ends[event] && event < count_; ++from) {
+      if (tags[from] < kUndecided) {
+        tags[to++] = tags[from];
+        continue;
       }
-      tags[to] = sorted[from].tag;
+      Finding& finding = findings_[tags[from] - kUndecided];
+      const Verdict verdict = settle(finding);
+      if (verdict == Verdict::stop) count_ = event;
+      tags[to] = check_at(pool_, finding.link).tag;
       to += verdict == Verdict::accept;
     }
     for (const std::uint32_t handle : decided_) is_decided_[handle] = false;
     decided_.clear();
     matches.starts_[event + 1] = to;
   }
-  matches.tags_.commit_to(tags + to);
+  matches.tags_.commit_to(tags + matches.starts_[count_]);
   matches.events_ = count_;
 }
 

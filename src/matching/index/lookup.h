@@ -38,13 +38,12 @@ class Lookup {
     const Table* table;
     std::size_t end;
   };
-  /// A candidate that passed its check, or of which the observer must hear.
+  /// A candidate about which more must be done, in the order of the events.
   struct Finding {
-    std::uint32_t tag;
     Link link;
     std::uint32_t work_to_report;
     std::uint8_t event;
-    bool has_run, is_settled;  ///< If it is settled, it is a match and nothing else need be done.
+    bool has_run;
     Check::Outcome outcome;
   };
 
@@ -52,10 +51,11 @@ class Lookup {
   bool walk(std::span<const Bytes> events);
   void clear();
   void enter(const Table& table);
-  void apply(const Cut& cut, const Axis& axis, Open& open);
+  void apply(const Table& table, std::size_t index_of_cut, Open& open);
   void start_key_lookups(const Table& table, const Open& open);
   void start_infix_lookups(const Table& table, const Open& open);
   void list_visits(const Table& table, std::span<const KeyLookup> lookups);
+  void list_probes(const Table& table, std::span<const KeyLookup> lookups);
   void write_signatures(const Table& table, std::span<const KeyLookup> lookups);
 
   void run_checks();
@@ -81,11 +81,11 @@ class Lookup {
   std::size_t count_ = 0;
   WorkList<Entered> entered_;
   WorkList<KeyLookup> key_lookups_;
-  WorkList<std::uint32_t> infixes_;
+  WorkList<std::uint64_t> infixes_;
   WorkList<Signature> signatures_;  ///< One for each lookup.
-  WorkList<Visit> visits_;
+  Search search_;
   Candidates candidates_;
-  WorkList<Finding> findings_, sorted_findings_;
+  WorkList<Finding> findings_;
   std::vector<bool> is_decided_;  ///< By handle, for the event being matched.
   WorkList<std::uint32_t> decided_;
 };

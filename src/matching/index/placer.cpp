@@ -17,9 +17,8 @@ const Cut* cut_taking(const Table& table, const Condition& condition) {
 /// Of the events that reach a row in the table, about what share would pass its test of the condition.
 float share_within(const Table& table, const Condition& condition) {
   const Cut* cut = cut_taking(table, condition);
-  if (!cut) return condition.share;
-  if (cut->kind == Cut::Kind::set) return 1;
-  if (cut->kind == Cut::Kind::gate) return std::max(condition.share, 0.4F);
+  if (!cut || cut->kind == Cut::Kind::gate) return condition.share;
+  if (cut->kind != Cut::Kind::grid) return 1;
   const auto steps = std::int64_t((condition.last - condition.first) >> (cut->level - Cut::kBitsInACell));
   return float(steps + 1) / float(std::int64_t(cut->copies_of(condition) << Cut::kBitsInACell));
 }
@@ -70,12 +69,21 @@ void Placer::prefetch_rows(std::span<const Location> locations) const {
   for (const Location& location : locations) catalog_.tables()[location.table].keys.prefetch(location.key);
   for (const Location& location : locations) {
     const Table& table = catalog_.tables()[location.table];
-    table.buckets.prefetch(table.keys.find(location.key), location.position);
+    const Bucket& bucket = table.keys.find(location.key);
+    if (table.has_trees())
+      prefetch_node(pool_, location.position, table.geometry.sides, bucket.tree.capacity);
+    else
+      table.pages.prefetch(bucket, location.position);
+  }
+  for (const Location& location : locations) {
+    if (!catalog_.tables()[location.table].has_trees()) continue;
+    if (const Node& leaf = node_at(pool_, location.position); leaf.parent) prefetch_node(pool_, leaf.parent, leaf.sides);
   }
 }
 
-void Placer::place(std::uint32_t handle, Filter filter) {
+void Placer::place(std::uint32_t handle, Filter filter, std::uint32_t similar) {
   Record& record = records_[handle];
+  WEIR_CHECK(similar == kNoHandle || (similar != handle && records_.is_live(similar)));
   record.filter = std::move(filter);
   record.plan = plan_number_;
   reader_.read(record.filter);
@@ -83,26 +91,56 @@ void Placer::place(std::uint32_t handle, Filter filter) {
   placings_.clear();
   for (std::size_t i = 0; i < reader_.terms(); ++i) list_rows(reader_.term(i));
 
-  const auto prefetch_bucket = [&](std::size_t i) { placings_[i].table->keys.prefetch(key_of_hash(placings_[i].hash)); };
+  const auto prefetch_bucket = [&](std::size_t i) { placings_[i].table->keys.prefetch(placings_[i].key); };
   for (std::size_t i = 0; i < std::min(kRowsAtOnce, placings_.size()); ++i) prefetch_bucket(i);
+  const std::uint32_t target = note_what_rows_decide() ? std::min(record.tag, kUndecided) : kUndecided;
   record.check = checks_.write({.tag = record.tag, .handle = handle, .may_repeat = may_repeat()}, record.filter, reader_);
   record.rows.assign(placings_.size(), pool_);
-  const std::span<Location> locations = record.rows.all();
-  for (std::size_t i = 0; i < locations.size(); ++i) {
-    if (i + kRowsAtOnce < locations.size()) prefetch_bucket(i + kRowsAtOnce);
-    auto& [table, hash, row] = placings_[i];
-    row.link = record.check;
-    locations[i] = {table->id, key_of_hash(hash), table->buckets.add(table->keys.find_or_add(key_of_hash(hash)), row)};
+  for (std::uint32_t i = 0; i < placings_.size(); ++i) {
+    if (i + kRowsAtOnce < placings_.size()) prefetch_bucket(i + kRowsAtOnce);
+    placings_[i].row.link = record.check;
+    insert(placings_[i], {handle, i}, target, similar);
   }
   unplanned_tables_.clear();
   unplanned_axes_.clear();
   reader_.clear();
 }
 
+bool Placer::note_what_rows_decide() {
+  if (reader_.terms() != 1) return false;
+  const Table& table = *placings_.front().table;
+  bool is_all = reader_.remainder().empty() && reader_.is_complete();
+  for (Condition& condition : reader_.conditions()) {
+    const Cut* cut = cut_taking(table, condition);
+    const bool is_key = cut && cut->is_hashed() && table.has_exact_keys;
+    condition.is_implied |= is_key;
+    is_all &= is_key || (cut && cut->sides() > 0);
+  }
+  return is_all;
+}
+
+// Two filters with the same keys list their rows in the same order, which is how a row finds its counterpart.
+void Placer::insert(const Placing& placing, Owner owner, std::uint32_t target, std::uint32_t similar) {
+  Table& table = *placing.table;
+  Bucket& bucket = table.keys.find_or_add(placing.key);
+  Location& location = records_[owner.handle].rows.all()[owner.index] = {placing.key, table.id};
+  if (!table.has_trees()) {
+    location.position = table.pages.add(bucket, placing.row);
+    return;
+  }
+  NodeId beside = 0;
+  if (similar != kNoHandle && owner.index < records_[similar].rows.size()) {
+    const Location& counterpart = records_[similar].rows.all()[owner.index];
+    if (counterpart.table == table.id && counterpart.key == placing.key) beside = counterpart.position;
+  }
+  TreeWriter(pool_, records_, kernels_, table.geometry, bucket.tree)
+      .insert({placing.box, target, placing.row, owner}, beside, {similar, owner.index});
+}
+
 void Placer::list_rows(Conditions term) {
   const Plan::Offer* offer = plan_->choose(term);
   Table* table = offer ? &plan_->table_of(*offer, term) : &unplanned_tables_.acquire(plan_->improvise(term), term);
-  // Behind gates that no event passes, one row without tests will do for all of a filter's terms.
+  // Behind a gate that no event passes, one row without tests will do for all of a filter's terms.
   if (offer && offer->is_unread && table->cuts.back().kind == Cut::Kind::gate) {
     if (const auto earlier = std::ranges::find(placings_, table, &Placing::table); earlier != placings_.end()) {
       for (std::size_t i = 0; i < Row::kTests; ++i) catalog_.release_column(*table, earlier->row.column(i));
@@ -120,8 +158,16 @@ void Placer::list_rows(Conditions term) {
 
   const std::size_t first = placings_.size();
   placings_.push_back({table, 0, row});
-  for (const Cut& cut : table->cuts)
-    if (cut.kind != Cut::Kind::gate) multiply(first, cut, *cut.find_in(term), tested);
+  for (std::size_t c = 0, side = 0; c < table->cuts.size(); ++c) {
+    const Cut& cut = table->cuts[c];
+    const Condition& taken = *cut.find_in(term);
+    if (cut.is_hashed()) multiply(first, cut, taken, tested);
+    if (cut.sides() == 0) continue;
+    Interval& extent = table->extents[c];
+    extent = {std::min(extent.low, taken.interval.low), std::max(extent.high, taken.interval.high)};
+    if (taken.has_low()) placings_[first].box[side++] = taken.axis->word_of(taken.first);
+    if (taken.has_high()) placings_[first].box[side++] = -taken.axis->word_of(taken.last);
+  }
   const std::size_t copies = placings_.size() - first;
   for (std::size_t i = 0; i < Row::kTests; ++i) table->columns[row.column(i)].uses += copies - 1;
   table->uses += copies;
@@ -150,7 +196,7 @@ void Placer::multiply(std::size_t first, const Cut& cut, const Condition& taken,
     const std::uint64_t value = is_grid ? (taken.first >> cut.level) + copy : taken.key(copy);
     for (std::size_t i = 0; i < before; ++i) {
       Placing& placing = placings_[first + copy * before + i] = placings_[first + i];
-      placing.hash = join(placing.hash, value);
+      placing.key = join(placing.key, value);
       if (column == 0) continue;
       const unsigned shift = cut.level - Cut::kBitsInACell;
       placing.row.set(test, column,
@@ -161,52 +207,60 @@ void Placer::multiply(std::size_t first, const Cut& cut, const Condition& taken,
 
 // An event has one key in a table, unless that is cut by an infix. Two rows of a term have the same one only by chance.
 bool Placer::may_repeat() const {
-  if (placings_.size() <= 1) return false;
+  if (placings_.size() <= 1 || (reader_.terms() == 1 && placings_[0].table->has_exact_keys)) return false;
   if (reader_.terms() > 1 || placings_.size() > Copies::kMost || placings_[0].table->cuts.back().feature.facet == Facet::infix)
     return true;
   std::uint64_t seen[16]{};
   for (auto placing = placings_.begin(); placing != placings_.end(); ++placing) {
-    const std::uint32_t key = key_of_hash(placing->hash), mark = key >> 22;
+    const std::uint64_t key = placing->key, mark = key >> 54;
     if ((seen[mark / 64] >> mark % 64 & 1) &&
-        std::any_of(placings_.begin(), placing, [&](const Placing& other) { return key_of_hash(other.hash) == key; }))
+        std::any_of(placings_.begin(), placing, [&](const Placing& other) { return other.key == key; }))
       return true;
     seen[mark / 64] |= 1ull << mark % 64;
   }
   return false;
 }
 
-// The old rows stay until the new ones are in, so that their buckets and names are not freed and made again.
+// The old rows pass to another handle, and stay as a guide until the new ones are in.
 void Placer::replace(std::uint32_t handle, Filter filter) {
   WEIR_CHECK(records_.is_live(handle));
-  const Locations rows = std::exchange(records_[handle].rows, {});
-  const Link check = records_[handle].check;
-  place(handle, std::move(filter));
-  erase_rows_and_check(rows, check);
+  const std::uint32_t outgoing = records_.acquire(records_[handle].tag);
+  std::swap(records_[handle], records_[outgoing]);
+  for (std::uint32_t index = 0; const Location& location : records_[outgoing].rows.all()) {
+    if (catalog_.tables()[location.table].has_trees()) {
+      Node& leaf = node_at(pool_, location.position);
+      leaf.handles()[slot_of_owner(kernels_, leaf, {handle, index})] = outgoing;
+    }
+    ++index;
+  }
+  place(handle, std::move(filter), outgoing);
+  remove(outgoing, SparseLeaf::dissolve);
 }
 
-void Placer::remove(std::uint32_t handle) {
+void Placer::remove(std::uint32_t handle, SparseLeaf sparse) {
   WEIR_CHECK(records_.is_live(handle));
-  erase_rows_and_check(std::exchange(records_[handle].rows, {}), records_[handle].check);
+  const std::span<const Location> rows = records_[handle].rows.all();
+  prefetch_check(pool_, records_[handle].check);
+  for (std::uint32_t index = 0; index < rows.size(); ++index) {
+    if (index > 0 && index % kRowsAtOnce == 0) prefetch_rows(rows.subspan(index, std::min(kRowsAtOnce, rows.size() - index)));
+    erase({handle, index}, sparse);
+  }
+  checks_.erase(records_[handle].check);
   records_.release(handle);
 }
 
-void Placer::erase_rows_and_check(Locations rows, Link check) {
-  prefetch_check(pool_, check);
-  for (std::size_t first = 0; first < rows.size(); first += kRowsAtOnce) {
-    const std::span<const Location> some = rows.all().subspan(first, std::min(kRowsAtOnce, rows.size() - first));
-    if (rows.size() > kRowsAtOnce) prefetch_rows(some);
-    for (const auto [id, key, position] : some) {
-      Table& table = catalog_.tables()[id];
-      Bucket& bucket = table.keys.find(key);
-      const Row row = table.buckets.remove(bucket, check, position);
-      if (bucket.empty()) table.keys.erase(bucket);
-      for (std::size_t i = 0; i < Row::kTests; ++i) catalog_.release_column(table, row.column(i));
-      --table.rows;
-      catalog_.release(table);
-    }
-  }
-  rows.drop(pool_);
-  checks_.erase(check);
+// Erasing one row can move the others, so each location is read only when its turn comes.
+void Placer::erase(Owner owner, SparseLeaf sparse) {
+  Record& record = records_[owner.handle];
+  const Location location = record.rows.all()[owner.index];
+  Table& table = catalog_.tables()[location.table];
+  Bucket& bucket = table.keys.find(location.key);
+  const Row row = table.has_trees() ? TreeWriter(pool_, records_, kernels_, table.geometry, bucket.tree).erase(location.position, owner, sparse)
+                                    : table.pages.remove(bucket, record.check, location.position);
+  if (bucket.empty()) table.keys.erase(bucket);
+  for (std::size_t i = 0; i < Row::kTests; ++i) catalog_.release_column(table, row.column(i));
+  --table.rows;
+  catalog_.release(table);
 }
 
 }  // namespace weir::match

@@ -6,14 +6,17 @@
 #include "matching/index/check_writer.h"
 #include "matching/index/filter_reader.h"
 #include "matching/index/plan.h"
-#include "matching/index/records.h"
+#include "matching/index/tree_writer.h"
 
 namespace weir::match {
 
 /// Stores a handle's filter as the plan says, in rows and a check, and removes them again. The Index owns it.
 class Placer {
  public:
-  Placer(Pool& pool, Catalog& catalog, Records& records) : pool_(pool), catalog_(catalog), records_(records) {}
+  static constexpr std::uint32_t kNoHandle = UINT32_MAX;
+
+  Placer(Pool& pool, Catalog& catalog, Records& records, const Kernels& kernels)
+      : pool_(pool), catalog_(catalog), records_(records), kernels_(kernels) {}
 
   Plan& plan() { return *plan_; }
   /// Filters stay where they are until they are replaced.
@@ -24,17 +27,19 @@ class Placer {
   bool is_as_planned(std::uint32_t handle) const { return records_[handle].plan == plan_number_; }
 
   void prefetch(std::span<const std::uint32_t> handles);
-  void place(std::uint32_t handle, Filter filter);
+  /// The rows of `similar` are likely to be much like the new ones, so its leaves are tried first.
+  void place(std::uint32_t handle, Filter filter, std::uint32_t similar = kNoHandle);
   void replace(std::uint32_t handle, Filter filter);
   /// Also releases the handle.
-  void remove(std::uint32_t handle);
+  void remove(std::uint32_t handle, SparseLeaf sparse);
 
  private:
   /// A row on its way into a table.
   struct Placing {
     Table* table;
-    std::uint64_t hash;
+    std::uint64_t key;
     Row row;
+    Box box;
   };
   /// For each of a row's tests, its condition or null.
   using Tested = std::array<const Condition*, Row::kTests>;
@@ -44,14 +49,18 @@ class Placer {
   /// Replaces the rows from `first` on by a copy for each of the condition's keys or cells.
   void multiply(std::size_t first, const Cut& cut, const Condition& taken, const Tested& tested);
   bool may_repeat() const;
-  void erase_rows_and_check(Locations rows, Link check);
+  /// Spares the check a set that the keys decide. Returns whether the boxes decide all the rest.
+  bool note_what_rows_decide();
+  void insert(const Placing& placing, Owner owner, std::uint32_t target, std::uint32_t similar);
+  void erase(Owner owner, SparseLeaf sparse);
   void prefetch_rows(std::span<const Location> locations) const;
 
   Pool& pool_;
   Catalog& catalog_;
   Records& records_;
+  const Kernels& kernels_;
   std::unique_ptr<Plan> plan_ = std::make_unique<Plan>(catalog_);
-  std::uint32_t plan_number_ = 0;
+  std::uint16_t plan_number_ = 0;
   FilterReader reader_{catalog_};
   CheckWriter checks_{pool_, catalog_};
 

@@ -68,29 +68,29 @@ Table& Plan::table_of(const Offer& offer, Conditions term) {
 }
 
 // Every table costs each event a little, so a few terms are better left uncut. Otherwise a term is cut by its most
-// selective set. It is cut by its narrowest band if it has no set, or if only a grid lets its row test that band.
+// selective set. Its ranges go in boxes if it has no set, or if nothing is known of them and so no test can serve.
 Cuts Plan::improvise(Conditions term) const {
   constexpr std::size_t kMostUncutRows = 96;
-  constexpr float kSelective = 0.05F;
-  constexpr unsigned kLevelsApart = 4;
-  const Condition *set = nullptr, *band = nullptr, *range = nullptr;
+  constexpr float kSelective = 0.1F;
+  const Condition* set = nullptr;
   const auto rank = [](const Condition* each) { return std::pair(each->feature.facet == Facet::boolean, each->share); };
   float share = 1;
   for (const Condition* each : term) {
     share *= each->share;
     if (each->can_be_key() && (!set || rank(each) < rank(set))) set = each;
-    if (each->is_band() && (!band || each->last - each->first < band->last - band->first)) band = each;
-    if (!each->feature.is_set && !range) range = each;
   }
   if (share < kSelective && !offers_.empty() && (!catalog_.uncut() || catalog_.uncut()->rows < kMostUncutRows)) return {};
 
   Cuts cuts;
   if (set) cuts.push_back({set->feature, Cut::Kind::set});
-  if (band && (!set || (!band->axis->scale.is_fitted() && 2 * set->size() <= Copies::kMost))) {
-    const unsigned level = std::bit_width(band->last - band->first) / kLevelsApart * kLevelsApart + kLevelsApart;
-    cuts.push_back({band->feature, Cut::Kind::grid, std::uint8_t(std::clamp(level, 2 * Cut::kBitsInACell, 62u))});
+  std::size_t sides = 0;
+  for (const Condition* range : term) {
+    const Cut cut = Cut::boxing(*range);
+    if (!cut.takes(*range) || (set && range->axis->scale.is_fitted()) || sides + cut.sides() > kMaxSides) continue;
+    sides += cut.sides();
+    cuts.push_back(cut);
   }
-  if (cuts.empty() && range) cuts.push_back({range->feature, Cut::Kind::gate});
+  if (cuts.empty() && !term.empty() && !term[0]->feature.is_set) cuts.push_back({term[0]->feature, Cut::Kind::gate});
   return cuts;
 }
 
@@ -103,6 +103,7 @@ std::string Plan::describe() const {
     for (const auto& [feature, kind, level, gate] : catalog_.tables()[id].cuts) {
       text += " " + attribute_text(catalog_.attributes()[feature.attribute].name) +
               kFacets[static_cast<int>(feature.facet)] + (feature.length ? std::to_string(feature.length) : "");
+      text += kind == Cut::Kind::band ? "><" : kind == Cut::Kind::low ? ">" : kind == Cut::Kind::high ? "<" : "";
       if (kind == Cut::Kind::grid) text += fmt::format("/{:g}", std::ldexp(1, int{Scale::kSpanBits} - level));
       if (kind == Cut::Kind::gate) text += fmt::format("[{:g}, {:g}]", gate.low, gate.high);
     }

@@ -6,11 +6,6 @@
 
 namespace weir::match {
 
-/// The cost model, in nanoseconds for each event. See journal/flat-index.md.
-inline constexpr double kCostOfARow = 1.2, kCostOfACheck = 25, kCostOfABucket = 20;
-/// Of one more row for every filter, with a change for every ten events or so.
-inline constexpr double kCostOfACopy = 8;
-
 /// Says on which axis each condition lies, and in which table each term goes. The Planner makes one from samples. Terms
 /// that fit none of its tables get improvised ones, and so do all under the empty plan. Any plan gives the same
 /// matches.

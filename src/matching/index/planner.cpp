@@ -7,6 +7,10 @@
 namespace weir::match {
 namespace {
 
+/// The cost model, in nanoseconds for each event. See journal/flat-index.md.
+constexpr double kCostOfARow = 1.2, kCostOfACheck = 25, kCostOfABucket = 20, kCostOfANode = 20;
+/// Of one more row for every filter, with a change for every ten events or so.
+constexpr double kCostOfACopy = 8, kCostOfACopyInATree = 35;
 /// For every event, for one that passes the gates, and for each of that one's cuts.
 constexpr double kCostOfATable = 3, kCostOfAKey = 3, kCostOfACut = 1.5;
 /// A split must save at least this much, or it is likely to be noise.
@@ -19,6 +23,21 @@ double cost_of_key(const Cut& cut) {
   const Facet facet = cut.feature.facet;
   if (facet == Facet::infix) return cut.feature.length > kMaxPlainKeyBytes ? 120 : 60;
   return kCostOfACut + (facet >= Facet::prefix ? 5 : 0);
+}
+
+std::size_t sides_of(const Cuts& cuts) {
+  std::size_t sides = 0;
+  for (const Cut& cut : cuts) sides += cut.sides();
+  return sides;
+}
+
+/// How many nodes an event reads in a tree of so many rows, of which it lies in the boxes of so many. The more
+/// conditions it takes to rule a row out, the more leaves overlap.
+double nodes_read(double rows, double inside, double conditions) {
+  constexpr double kRowsInALeaf = 11, kUntidiness = 2;
+  const double leaves = rows / kRowsInALeaf, levels = std::log(1 + leaves) / std::log(kRowsInALeaf);
+  const double overlapping = std::pow(std::pow((inside + 0.1) / kRowsInALeaf, 1 / conditions) + 1, conditions);
+  return levels + std::min(kUntidiness * (overlapping - 1), leaves);
 }
 
 Cuts without(Cuts cuts, Feature feature) {
@@ -43,7 +62,7 @@ double for_some(const SampledEvents& events, const SampledEvents& present, std::
 
 void Planner::Tally::add(const Tally& other, double sign) {
   *this = {terms + sign * other.terms, copies + sign * other.copies, reached + sign * other.reached,
-           passed + sign * other.passed};
+tested + sign * other.tested, checked + sign * other.checked};
 }
 
 void Planner::for_each_option(const Cuts& cuts, std::size_t d, const Options& options, auto visit) const {
@@ -54,8 +73,8 @@ void Planner::for_each_option(const Cuts& cuts, std::size_t d, const Options& op
   if (changed.size() == kMaxCuts || std::ranges::count_if(changed, is_infix) > 1) return;
   for (std::size_t i = 0; i < options.size(); ++i) {
     if (options[i].after.terms == 0) continue;
-    if (const std::size_t gate = i - kLevels, each = Sample::Dimension::kMaxGates; i >= kLevels)
-      cut = {cut.feature, Cut::Kind::gate, 0, dimension.gates[gate / each].intervals[gate % each]};
+    if (i >= kLevels)
+      cut = {cut.feature, Cut::Kind(i - kLevels), 0, dimension.gate.value_or(Interval())};
     else if (!cut.feature.is_set)
       cut = {cut.feature, Cut::Kind::grid, std::uint8_t(Cut::kBitsInACell + i)};
     visit(changed, options[i]);
@@ -73,6 +92,7 @@ Sliced Planner::run(const Records& records, std::span<const std::string> events,
     for (Sliced part = adjust(drafts_.front()); !part.is_done();) co_yield part.advance();
     for (Sliced part = split(drafts_.front()); !part.is_done();) co_yield part.advance();
   }
+  const std::size_t dbg_n = offers_.size(); // DBG
   plan_->set_offers(std::move(offers_));
   for (int round = 0; round < 2; ++round)
     for (Sliced part = prune(); !part.is_done();) co_yield part.advance();
@@ -82,7 +102,10 @@ Sliced Planner::run(const Records& records, std::span<const std::string> events,
   for (Sliced part = assign(*plan_, fresh); !part.is_done();) co_yield part.advance();
   // The new plan was fitted to this very sample, so it looks a little better than it is.
   constexpr double kCostOfReading = 50, kLeastShareSaved = 0.15;
-  saving_ = 1 - (kCostOfReading + cost(*plan_, fresh)) / (kCostOfReading + cost(current, old));
+  expected_work_ = kCostOfReading + cost(*plan_, fresh);
+  saving_ = 1 - expected_work_ / (kCostOfReading + cost(current, old));
+  if (getenv("DBG")) { fprintf(stderr,"PLAN size %zu events %zu old %.0f new %.0f newaxes %d drafts %zu uncut %.0f\n", records.size(), events.size(), cost(current,old), cost(*plan_,fresh), sample_.has_new_axes(), dbg_n, fresh.tallies.back().terms); // DBG
+   if (!events.empty()) for (std::size_t i=0;i<plan_->offers().size();++i) { auto& t=fresh.tallies[i]; auto&c=plan_->offers()[i].cuts; fprintf(stderr,"  terms %4.0f copies %4.1f open %.3f rows %6.1f checks %5.1f cost %4.0f :", t.terms, fresh.rows[i]/t.terms, open_share(c), for_each_event(t.reached), for_each_event(t.checked), cost(c,t)); for (auto&x:c) fprintf(stderr," %c%u/%d","GBLHSg"[int(x.kind)],x.feature.attribute,x.level?1<<(32-x.level):0); fprintf(stderr,"\n"); } } // DBG
   if (sample_.has_new_axes()) saving_ = std::max(saving_, 0.5);
   if (saving_ < kLeastShareSaved) plan_.reset();
 }
@@ -128,9 +151,11 @@ Sliced Planner::split(Draft& draft) {
     return kWorkOfACut * draft.cuts.size() + kWorkOfOptions * term.conditions.size();
   };
   for (const Sample::Term* term : draft.terms) co_yield count_in(*term, 1);
-  if (!draft.cuts.empty()) offers_.push_back({draft.cuts, price(all, rows)});
+  if (!draft.cuts.empty()) offers_.push_back({draft.cuts, price(draft.cuts, all, rows)});
 
   const double open = open_share(draft.cuts);
+  // Estimates are rough, so adjusting may only have undone the last cut.
+  if (cost(draft.cuts, open, all) >= draft.cost_before) co_return;
   const std::size_t terms_at_first = draft.terms.size();
   while (!draft.terms.empty() && offers_.size() + drafts_.size() < kMostDrafts) {
     Draft best;
@@ -157,6 +182,7 @@ Sliced Planner::split(Draft& draft) {
     });
     if (best.terms.empty()) break;
     co_yield 30 * (draft.terms.size() + best.terms.size());
+    if (best.terms.size() == terms_at_first) best.cost_before = cost(draft.cuts, open, all);
     if (!draft.terms.empty())
       for (const Sample::Term* term : best.terms) co_yield count_in(*term, -1);
     drafts_.push_back(std::move(best));
@@ -222,12 +248,13 @@ Sliced Planner::prune() {
   std::vector<Plan::Offer> kept;
   for (std::size_t i = 0; i < offers.size(); ++i)
     if (!now.terms[i].empty())
-      kept.push_back({offers[i].cuts, price(now.tallies[i], now.rows[i]), open_share(offers[i].cuts) == 0});
+      kept.push_back({offers[i].cuts, price(offers[i].cuts, now.tallies[i], now.rows[i]), open_share(offers[i].cuts) == 0});
   plan_->set_offers(std::move(kept));
 }
 
 Planner::Member Planner::member_of(const Cuts& cuts, const Sample::Term& term) const {
-  Member member{&term, {}, term.events, term.passing_tests};
+  Member member{&term, {}, term.events, term.events, term.passing_tests};
+  std::size_t decided = 0;
   for (const Cut& cut : cuts) {
     const Sample::Trial& trial = Sample::trial_of(cut.find_in(term.conditions));
     const Sample::Dimension& dimension = sample_.dimensions()[trial.dimension];
@@ -236,72 +263,75 @@ Planner::Member Planner::member_of(const Cuts& cuts, const Sample::Term& term) c
       return dimension.within(trial.first & ~inside, trial.last | inside);
     };
     member.copies = member.copies.with(cut, trial);
-    if (cut.kind == Cut::Kind::set) {
-      member.reaching &= trial.passing;
-    } else if (cut.kind == Cut::Kind::gate) {
+    decided += cut.sides() > 0 || (cut.kind == Cut::Kind::set && std::ranges::count_if(cuts, &Cut::is_hashed) == 1);
+    if (cut.kind == Cut::Kind::gate) {
       member.reaching &= dimension.within(cut.gate);
-    } else {
+    } else if (cut.kind == Cut::Kind::grid) {
       member.reaching &= in_cells(cut.level);
-      if (count(member.passing) > 0) member.passing &= in_cells(cut.level - Cut::kBitsInACell);
+      if (count(member.checked) > 0) member.checked &= in_cells(cut.level - Cut::kBitsInACell);
+    } else {
+      (cut.is_hashed() ? member.reaching : member.tested) &= trial.passing;
     }
   }
-  member.passing &= member.reaching;
+  member.tested &= member.reaching;
+  member.checked &= member.tested;
+  member.undecided = term.is_whole_filter ? term.conditions.size() - decided : SIZE_MAX;
   return member;
 }
 
 Planner::Tally Planner::tally_of(const Member& member) const {
-  return {1, member.copies.weight(), double(count(member.reaching)), double(count(member.passing))};
+  const double is_checked = member.undecided > 0;
+  return {1, member.copies.weight(), double(count(member.reaching)), double(count(member.tested)),
+          is_checked * count(member.checked)};
 }
 
-// Cells and gates are nested, so one pass over the events counts them all: it finds the finest that each event shares
-// with the condition. An option replaces any cut that is on the same feature, and must be finer than that.
+// An option replaces any cut that is on the same feature, and only a gate or a finer grid may do that.
 void Planner::tally_options(const Cuts& cuts, const Member& member, const Sample::Trial& trial, double sign,
                             Options& options) const {
   const Sample::Dimension& dimension = sample_.dimensions()[trial.dimension];
   const auto replaced = std::ranges::find(cuts, trial.feature, &Cut::feature);
   const bool is_new = replaced == cuts.end();
+  if (!is_new && (trial.feature.is_set || replaced->kind == Cut::Kind::gate)) return;
   const Tally before = tally_of(member);
-  const auto add = [&](std::size_t option, Copies copies, double reached, double passed) {
+  const auto add = [&](std::size_t option, const Tally& after) {
     options[option].before.add(before, sign);
-    options[option].after.add({1, copies.weight(), reached, passed}, sign);
+    options[option].after.add(after, sign);
   };
-  if (trial.feature.is_set) {
-    if (!is_new || !trial.can_be_key()) return;
+  const auto try_cut = [&](const Cut& cut, const SampledEvents& passing, bool decides) {
+    if (!cut.takes(trial)) return;
     Member after = member;
-    after.reaching &= trial.passing;
-    after.passing &= trial.passing;
-    return add(0, member.copies.with({trial.feature}, trial), count(after.reaching), count(after.passing));
-  }
-
-  // These count the events whose rank is at most each number.
-  std::array<double, Scale::kSpanBits + 2> reached, passed;
-  const auto count_by = [&](std::size_t ranks, auto rank_of) {
-    for (const auto& [events, counts] : {std::pair(&member.reaching, &reached), {&member.passing, &passed}}) {
-      std::array<std::uint32_t, Scale::kSpanBits + 2> each{};
-      const double weight = for_some(*events, dimension.present, member.term->filter,
-                                    [&](std::size_t event) { ++each[std::min<std::size_t>(rank_of(event), ranks)]; });
-      for (std::uint32_t rank = 0, sum = 0; rank < ranks; ++rank) (*counts)[rank] = weight * double(sum += each[rank]);
-    }
+    after.copies = member.copies.with(cut, trial);
+    if (cut.sides() == 0) after.reaching &= passing;
+    after.tested &= passing;
+    after.checked &= passing;
+    after.undecided -= decides;
+    add(cut.is_hashed() ? 0 : kLevels + std::size_t(cut.kind), tally_of(after));
   };
-  if (trial.is_band()) {
-    count_by(Scale::kSpanBits + 1, [&](std::size_t event) {
+  if (trial.feature.is_set) return try_cut({trial.feature}, trial.passing, std::ranges::none_of(cuts, &Cut::is_hashed));
+  if (dimension.gate && dimension.gate->contains(trial.interval)) try_cut({trial.feature, Cut::Kind::gate, 0, *dimension.gate}, dimension.within(*dimension.gate), false);
+  if (const Cut cut = Cut::boxing(trial); is_new && sides_of(cuts) + cut.sides() <= kMaxSides) try_cut(cut, trial.passing, true);
+  if (!trial.is_band() || (!is_new && replaced->kind != Cut::Kind::grid)) return;
+
+  // Cells are nested, so one pass over the events counts all levels: it finds the finest cell that each event shares
+  // with the band.
+  const auto count_by_level = [&](const SampledEvents& events) {
+    std::array<std::uint32_t, 64> each{};
+    const double weight = for_some(events, dimension.present, member.term->filter, [&](std::size_t event) {
       const Place place = dimension.places[event];
-      return std::bit_width(place ^ std::min(std::max(place, trial.first), trial.last));
+      ++each[std::bit_width(place ^ std::min(std::max(place, trial.first), trial.last))];
     });
-    Copies others = member.copies;
-    if (!is_new) others.rows /= replaced->copies_of(trial);
-    Cut cut{trial.feature, Cut::Kind::grid, Scale::kSpanBits};
-    if (!is_new && replaced->kind == Cut::Kind::grid) cut.level = replaced->level - 1;
-    for (; cut.level >= Cut::kBitsInACell && cut.copies_of(trial) <= kMostCells; --cut.level)
-      add(cut.level - Cut::kBitsInACell, others.with(cut, trial), reached[cut.level], passed[cut.level - Cut::kBitsInACell]);
-  } else {
-    const bool is_upper = trial.has_high();
-    const Sample::Dimension::Gates& gates = dimension.gates[is_upper];
-    const std::size_t all = gates.intervals.size();
-    count_by(all, [&](std::size_t event) { return all - gates.passed[event]; });
-    for (std::size_t i = 0; i < all && gates.intervals[i].contains(trial.interval); ++i)
-      if (is_new || !gates.intervals[i].contains(replaced->gate))
-        add(kLevels + is_upper * Sample::Dimension::kMaxGates + i, member.copies, reached[all - 1 - i], passed[all - 1 - i]);
+    std::array<double, Scale::kSpanBits + 1> counts;
+    for (std::uint32_t level = 0, sum = 0; level < counts.size(); ++level) counts[level] = weight * (sum += each[level]);
+    return counts;
+  };
+  const auto reached = count_by_level(member.reaching), checked = count_by_level(member.checked);
+  const auto tested = before.tested == before.reached ? reached : count_by_level(member.tested);
+  Copies others = member.copies;
+  if (!is_new) others.rows /= replaced->copies_of(trial);
+  for (Cut cut{trial.feature, Cut::Kind::grid, std::uint8_t(is_new ? Scale::kSpanBits : replaced->level - 1)};
+       cut.level >= Cut::kBitsInACell && cut.copies_of(trial) <= kMostCells; --cut.level) {
+    const std::size_t finer = cut.level - Cut::kBitsInACell;
+    add(finer, {1, others.with(cut, trial).weight(), reached[cut.level], tested[cut.level], checked[finer]});
   }
 }
 
@@ -320,11 +350,17 @@ double Planner::open_share(const Cuts& cuts) const {
 
 double Planner::cost(const Cuts& cuts, double open, const Tally& tally) const {
   if (tally.terms == 0) return 0;
-  double of_a_key = kCostOfAKey;
-  for (const Cut& cut : cuts) of_a_key += cost_of_key(cut);
+  double of_a_key = kCostOfAKey, boxed = 0;
+  for (const Cut& cut : cuts) {
+    of_a_key += cost_of_key(cut);
+    boxed += cut.sides() > 0;
+  }
   const double rows = for_each_event(std::max(tally.reached, 0.0)), buckets = rows * open / (rows + open + 1e-9);
-  return kCostOfATable + open * of_a_key + kCostOfABucket * buckets + kCostOfARow * rows +
-         kCostOfACheck * for_each_event(tally.passed) + kCostOfACopy * tally.copies / sample_.filters();
+  const double tested = for_each_event(std::max(tally.tested, 0.0));
+  const double nodes = boxed > 0 && buckets > 0 ? buckets * nodes_read(rows / buckets, tested / buckets, boxed) : 0;
+  return kCostOfATable + open * of_a_key + kCostOfABucket * buckets + kCostOfANode * nodes + kCostOfARow * tested +
+         kCostOfACheck * for_each_event(tally.checked) +
+         (boxed > 0 ? kCostOfACopyInATree : kCostOfACopy) * tally.copies / sample_.filters();
 }
 
 double Planner::cost(const Plan& plan, const Assignment& assignment) const {
@@ -334,9 +370,11 @@ double Planner::cost(const Plan& plan, const Assignment& assignment) const {
   return sum;
 }
 
-// A table in which few terms were sampled may have been lucky, so it is given one more pair.
-double Planner::price(const Tally& tally, double rows) const {
-  return kCostOfARow * for_each_event(tally.reached + 1) / rows + kCostOfACopy / sample_.filters();
+// A table in which few terms were sampled may have been lucky, so it is given one more pair. Checks are left out, since
+// most are of true matches.
+double Planner::price(const Cuts& cuts, const Tally& tally, double rows) const {
+  const Tally of_rows{tally.terms, rows, tally.reached + 1, tally.tested + 1};
+  return (cost(cuts, of_rows) - cost(cuts, {tally.terms})) / rows;
 }
 
 }  // namespace weir::match

@@ -25,13 +25,15 @@ class Planner {
   std::unique_ptr<Plan> take_plan() { return std::move(plan_); }
   /// The share of the current plan's cost that the new one saves.
   double saving() const { return saving_; }
+  /// What an event should cost under the new plan.
+  Work expected_work() const { return expected_work_; }
 
  private:
   /// What some sampled terms cost in one table.
   struct Tally {
     double terms = 0, copies = 0;  ///< The latter sums Copies::weight().
-    /// Pairs of a term and an event, in which the event reaches one of the term's rows, and in which it passes it too.
-    double reached = 0, passed = 0;
+    /// Pairs of a term and an event, in which the event reaches the term's bucket, its row, and its check.
+    double reached = 0, tested = 0, checked = 0;
 
     void add(const Tally& other, double sign = 1);
   };
@@ -39,19 +41,21 @@ class Planner {
   struct Member {
     const Sample::Term* term;
     Copies copies;
-    SampledEvents reaching, passing;
+    SampledEvents reaching, tested, checked;
+    std::size_t undecided;  ///< How many conditions need the check, or more than all if something else does.
   };
   struct Draft {
     Cuts cuts;
     std::vector<const Sample::Term*> terms;
+    double cost_before = INFINITY;  ///< If it is an earlier draft with one more cut, what that cost.
   };
   /// One more cut for a draft, and the terms that can take it, without it and with it.
   struct Option {
     Tally before, after;
   };
-  /// A dimension's options are its set or its levels of grid, then its lower gates, and then its upper ones.
+  /// A dimension's options are its set or its levels of grid, and then the other kinds of cut in their order.
   static constexpr std::size_t kLevels = Scale::kSpanBits + 1 - Cut::kBitsInACell;
-  using Options = std::array<Option, kLevels + 2 * Sample::Dimension::kMaxGates>;
+  using Options = std::array<Option, kLevels + std::size_t(Cut::Kind::set)>;
   /// Where a plan puts the sampled terms. These are by offer, with one more for the terms that fit none.
   struct Assignment {
     std::vector<Tally> tallies;
@@ -77,7 +81,7 @@ class Planner {
   double cost(const Cuts& cuts, const Tally& tally) const { return cost(cuts, open_share(cuts), tally); }
   double cost(const Cuts& cuts, double open, const Tally& tally) const;
   double cost(const Plan& plan, const Assignment& assignment) const;
-  double price(const Tally& tally, double rows) const;
+  double price(const Cuts& cuts, const Tally& tally, double rows) const;
   /// Turns a count of sampled pairs into how many an event has.
   double for_each_event(double pairs) const { return pairs * sample_.weight() / kSampledEvents; }
   std::size_t count(const SampledEvents& events) const { return kernels_.count_bits(events.words); }
@@ -88,6 +92,7 @@ class Planner {
   std::deque<Draft> drafts_;  ///< Those that have yet to be adjusted and split.
   std::vector<Plan::Offer> offers_;
   double saving_ = 0;
+  Work expected_work_ = 0;
   Sliced task_;
 };
 

@@ -15,7 +15,9 @@ namespace weir::match {
 
 /// Where one row lies.
 struct Location {
-  std::uint32_t table, key, position;
+  std::uint64_t key;
+  std::uint32_t table;
+  std::uint32_t position;  ///< In the bucket's pages, or else its leaf.
 };
 
 /// The locations of one handle's rows. A few are kept inline. The owner must call drop() before destroying it.
@@ -49,20 +51,20 @@ class Locations {
 
   std::size_t lines() const { return Pool::lines_for(size_ * sizeof(Location)); }
 
-  std::size_t size_ = 0;
   union {
     std::array<Location, kFew> few_{};
     Many many_;
   };
+  std::uint32_t size_ = 0;
 };
 
 /// What the index stores for one handle, in one cache line. Matching reads it only to run the whole filter.
 struct alignas(Pool::kLineBytes) Record {
   Filter filter;
-  Locations rows;
+  [[no_unique_address]] Locations rows;
   Link check = 0;
   std::uint32_t tag = 0;   ///< In a free record, the next free handle.
-  std::uint32_t plan = 0;  ///< The number of the plan by which it was stored.
+  std::uint16_t plan = 0;  ///< The number of the plan by which it was stored.
   bool is_live = false;
 };
 

@@ -90,10 +90,7 @@ Sliced Sample::draw(const Records& records, std::span<const std::string> events,
     co_yield 100 * std::min(dimension.trials.size(), kMostValuesFitted);
     if (!dimension.feature.is_set) {
       rank(dimension, points);
-      for (const bool are_upper : std::array{false, true}) {
-        choose_gates(dimension, are_upper);
-        co_yield 15 * points.size() + 15 * dimension.trials.size();
-      }
+      co_yield 15 * points.size();
     }
     for (Sliced trying = try_conditions(dimension, points); !trying.is_done();) co_yield trying.advance();
   }
@@ -122,11 +119,15 @@ void Sample::add_filter(const Filter& filter, const FilterReader& reader) {
     }
     Trial& trial = trials_.emplace_back(Trial{condition, d, filters_.size() - 1});
     if (trial.is_negated) trial.keys = negated_keys_.emplace_back(trial.keys);
+    trial.is_exception = is_exception(catalog_.attributes()[trial.feature.attribute].name, trial.interval);
+    // Filters that were not sampled may have lower limits.
+    if (std::optional<Interval>& gate = dimensions_[d].gate; trial.is_exception && !(gate && gate->contains(trial.interval)))
+      gate = Interval{std::min(trial.interval.low, trial.interval.low / 16), trial.interval.high};
     dimensions_[d].trials.push_back(&trial);
     copies.push_back(&trial);
   }
   for (std::size_t i = 0; i < reader.terms(); ++i) {
-    Term& term = terms_.emplace_back(Term{.filter = filters_.size() - 1});
+    Term& term = terms_.emplace_back(Term{.filter = filters_.size() - 1, .is_whole_filter = reader.terms() == 1 && reader.remainder().empty()});
     term.conditions.reserve(reader.term(i).size());
     for (const Condition* condition : reader.term(i))
       if (const Condition* copy = copies[condition - reader.conditions().data()]) term.conditions.push_back(copy);
@@ -164,10 +165,9 @@ Sliced Sample::read_points(const Dimension& dimension, std::span<const std::stri
 // filters. It lies in the middle of a band. Most events fail a threshold, so it lies at the loosest of a few of those.
 std::vector<Sample::Point> Sample::invent_points(const Dimension& dimension, std::uint64_t seed) {
   constexpr int kThresholdsCompared = 3;
-  const Bytes name = catalog_.attributes()[dimension.feature.attribute].name;
   std::vector<const Trial*> donors;
   for (const Trial* trial : dimension.trials)
-    if (!is_exception(name, trial->interval)) donors.push_back(trial);
+    if (!trial->is_exception) donors.push_back(trial);
   std::vector<Point> points;
   SplitMix filters(seed), random(seed + dimension.feature.bits());
   for (std::uint32_t event = 0; event < kSampledEvents; ++event) {
@@ -195,9 +195,8 @@ void Sample::choose_axis(Dimension& dimension, std::span<const Point> points, Ax
   Encoding encoding{dimension.feature};
   bool is_as_good = false;
   if (!encoding.feature.is_set) {
-    const Bytes name = catalog_.attributes()[dimension.feature.attribute].name;
     std::vector<Trial*> usual = dimension.trials;
-    std::erase_if(usual, [&](const Trial* trial) { return is_exception(name, trial->interval); });
+    std::erase_if(usual, [&](const Trial* trial) { return trial->is_exception; });
     encoding.scale = fit_scale(usual.empty() ? dimension.trials : usual);
     is_as_good = before && before->scale.serves_as_well_as(encoding.scale);
   } else if (encoding.feature.facet == Facet::boolean || encoding.feature.facet == Facet::presence) {
@@ -239,33 +238,6 @@ void Sample::rank(Dimension& dimension, std::span<const Point> points) {
   }
 }
 
-// Each gate passes about half as many events as the last. It lies a little outside the loosest sampled bound that it
-// is meant for, since some that were not sampled are looser. Upper bounds are handled as negated lower ones.
-void Sample::choose_gates(Dimension& dimension, bool are_upper) {
-  constexpr std::size_t kMostPassing[] = {768, 512, 256, 128, 64, 32, 16, 8, 4, 2, 1, 0};
-  const std::vector<double>& numbers = dimension.sorted_numbers_;
-  Dimension::Gates& gates = dimension.gates[are_upper];
-  gates.intervals.emplace_back();
-  double previous = -Interval::kInfinity;
-  for (const std::size_t passing : kMostPassing) {
-    if (passing >= numbers.size()) continue;
-    const double failing = are_upper ? -numbers[passing] : numbers[numbers.size() - 1 - passing];
-    if (failing < previous) continue;
-    double loosest = Interval::kInfinity;
-    for (const Condition* range : dimension.trials) {
-      const double bound = are_upper ? -range->interval.high : range->interval.low;
-      if (bound > failing && !range->is_band()) loosest = std::min(loosest, bound);
-    }
-    if (!std::isfinite(loosest - failing)) continue;
-    previous = std::max(loosest - (loosest - failing) / 4, std::nextafter(failing, loosest));
-    gates.intervals.push_back(are_upper ? Interval{.high = -previous} : Interval{.low = previous});
-  }
-  gates.passed.resize(kSampledEvents);
-  for (const Interval gate : gates.intervals)
-    for (std::size_t rank = 0; rank < numbers.size(); ++rank)
-      gates.passed[dimension.sorted_events_[rank]] += gate.contains(numbers[rank]);
-}
-
 Sliced Sample::try_conditions(Dimension& dimension, std::span<const Point> points) {
   Axis& axis = *dimension.axis;
   std::vector<std::uint8_t> bytes(kSampledEvents);
@@ -287,6 +259,7 @@ Sliced Sample::try_conditions(Dimension& dimension, std::span<const Point> point
     if (!trial->test.is_mask) pass(trial->test.a, trial->test.b + 1);
     for (unsigned bins = trial->test.is_mask ? trial->test.mask() : 0; bins; bins &= bins - 1)
       pass(16 * std::size_t(std::countr_zero(bins)), 16);
+    if (!axis.feature.is_set) trial->passing = dimension.within(trial->interval);
     Work work = 200;
     for (std::size_t i = 0; trial->can_be_key() && i < std::min(trial->size(), kMostKeysTried); ++i, work += 60)
       for (auto point = std::ranges::lower_bound(points, trial->key(i), {}, &Point::key);

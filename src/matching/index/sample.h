@@ -20,7 +20,8 @@ class Sample {
   /// A condition, with the events that pass it.
   struct Trial : Condition {
     std::size_t dimension = 0, filter = 0;
-    SampledEvents passing;       ///< For a set.
+    bool is_exception = false;  ///< See weir::is_exception().
+    SampledEvents passing;
     SampledEvents passing_test;  ///< Those that its Test lets through.
   };
   static const Trial& trial_of(const Condition* condition) { return *static_cast<const Trial*>(condition); }
@@ -28,19 +29,13 @@ class Sample {
   struct Term {
     std::vector<const Condition*> conditions;  ///< Each is a Trial.
     std::size_t filter;
+    bool is_whole_filter;
     SampledEvents events;         ///< Those that count for it: all but any that were made up from its own filter.
     SampledEvents passing_tests;  ///< Those of `events` that all its conditions' tests let through.
   };
 
   /// The events, as they lie on one axis.
   struct Dimension {
-    static constexpr std::size_t kMaxGates = 14;
-    /// The bounds on one side that are worth trying as gates, from none at all to the tightest.
-    struct Gates {
-      std::vector<Interval> intervals;
-      std::vector<std::uint8_t> passed;  ///< By event, how many it passes.
-    };
-
     Feature feature;
     Axis* axis = nullptr;
     std::vector<Trial*> trials;
@@ -48,7 +43,7 @@ class Sample {
 
     // For intervals.
     std::vector<Place> places;  ///< By event.
-    std::array<Gates, 2> gates;
+    std::optional<Interval> gate;  ///< Holds the exceptions of loosened arithmetic, if there are any.
     SampledEvents within(Interval interval) const;
     SampledEvents within(Place first, Place last) const;
 
@@ -91,7 +86,6 @@ class Sample {
   std::vector<Point> invent_points(const Dimension& dimension, std::uint64_t seed);
   void choose_axis(Dimension& dimension, std::span<const Point> points, Axis* before);
   static void rank(Dimension& dimension, std::span<const Point> points);
-  static void choose_gates(Dimension& dimension, bool are_upper);
   static Sliced try_conditions(Dimension& dimension, std::span<const Point> points);
 
   Catalog& catalog_;

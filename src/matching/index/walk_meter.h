@@ -24,6 +24,7 @@ class WalkMeter {
     left_ = observer && may_give_up ? kMostWork : INT64_MAX;
   }
   bool has_given_up() const { return left_ < 0; }
+  std::size_t visits_left() const { return has_given_up() ? 0 : left_ / kWorkOfAVisit; }
   /// Gives up if it has not.
   bool has_room_for(std::size_t visits) {
     if (static_cast<std::int64_t>(visits) * kWorkOfAVisit > left_) left_ = -1;
@@ -35,33 +36,49 @@ class WalkMeter {
     const std::int64_t work = kWorkOfATable + kWorkOfAKey * keys;
     left_ -= work;
     sample(work, [&] {
-      const std::span<const Page> pages = table.buckets.pages(table.keys.near(random_.next()));
+      const Bucket& bucket = table.keys.near(random_.next());
+      if (table.has_trees()) return some_row_below(bucket.tree.root);
+      const std::span<const Page> pages = table.pages.of(bucket);
       const Page& page = pages[random_.next() % pages.size()];
-      return page.size > 0 ? std::span(page.rows(pool_), page.size) : std::span<Row>();
+      return page.size > 0 ? &std::as_const(page.rows(pool_)[random_.next() % page.size]) : nullptr;
     });
   }
-  void add_visits(std::span<const Visit> visits) {
-    sample(kWorkOfAVisit * visits.size(), [&] {
-      const Visit& visit = visits[random_.next() % visits.size()];
-      return std::span(visit.rows, visit.count);
+  void add_visits(const Search& search) {
+    for (const WorkList<NodeVisit>* visits : {&search.inner, &search.leaves})
+      sample(kWorkOfANode * visits->size(), [&] { return some_row_below((*visits)[random_.next() % visits->size()].node); });
+    sample(kWorkOfAVisit * search.visits.size(), [&] {
+      const Visit& visit = search.visits[random_.next() % search.visits.size()];
+      std::size_t row = 0;
+      do row = random_.next() % Visit::kMaxRows;
+      while (!(visit.wanted >> row & 1));
+      return visit.rows + row;
     });
   }
 
  private:
-  static constexpr std::int64_t kWorkOfATable = 20, kWorkOfAKey = 2;
+  static constexpr std::int64_t kWorkOfATable = 20, kWorkOfAKey = 2, kWorkOfANode = 15;
   static constexpr std::int64_t kMostWork = 2'000'000;
   static constexpr std::int64_t kWorkBetweenSamples = 20'000;
 
   /// The gaps and the places are random, so that no order of filters can get one tenant's work charged to another.
-  void sample(std::int64_t work, auto some_rows) {
+  void sample(std::int64_t work, auto some_row) {
     if (!observer_) return;
     until_sample_ -= work;
     while (until_sample_ < 0) {
       until_sample_ += kWorkBetweenSamples / 2 + random_.next() % kWorkBetweenSamples;
-      const std::span<const Row> rows = some_rows();
-      if (const Row* row = rows.empty() ? nullptr : &rows[random_.next() % rows.size()]; row && !row->is_hole())
+      if (const Row* row = some_row(); row && !row->is_hole())
         observer_->on_walk(check_at(pool_, row->link).tag, kWorkBetweenSamples);
     }
+  }
+
+  const Row* some_row_below(NodeId id) {
+    while (id != 0) {
+      Node& node = node_at(pool_, id);
+      const std::size_t slot = random_.next() % node.count;
+      if (is_leaf(id)) return node.rows() + slot;
+      id = node.targets()[slot];
+    }
+    return nullptr;
   }
 
   const Pool& pool_;

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "matching/index/node.h"
+
+namespace weir::match {
+
+/// How the sides of a table's boxes are arranged: first the two ends of each band, and then thresholds.
+struct Geometry {
+  std::uint8_t sides = 0, first_threshold = 0;
+  /// For each threshold, a running mean of how far a bound is from the loosest in its tree.
+  std::array<float, kMaxSides> spread{};
+};
+
+/// Estimates the chance, up to a constant, that an event lies in a box. The estimate shapes the trees, and never affects
+/// which filters match.
+///
+/// A band counts by its width. A threshold has none. Most filters are meant to reject most events, so the estimate
+/// falls quickly as a threshold rises above the loosest in its tree.
+struct Selectivity {
+  std::size_t sides, first_threshold;
+  Box loosest;
+  std::array<float, kMaxSides> steepness;
+
+  /// Works on one box or on a vector of them. to_float(words, result) converts.
+  template <class Words, class Floats>
+  [[gnu::always_inline]] void estimate(const std::array<Words, kMaxSides>& box, Floats& chance, auto to_float) const {
+    Floats width = Floats{} + 1, distance = width, part;
+    for (std::size_t s = 0; s < first_threshold; s += 2) {
+      to_float(1 - box[s] - box[s + 1], part);
+      width *= part;
+    }
+    for (std::size_t s = first_threshold; s < sides; ++s) {
+      to_float(box[s] - loosest[s], part);
+      distance *= 1 + part * steepness[s];
+    }
+    chance = width / (distance * distance);
+  }
+  float of(const Box& box) const {
+    float chance;
+    estimate(box, chance, [](Word word, float& result) { result = float(word); });
+    return chance;
+  }
+};
+
+inline Box united(Box a, const Box& b) {
+  for (std::size_t s = 0; s < kMaxSides; ++s) a[s] = std::min(a[s], b[s]);
+  return a;
+}
+
+}  // namespace weir::match

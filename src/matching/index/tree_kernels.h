@@ -1,0 +1,172 @@
+#pragma once
+
+// The inner loops of the R-trees, for kernels.cpp alone. They are written with the compiler's vectors, and inlined into
+// a function for each instruction set.
+
+#include <emmintrin.h>
+
+#include <cmath>
+#include <cstring>
+
+#include "matching/index/kernels.h"
+
+namespace weir::match {
+
+template <std::size_t kLanes, class Words, class Floats, unsigned (&signs_of)(const Words&)>
+struct TreeKernels {
+  static constexpr std::size_t kParts = kFanout / kLanes;
+
+  /// Lanes beyond the node's capacity hold nothing of use. A small node's slots are read repeatedly, because a loop of
+  /// fixed length is cheaper than a mispredicted branch. Four slots may be read as eight, which what follows them in the
+  /// node makes room for.
+  static void load_part(const void* field, std::size_t part, std::size_t capacity, Words& words) {
+    std::memcpy(&words, static_cast<const Word*>(field) + (part * kLanes & (capacity - 1)), sizeof words);
+  }
+
+  static unsigned slots_holding(Node& node, const std::uint32_t* field, std::uint32_t wanted) {
+    unsigned slots = 0;
+    for (std::size_t part = 0; part < kParts; ++part) {
+      Words words;
+      load_part(field, part, node.capacity, words);
+      slots |= signs_of(words == Word(wanted)) << part * kLanes;
+    }
+    return slots & ((1u << node.count) - 1);
+  }
+
+  static Box hull(Node& node) {
+    using Four [[gnu::vector_size(16), gnu::may_alias]] = Word;
+    Box box{};
+    for (std::size_t s = 0; s < node.sides; ++s) {
+      const auto* parts = reinterpret_cast<const Four*>(node.side(s));
+      const auto least = [](Four a, Four b) { return a < b ? a : b; };
+      const std::size_t last = node.capacity / 4 - 1;
+      const Four all = least(least(parts[0], parts[1 & last]), least(parts[2 & last], parts[last]));
+      box[s] = std::min(std::min(+all[0], +all[1]), std::min(+all[2], +all[3]));
+    }
+    return box;
+  }
+
+  // An event that enters a child pays for the new row, and one that enters only because the child was stretched pays
+  // for all the rows that were there before. Overstating those keeps siblings from creeping over each other.
+  static unsigned best_children(Node& node, const Box& box, const Selectivity& selectivity) {
+    constexpr float kRowsBefore = 10'000;
+    const auto to_float = [](const Words& words, Floats& floats) { floats = __builtin_convertvector(words, Floats); };
+    // Positive floats sort as their bits do.
+    alignas(Words) std::array<Word, kFanout> costs;
+    for (std::size_t part = 0; part < kParts; ++part) {
+      std::array<Words, kMaxSides> boxes{}, stretched{};
+      for (std::size_t s = 0; s < selectivity.sides; ++s) {
+        load_part(node.side(s), part, kFanout, boxes[s]);
+        const Words added = Words{} + box[s];
+        stretched[s] = boxes[s] < added ? boxes[s] : added;
+      }
+      Floats before, after;
+      selectivity.estimate(boxes, before, to_float);
+      selectivity.estimate(stretched, after, to_float);
+      const Words cost = (Words(after + (after - before) * kRowsBefore) | (boxes[0] == kUnusedWord)) & INT32_MAX;
+      std::memcpy(&costs[part * kLanes], &cost, sizeof cost);
+    }
+    Word least = INT32_MAX;
+    for (const Word cost : costs) least = std::min(least, cost);
+    return slots_holding(node, reinterpret_cast<const std::uint32_t*>(costs.data()), least);
+  }
+
+  struct Comparison {
+    unsigned passed;
+    unsigned in_doubt;  ///< The slots that have a tie, or no tag.
+  };
+
+  /// A probe repeats its last word, and this reads the last side again, so that all trees take the same branches.
+  static Comparison compare(const Word* words, const Probe& probe, std::size_t capacity) {
+    unsigned failed = 0, in_doubt = 0;
+#pragma GCC unroll 4
+    for (std::size_t part = 0; part < kParts; ++part) {
+      Words fails{}, doubts, side;
+      load_part(words + probe.sides * capacity, part, capacity, doubts);
+#pragma GCC unroll 4
+      for (std::size_t s = 0; s < kMaxSides; ++s) {
+        load_part(words + std::min<std::size_t>(s, probe.sides - 1) * capacity, part, capacity, side);
+        fails |= side > probe.words[s];
+        doubts |= side == probe.words[s];
+      }
+      failed |= signs_of(fails) << part * kLanes;
+      in_doubt |= signs_of(doubts) << part * kLanes;
+    }
+    return {~failed & ((1u << capacity) - 1), in_doubt};
+  }
+
+  /// Prefetches the nodes in a queue some way ahead of the one being read.
+  struct Prefetcher {
+    void advance(const WorkList<NodeVisit>& queue, std::size_t reading) {
+      constexpr std::size_t kAhead = 32;
+      for (const std::size_t end = std::min(queue.size(), reading + kAhead); next < end; ++next) {
+        const Probe& probe = probes[queue[next].probe];
+#pragma GCC unroll 5
+        for (std::size_t s = 0; s <= kMaxSides; ++s)
+          prefetch_line_far(pool[queue[next].node / 2] + std::min<std::size_t>(s, probe.sides) * probe.capacity * sizeof(Word));
+      }
+    }
+
+    const Pool& pool;
+    const Probe* probes;
+    std::size_t next = 0;
+  };
+
+  // The search is breadth first, so that the cache misses of many trees overlap.
+  static void search_inner_nodes(const Pool& pool, Search& search) {
+    const Probe* probes = search.probes.begin();
+    Prefetcher ahead{pool, probes};
+    for (std::size_t next = 0; next < search.inner.size() && !search.has_too_many_visits(); ++next) {
+      ahead.advance(search.inner, next);
+      const auto [node, probe] = search.inner[next];
+      const auto* words = reinterpret_cast<const Word*>(pool[node / 2]);
+      const auto* children = reinterpret_cast<const NodeId*>(words + probes[probe].sides * kFanout);
+      unsigned slots = compare(words, probes[probe], kFanout).passed;
+      NodeVisit *inner = search.inner.room(kFanout + 2), *leaves = search.leaves.room(kFanout + 2);
+      const std::size_t count = __builtin_popcount(slots), to_leaves = is_leaf(children[0]);
+      search.leaves.commit_to(leaves + count * to_leaves);
+      search.inner.commit_to(inner + count * !to_leaves);
+      NodeVisit* out = to_leaves ? leaves : inner;
+      do {
+#pragma GCC unroll 3
+        for (int i = 0; i < 3; ++i, slots &= slots - 1) *out++ = {children[std::countr_zero(slots) % kFanout], probe};
+      } while (slots);
+    }
+  }
+
+  static void search(const Pool& pool, Search& search) {
+    Prefetcher ahead{pool, search.probes.begin()};
+    ahead.advance(search.leaves, 0);
+    search_inner_nodes(pool, search);
+    if (search.has_too_many_visits()) return;
+    for (std::size_t next = 0; next < search.leaves.size(); ++next) {
+      ahead.advance(search.leaves, next);
+      const Probe probe = search.probes[search.leaves[next].probe];
+      const auto* words = reinterpret_cast<const Word*>(pool[search.leaves[next].node / 2]);
+      const auto* tags = reinterpret_cast<const std::uint32_t*>(words + std::size_t{probe.sides} * probe.capacity);
+      const auto [passed, in_doubt] = compare(words, probe, probe.capacity);
+
+      Visit* visit = search.visits.room(2);
+      for (const unsigned first : {0, 8}) {
+        const std::uint8_t rows = (passed & in_doubt) >> first;
+        *visit = {reinterpret_cast<const Row*>(tags + probe.capacity) + first, probe.signature, rows, probe.event};
+        visit += rows != 0;
+      }
+      search.visits.commit_to(visit);
+
+      // Few slots pass, as a rule, so the first few are taken without a branch.
+      unsigned slots = passed & ~in_doubt;
+      std::uint32_t* out = search.matches.links.room(kFanout);
+      std::uint8_t* events = search.matches.events.room(kFanout);
+      std::memset(events, probe.event, kFanout);
+      search.matches.links.commit_to(out + __builtin_popcount(slots));
+      search.matches.events.commit_to(events + __builtin_popcount(slots));
+      do {
+#pragma GCC unroll 4
+        for (int i = 0; i < 4; ++i, slots &= slots - 1) *out++ = tags[std::countr_zero(slots) % kFanout];
+      } while (slots);
+    }
+  }
+};
+
+}  // namespace weir::match
