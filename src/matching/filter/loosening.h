@@ -25,6 +25,7 @@ struct Loosening {
 Loosening loosen(Bytes expression, Interval interval);
 
 /// Whether a constraint on the attribute looks like one of those exceptions, and so is likely to pass no event.
+/// Their intervals are few.
 bool is_exception(Bytes attribute, Interval interval);
 
 }  // namespace weir

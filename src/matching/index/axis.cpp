@@ -35,6 +35,9 @@ void Axis::locate(Condition& condition) {
   if (feature.facet == Facet::infix) return;  // A string has many, and only one byte.
   if (feature.is_set) {
     condition.test = test_of_set(condition);
+    condition.is_test_exact = condition.size() <= listed.size();
+    for (std::size_t i = 0; condition.is_test_exact && i < condition.size(); ++i)
+      condition.is_test_exact = has_own_bin(condition.key(i));
   } else {
     condition.first = condition.has_low() ? scale(condition.interval.low) : 0;
     condition.last = condition.has_high() ? scale(condition.interval.high) : INT64_MAX;
@@ -55,8 +58,10 @@ Test Axis::test_of_set(const Condition& set) const {
 float Axis::share_passing(Test test) const {
   if (!test.is_mask) return share_below_[std::min(test.a + test.b + 1, 256)] - share_below_[test.a];
   float share = 0;
-  for (std::size_t bin = 0; bin < 16; ++bin)
-    share += (test.mask() >> bin & 1) * (share_below_[16 * bin + 16] - share_below_[16 * bin]);
+  for (unsigned bins = test.mask(); bins; bins &= bins - 1) {
+    const std::size_t first = 16 * std::size_t(std::countr_zero(bins));
+    share += share_below_[first + 16] - share_below_[first];
+  }
   return share;
 }
 

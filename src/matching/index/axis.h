@@ -27,7 +27,7 @@ class Axis : public Registered, public Encoding {
   explicit Axis(const Encoding& encoding);
 
   static std::uint8_t byte_of_place(Place place) {
-    return std::clamp<std::int64_t>(std::int64_t(place - Scale::kSpanStart) >> (Scale::kSpanBits - 8), 1, UINT8_MAX);
+    return std::min<std::int64_t>(std::max<std::int64_t>(std::int64_t(place - Scale::kSpanStart) >> (Scale::kSpanBits - 8), 1), UINT8_MAX);
   }
   Word word_of(Place place) const {
     constexpr std::int64_t kMost = kUnusedWord / 2 - 1;
@@ -45,12 +45,12 @@ class Axis : public Registered, public Encoding {
   void locate(Condition& condition);
   /// Takes the bytes of a sample of events, from which locate() estimates shares.
   void learn_shares(std::span<const std::uint8_t> bytes);
+  float share_passing(Test test) const;
 
  private:
   bool has_own_bin(Key key) const { return keys_[guesses_[key * multiplier_ >> 56]] == key; }
   bool try_multiplier(std::uint64_t multiplier);
   Test test_of_set(const Condition& set) const;
-  float share_passing(Test test) const;
 
   // A perfect hash from the listed values to their bins.
   std::uint64_t multiplier_ = 0, first_shared_;

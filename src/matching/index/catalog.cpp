@@ -57,19 +57,21 @@ Table& Catalog::acquire(Cuts cuts, Conditions term) {
     name_.append_fixed(cut.find_in(term)->axis->id);
     name_.append_fixed(cut.level);
     name_.append_fixed(cut.kind);
-    if (cut.kind == Cut::Kind::gate) name_.append_fixed(cut.gate);
   }
   Table& table = tables_.acquire(name_.view(), pool_);
   if (table.uses > 1) return table;
   table.cuts = cuts;
   for (const Cut& cut : cuts) {
-    table.extents[table.axes.size()] = cut.kind == Cut::Kind::gate ? cut.gate : cut.find_in(term)->interval;
     ++table.axes.emplace_back(cut.find_in(term)->axis)->uses;
     table.geometry.sides += cut.sides();
     if (cut.kind == Cut::Kind::band) table.geometry.first_threshold += 2;
   }
-  table.has_exact_keys = std::ranges::count_if(cuts, &Cut::is_hashed) == 1 && cuts.back().kind == Cut::Kind::set &&
-                         cuts.back().feature.facet != Facet::infix;
+  table.has_only_sets = std::ranges::none_of(
+      cuts, [](const Cut& cut) { return cut.kind == Cut::Kind::grid || cut.feature.facet == Facet::infix; });
+  for (const bool is_set : {false, true})
+    for (const Condition* each : term)
+      if (each->feature.is_set == is_set && each->feature.facet != Facet::infix)
+        ++table.screens.emplace_back(Screen{each->axis, each->interval, 0}).axis->uses;
   if (cuts.empty())
     uncut_ = &table;
   else
@@ -84,6 +86,36 @@ void Catalog::forget(Table& table) {
   else
     std::erase(attributes_[gone->cuts.front().feature.attribute].tables, gone.get());
   for (Axis* axis : gone->axes) release(*axis);
+  for (const Screen& screen : gone->screens) release(*screen.axis);
+}
+
+// A screen that passes most events is not worth testing.
+void Catalog::widen_screens(Table& table, Conditions term) {
+  constexpr float kMostShare = 0.7F;
+  const auto still_serves = [&](Screen& screen) {
+    const auto found = std::ranges::find(term, screen.axis, &Condition::axis);
+    if (found == term.end()) return false;
+    const Condition& added = **found;
+    const Axis& axis = *screen.axis;
+    if (axis.feature.is_set) {
+      const std::uint16_t bins = screen.bins | (added.test.is_mask ? added.test.mask() : 1 << (added.test.a >> 4));
+      return bins == std::exchange(screen.bins, bins) || axis.share_passing(Test::of_mask(bins)) < kMostShare;
+    }
+    if (screen.interval.contains(added.interval)) return true;
+    screen.interval = {std::min(screen.interval.low, added.interval.low), std::max(screen.interval.high, added.interval.high)};
+    const auto byte_of = [&](double number) { return Axis::byte_of_place(axis.scale(number)); };
+    // Bytes are too rough to judge a threshold by.
+    return !axis.scale.is_fitted() || (screen.interval != Interval() && std::isinf(screen.interval.high - screen.interval.low)) ||
+           axis.share_passing(Test::of_range(byte_of(screen.interval.low), byte_of(screen.interval.high))) < kMostShare;
+  };
+  for (auto screen = table.screens.begin(); screen != table.screens.end();) {
+    if (still_serves(*screen)) {
+      ++screen;
+      continue;
+    }
+    release(*screen->axis);
+    screen = table.screens.erase(screen);
+  }
 }
 
 std::size_t Catalog::acquire_column(Table& table, Axis& axis, std::uint8_t level) {

@@ -20,10 +20,18 @@ struct Column {
   std::uint32_t uses = 0;
 };
 
+/// What all the rows that a table has held require on one axis. Events that fail it skip the table.
+struct Screen {
+  Axis* axis;
+  Interval interval;
+  std::uint16_t bins;  ///< For a set.
+};
+
 /// The rows of all the terms that have the same cuts. Each row counts as a use.
 struct Table : Registered {
   explicit Table(Pool& pool) : keys(pool), pages(pool) {}
 
+  bool has_gates() const { return !cuts.empty() && cuts.front().kind == Cut::Kind::gate; }
   bool has_trees() const { return geometry.sides > 0; }
 
   KeyTable keys;
@@ -31,9 +39,9 @@ struct Table : Registered {
   Geometry geometry;
   std::size_t rows = 0;
   Cuts cuts;  ///< In the order of their kinds, but with an infix last.
-  bool has_exact_keys = false;  ///< Its keys are those of one set, so they decide that condition.
-  /// By cut that is not hashed, the numbers outside which an event reaches no row. They never shrink.
-  std::array<Interval, kMaxCuts> extents;
+  bool has_only_sets = false;  ///< In its keys. Then the key and all but one of its values determine that one.
+  std::vector<Screen> screens;
+  std::vector<Interval> gates;  ///< Those that it has had a bucket for. The index gives the key.
   boost::container::static_vector<Axis*, kMaxCuts> axes;  ///< Of the cuts.
   std::vector<Column> columns = std::vector<Column>(1);   ///< Column zero is for tests that pass everything.
 };
@@ -64,6 +72,8 @@ class Catalog {
       forget(item);
   }
 
+  /// Call it for each term before it is added.
+  void widen_screens(Table& table, Conditions term);
   /// Adds a use to a column. Returns zero if the table has no room for another.
   static std::size_t acquire_column(Table& table, Axis& axis, std::uint8_t level);
   void release_column(Table& table, std::size_t column) {

@@ -33,8 +33,10 @@ struct CheckRun {
       case at_most:
         return number_of(key) <= take<double>();
       case among:
-        for (std::size_t left = instruction.count; left > 0; --left) is_found |= take<Key>() == key;
+        is_found = is_among(key, instruction.count);
         break;
+      case integers:
+        return is_among(integer_key(reader.number(attribute, event)), instruction.count);
       case present:
         return reader.has(attribute, event) != instruction.is_negated;
       case any_of:
@@ -66,6 +68,18 @@ struct CheckRun {
       }
     }
     return (is_found != instruction.is_negated) & (key != kAbsentKey);
+  }
+
+  /// A short list's last key is read repeatedly, which is cheaper than a mispredicted branch.
+  [[gnu::always_inline]] bool is_among(Key key, std::size_t count) {
+    const char* last = at + (count - 1) * sizeof(Key);
+    bool is_found = false;
+    do {
+#pragma GCC unroll 4
+      for (int i = 0; i < 4; ++i, at += sizeof(Key)) is_found |= load<Key>(std::min(at, last)) == key;
+    } while (at <= last);
+    at = last + sizeof(Key);
+    return is_found;
   }
 
   [[gnu::always_inline]] double calculate(std::size_t operations) {

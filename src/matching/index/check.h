@@ -20,6 +20,7 @@ struct Check {
       at_least,    ///< A double.
       at_most,     ///< A double.
       among,       ///< `count` keys, each of just one value.
+      integers,    ///< The same, on Feature::of_integers().
       present,     ///< Nothing.
       any_of,      ///< `count` masks of earlier results, one of which must be all true.
       texts,       ///< `count` strings, each after a byte for its length.

@@ -126,6 +126,8 @@ CheckWriter::Results CheckWriter::write_condition(const Condition& condition, bo
   Instruction::Op op = constraint;
   if (feature.facet == Facet::presence)
     op = present;
+  else if (feature.is_of_integers())
+    op = integers;
   else if (feature.facet == Facet::number && !feature.is_set)
     op = condition.is_band() ? between : condition.has_high() ? at_most : at_least;
   else if (feature.facet == Facet::text ? text_of(condition.key(count - 1)).has_value() : feature.facet <= Facet::boolean)

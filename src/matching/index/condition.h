@@ -4,6 +4,7 @@
 #include <span>
 
 #include "base/buffer.h"
+#include "matching/filter/number.h"
 #include "matching/filter/term.h"
 #include "matching/index/row.h"
 #include "matching/index/scale.h"
@@ -25,21 +26,34 @@ struct Feature {
   std::uint8_t length = 0;
   std::uint16_t is_set = false;  ///< Otherwise it is an interval.
 
+  /// Terms have numbers as doubles, which cannot tell large identifiers apart. The keys of this feature can.
+  static Feature of_integers(AttributeId attribute) { return {attribute, Facet::number, 1, true}; }
+  bool is_of_integers() const { return facet == Facet::number && length == 1; }
+
   std::uint64_t bits() const { return std::bit_cast<std::uint64_t>(*this); }
   bool operator==(Feature other) const { return bits() == other.bits(); }
   auto operator<=>(Feature other) const { return bits() <=> other.bits(); }
 };
 
-/// One test of a term: a Constraint, or a NOT IN from the filter's remainder. It points into what it was read from.
+/// A number's key on Feature::of_integers(). One unlikely integer has none, and nor has a fraction.
+inline Key integer_key(Number number) {
+  const double real = number.real();
+  if (!number.is_integer && !(real >= -0x1p63 && real < 0x1p63 && double(std::int64_t(real)) == real)) return kAbsentKey;
+  return (number.is_integer ? number.bits : Key(std::int64_t(real))) ^ 0x7e57'ab1e'5eed'c0de;
+}
+
+/// One test of a term: a Constraint, or a list from the filter's remainder. It points into what it was read from.
 struct Condition {
   Feature feature;
   Bytes keys;
   Interval interval;
   bool is_negated = false;  ///< The event must have a value, and it must be none of the keys.
+  bool is_exception = false;  ///< See weir::is_exception().
   bool is_implied = false;  ///< The filter's remainder or its rows' keys decide it, so a check need not.
 
   // These are set by Axis::locate().
   Test test;
+  bool is_test_exact = false;
   float share = 1;  ///< Of all events, about how many pass the test.
   Axis* axis = nullptr;
   Place first = 0, last = 0;  ///< Of the interval.

@@ -10,7 +10,7 @@ namespace weir::match {
 /// One way in which a table divides events and terms among its buckets.
 struct Cut {
   enum class Kind : std::uint8_t {
-    /// The table takes only terms whose interval lies within `gate`, so events outside that skip it.
+    /// A bucket for each exception of loosened arithmetic, which few events enter. It is a table's only cut.
     gate,
     /// These make the table's buckets into R-trees, whose boxes have sides for both bounds, or for one.
     band,
@@ -27,19 +27,18 @@ struct Cut {
   Feature feature;
   Kind kind = Kind::set;
   std::uint8_t level = 0;
-  Interval gate;
 
   /// The one that puts a range in the boxes.
   static Cut boxing(const Condition& range) {
     return {range.feature, range.is_band() ? Kind::band : range.has_low() ? Kind::low : Kind::high};
   }
-  /// Whether it is part of the buckets' keys.
+  /// Whether an event's value on it is part of its key.
   bool is_hashed() const { return kind >= Kind::set; }
   std::size_t sides() const { return kind == Kind::band ? 2 : kind == Kind::low || kind == Kind::high; }
 
   bool takes(const Condition& condition) const {
     if (condition.feature != feature) return false;
-    if (kind == Kind::gate) return gate.contains(condition.interval);
+    if (kind == Kind::gate) return condition.is_exception;
     if (sides() == 1) return condition.has_low() == (kind == Kind::low) && condition.has_high() == (kind == Kind::high);
     return kind == Kind::set ? condition.can_be_key() : condition.is_band();
   }

@@ -167,20 +167,32 @@ EventReader::AxisValues& EventReader::on(const Axis& axis) {
   AxisValues& values = *spare_axis_values_[axes_.size()];
   axis_values_[axis.id] = &values;
   axes_.push_back(axis.id);
+  values.derived = values.encoded = 0;
+  return values;
+}
 
+// A few events are done by themselves, and perhaps again later. Once that is half of the group, all are done.
+EventReader::Events EventReader::still_to_do(Events wanted, std::size_t& done) const {
+  if (2 * done > count_) return {};
+  done += wanted.size();
+  return 2 * done > count_ ? Events(kAllEvents).first(count_) : wanted;
+}
+
+const Key* EventReader::keys(const Axis& axis, Events events) {
   const Feature feature = axis.feature;
   const Key* cells = keys(source(feature.attribute, feature.facet));
-  values.is_encoded = false;
-  values.keys = cells;
+  if ((feature.facet == Facet::number && !feature.is_of_integers()) || feature.facet == Facet::boolean) return cells;
+  AxisValues& values = on(axis);
   const auto derive = [&](auto key_of) {
-    for (std::size_t event = 0; event < count_; ++event) values.own_keys[event] = key_of(event);
-    values.keys = values.own_keys.data();
+    for (const std::size_t event : still_to_do(events, values.derived)) values.own_keys[event] = key_of(event);
   };
   if (feature.facet == Facet::text) {
     derive([&](std::size_t event) {
       const bool is_long = cells[event] >> event_format::kTopByte == event_format::kLongString;
       return is_long ? text_key(text(feature.attribute, event)) : cells[event];
     });
+  } else if (feature.is_of_integers()) {
+    derive([&](std::size_t event) { return integer_key(number(feature.attribute, event)); });
   } else if (feature.facet == Facet::presence) {
     derive([&](std::size_t event) { return has(feature.attribute, event); });
   } else if (feature.facet == Facet::order) {
@@ -195,21 +207,21 @@ EventReader::AxisValues& EventReader::on(const Axis& axis) {
       return text_key({whole.data() + (feature.facet == Facet::suffix ? whole.size() - feature.length : 0), feature.length});
     });
   }
-  return values;
+  return values.own_keys.data();
 }
 
-EventReader::AxisValues& EventReader::encoded_on(const Axis& axis) {
+EventReader::AxisValues& EventReader::encode(const Axis& axis, Events wanted) {
   AxisValues& values = on(axis);
-  if (std::exchange(values.is_encoded, true)) return values;
-  const std::span keys(values.keys, count_);
+  const Events events = still_to_do(wanted, values.encoded);
+  if (events.empty()) return values;
+  const Key* all = keys(axis, events);
   if (axis.feature.is_set) {
-    for (std::size_t event = 0; event < keys.size(); ++event) values.bytes[event] = axis.byte_of_key(keys[event]);
+    for (const std::size_t event : events) values.bytes[event] = axis.byte_of_key(all[event]);
     return values;
   }
-  for (std::size_t event = 0; event < keys.size(); ++event) {
-    const Place place = values.places[event] = axis.scale(number_of(keys[event]));
-    values.bytes[event] = Axis::byte_of_place(place) * (keys[event] != kAbsentKey);
-  }
+  axis.scale.place_each(events, all, values.places.data());
+  for (const std::size_t event : events)
+    values.bytes[event] = Axis::byte_of_place(values.places[event]) & -unsigned{all[event] != kAbsentKey};
   return values;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <numeric>
 #include <span>
 #include <vector>
 
@@ -9,6 +10,12 @@
 namespace weir::match {
 
 inline constexpr std::size_t kGroupSize = 128;
+
+inline constexpr auto kAllEvents = [] {
+  std::array<std::uint8_t, kGroupSize> events{};
+  std::iota(events.begin(), events.end(), 0);
+  return events;
+}();
 
 /// Reads a group of events for the Lookup that owns it. It gathers each attribute's values side by side, and works out
 /// the events' keys, places and bytes on an axis when they are first wanted. Its work is in proportion to the
@@ -33,10 +40,11 @@ class EventReader {
 
   /// Each event's key, or kAbsentKey. A long string has its cell here, which equals the key of no short one.
   const Key* keys(Source source) const { return values_[source]->keys.data(); }
-  /// The same on any axis but an infix. Long strings are hashed.
-  const Key* keys(const Axis& axis) { return on(axis).keys; }
-  const Place* places(const Axis& axis) { return encoded_on(axis).places.data(); }
-  const std::uint8_t* bytes(const Axis& axis) { return encoded_on(axis).bytes.data(); }
+  /// These are by event too, but are right only for the listed ones. They work on any axis but an infix.
+  using Events = std::span<const std::uint8_t>;
+  const Key* keys(const Axis& axis, Events events);
+  const Place* places(const Axis& axis, Events events) { return encode(axis, events).places.data(); }
+  const std::uint8_t* bytes(const Axis& axis, Events events) { return encode(axis, events).bytes.data(); }
 
   Number number(AttributeId attribute, std::size_t event) const {
     const Values& values = values_for(attribute, Facet::number);
@@ -67,8 +75,7 @@ class EventReader {
     std::array<ValuePlace, kGroupSize> places;
   };
   struct AxisValues {
-    const Key* keys;
-    bool is_encoded;
+    std::size_t derived, encoded;  ///< How many events have been asked for so far.
     std::array<std::uint8_t, kGroupSize> bytes;
     std::array<Place, kGroupSize> places;
     std::array<Key, kGroupSize> own_keys;  ///< If they are not those of the attribute.
@@ -89,7 +96,8 @@ class EventReader {
   Values& lend_values(Source source);
   void compute(const Attribute& expression);
   AxisValues& on(const Axis& axis);
-  AxisValues& encoded_on(const Axis& axis);
+  Events still_to_do(Events wanted, std::size_t& done) const;
+  AxisValues& encode(const Axis& axis, Events wanted);
 
   const Catalog& catalog_;
   std::uint64_t attributes_version_ = 0;

@@ -4,23 +4,21 @@
 
 #include "base/same_bytes.h"
 #include "matching/filter/expression.h"
+#include "matching/filter/loosening.h"
 #include "matching/filter/program.h"
 
 namespace weir::match {
 namespace {
 
-constexpr std::size_t kMaxNegations = 8, kMaxNegatedKeys = 16;
+constexpr std::size_t kMaxLists = 8, kMaxListedKeys = 48;
 /// After this many of a term's conditions only sets are read, and after twice as many nothing is.
 constexpr std::size_t kManyConditions = 24;
 constexpr std::size_t kMostConditionsCompared = 64;
 
-/// A key that stands for several values cannot be used to rule an event out.
-bool is_simple_negation(const Step& step) {
-  const Members members(step);
-  if (members.size() > kMaxNegatedKeys || is_expression(step.attribute)) return false;
-  for (std::size_t i = 0; i < members.size(); ++i)
-    if (!members[i].has_own_key()) return false;
-  return true;
+/// A key that stands for nothing else, or kAbsentKey. Only such keys can rule an event out, or decide a match.
+Key exact_key(const Literal& member, bool is_negated) {
+  if (is_negated) return member.has_own_key() ? member.key() : kAbsentKey;
+  return integer_key(member.residual ? Number::of(member.integer()) : Number::of(member.nearest));
 }
 
 /// Whether it can only have come from a test that the compiler also kept in the remainder.
@@ -39,7 +37,7 @@ void FilterReader::clear() {
   indexes_.clear();
   ends_.clear();
   members_.clear();
-  negations_ = 0;
+  lists_ = 0;
   is_complete_ = true;
   has_inexact_terms_ = false;
 }
@@ -47,31 +45,38 @@ void FilterReader::clear() {
 void FilterReader::read(const Filter& filter) {
   clear();
   whole_remainder_ = filter.remainder();
-  if (!whole_remainder_.empty()) take_negations(whole_remainder_);
+  if (!whole_remainder_.empty()) take_lists(whole_remainder_);
   for (Reader in(filter.encoded_terms()); !in.empty();) read_term(in);
   for (const std::size_t index : indexes_) members_.push_back(&conditions_[index]);
 }
 
 // A remainder of nothing but negations may be a summary's, and then says nothing about the terms.
-void FilterReader::take_negations(Bytes remainder) {
+void FilterReader::take_lists(Bytes remainder) {
   shorter_remainder_.clear();
-  char* keys = negated_keys_.room(kMaxNegations * kMaxNegatedKeys * sizeof(Key));
+  char* keys = listed_keys_.room(kMaxLists * kMaxListedKeys * sizeof(Key));
   while (!remainder.empty()) {
     const Bytes from = remainder;
     const Step step = Step::take(remainder);
-    const bool is_negation = step.op == Op::member && step.negated;
-    has_inexact_terms_ |= !is_negation;
-    if (!is_negation || negations_ == kMaxNegations || !is_simple_negation(step)) {
+    const bool is_list = step.op == Op::member && !is_expression(step.attribute) && lists_ < kMaxLists &&
+                         (step.negated || step.type == Facet::number) && Members(step).size() <= kMaxListedKeys;
+    has_inexact_terms_ |= step.op != Op::member || !step.negated;
+    const Bytes written(keys, is_list ? Members(step).size() * sizeof(Key) : 0);
+    bool is_exact = is_list;
+    for (std::size_t at = 0; is_exact && at < written.size(); at += sizeof(Key)) {
+      const Key key = exact_key(Members(step)[at / sizeof(Key)], step.negated);
+      store(keys + at, key);
+      is_exact = key != kAbsentKey;
+    }
+    if (!is_exact) {
       shorter_remainder_.append(from.substr(0, from.size() - remainder.size()));
       continue;
     }
-    const Members members(step);
-    const Bytes written(keys, members.size() * sizeof(Key));
-    for (std::size_t i = 0; i < members.size(); ++i, keys += sizeof(Key)) store(keys, members[i].key());
-    conditions_.push_back(
-        {.feature = {attributes_.acquire(step.attribute).id, step.type, 0, true}, .keys = written, .is_negated = true});
+    keys += written.size();
+    const AttributeId attribute = attributes_.acquire(step.attribute).id;
+    conditions_.push_back({.feature = step.negated ? Feature{attribute, step.type, 0, true} : Feature::of_integers(attribute),
+                           .keys = written, .is_negated = step.negated});
     encoded_.emplace_back();
-    ++negations_;
+    ++lists_;
   }
 }
 
@@ -85,7 +90,7 @@ void FilterReader::read_term(Reader& in) {
     else
       is_complete_ = false;
   }
-  for (std::size_t negation = 0; negation < negations_; ++negation) indexes_.push_back(negation);
+  for (std::size_t negation = 0; negation < lists_; ++negation) indexes_.push_back(negation);
   ends_.push_back(indexes_.size());
 }
 
@@ -98,10 +103,11 @@ std::size_t FilterReader::find_or_add(const ConstraintView& constraint, Bytes en
   added.feature = {attribute.id, facet, length, !keys.empty()};
   added.keys = keys;
   added.interval = interval;
+  added.is_exception = keys.empty() && is_exception(name, interval);
   added.is_implied = has_inexact_terms_ && is_inexact(added, attribute);
   // A term asks for a value of the type that a negation needs anyway.
-  for (const Condition& negation : std::span(conditions_).first(negations_))
-    added.is_implied |= keys.empty() && interval == Interval{} && negation.feature.attribute == attribute.id &&
+  for (const Condition& negation : std::span(conditions_).first(lists_))
+    added.is_implied |= keys.empty() && interval == Interval{} && negation.is_negated && negation.feature.attribute == attribute.id &&
                         negation.feature.facet == (facet == Facet::order ? Facet::text : Facet::number);
   encoded_.push_back(encoded);
   return conditions_.size() - 1;

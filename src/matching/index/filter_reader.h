@@ -24,25 +24,25 @@ class FilterReader {
     return {members_.data() + (index ? ends_[index - 1] : 0), members_.data() + ends_[index]};
   }
   /// The steps of the filter's remainder that did not become conditions.
-  Bytes remainder() const { return negations_ == 0 ? whole_remainder_ : shorter_remainder_.view(); }
+  Bytes remainder() const { return lists_ == 0 ? whole_remainder_ : shorter_remainder_.view(); }
   /// False if a term had so many conditions that some were left out.
   bool is_complete() const { return is_complete_; }
 
  private:
-  void take_negations(Bytes remainder);
+  void take_lists(Bytes remainder);
   void read_term(Reader& in);
   std::size_t find_or_add(const ConstraintView& constraint, Bytes encoded);
 
   Holder<Attribute> attributes_;
-  std::vector<Condition> conditions_;  ///< The negations come first.
+  std::vector<Condition> conditions_;  ///< Those from the remainder come first, and all terms have them.
   std::vector<Bytes> encoded_;         ///< By condition.
-  std::size_t negations_ = 0;
+  std::size_t lists_ = 0;
   // The terms, one after another.
   std::vector<std::size_t> indexes_, ends_;
   std::vector<const Condition*> members_;
 
   Bytes whole_remainder_;
-  Buffer shorter_remainder_, negated_keys_;
+  Buffer shorter_remainder_, listed_keys_;
   bool is_complete_ = true, has_inexact_terms_ = false;
 };
 

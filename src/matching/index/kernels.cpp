@@ -104,7 +104,6 @@ const Row* second_half(const Visit& visit) { return visit.rows + ((visit.wanted 
   }
 }
 
-using FourWords [[gnu::vector_size(16)]] = Word;
 using FourFloats [[gnu::vector_size(16)]] = float;
 using EightWords [[gnu::vector_size(32)]] = Word;
 using EightFloats [[gnu::vector_size(32)]] = float;

@@ -47,9 +47,11 @@ class KeyTable {
     /// False for nearly every key that is not in the table.
     bool passes_sieve() const { return (sieve_bits() & ~sieve_word()) == 0; }
 
+    bool is_passed(std::size_t at) const { return (slots[at].key != key) & !slots[at].empty(); }
+    /// Reads the first line, and prefetches the second if the search will go on there.
+    void look_ahead() const { prefetch_line(slots + ((home() + kSlotsInALine * (is_passed(home()) & is_passed(home() + 1))) & mask)); }
     /// The key's bucket, or else an empty one. It is usually in the first line, and is then found without a branch.
     Bucket& finish() const {
-      const auto is_passed = [&](std::size_t at) { return (slots[at].key != key) & !slots[at].empty(); };
       std::size_t at = home() + is_passed(home());
       while (is_passed(at)) at = (at + 1) & mask;
       return slots[at];

@@ -20,12 +20,6 @@ constexpr Work kMostWorkUnasked = 400'000;
 /// with fewer samples of it, chance could make one of two equals look several times as costly.
 constexpr Work kWorkBetweenSamples = 4'000;
 
-constexpr auto kAllEvents = [] {
-  std::array<std::uint8_t, kGroupSize> events{};
-  std::iota(events.begin(), events.end(), 0);
-  return events;
-}();
-
 /// A long string is charged only to the filters that search it. For short strings it is not worth finding out which do.
 std::size_t bytes_to_search(const Filter& filter, const EventView& event) {
   constexpr std::size_t kShortStringBytes = 128;
@@ -43,7 +37,7 @@ void Lookup::match(std::span<const Bytes> events, Matches& matches, CheckObserve
   run_checks();
   collect(matches);
   counts_.events += count_;
-  counts_.lookups += key_lookups_.size();
+  counts_.lookups += cursors_.size();
   counts_.visits += search_.all_visits();
   counts_.checks += candidates_.links.size();
   clear();
@@ -52,7 +46,8 @@ void Lookup::match(std::span<const Bytes> events, Matches& matches, CheckObserve
 void Lookup::clear() {
   reader_.clear();
   entered_.clear();
-  key_lookups_.clear();
+  cursors_.clear();
+  events_of_cursors_.clear();
   signatures_.clear();
   search_.probes.clear();
   search_.inner.clear();
@@ -72,8 +67,9 @@ bool Lookup::walk(std::span<const Bytes> events) {
   if (const Table* table = catalog_.uncut()) enter(*table);
   for (const AttributeId attribute : reader_.attributes())
     for (const Table* table : catalog_.attributes()[attribute].tables) enter(*table);
+  for (const KeyTable::Cursor& cursor : cursors_) cursor.look_ahead();
   for (std::size_t first = 0; const auto [table, end] : entered_) {
-    const std::span lookups(&key_lookups_[first], end - first);
+    const KeyLookups lookups{&cursors_[first], {&events_of_cursors_[first], end - first}};
     if (table->has_trees())
  list_probes(*table, lookups);
  else
@@ -96,58 +92,84 @@ void Lookup::enter(const Table& table) {
   Open open;
   open.count = count_;
   open.events = kAllEvents;
-  std::fill_n(open.hashes.begin(), count_, 0);
+  for (const Screen& screen : table.screens)
+    if (open.count > 0) apply(screen, open);
+  std::fill_n(open.hashes.begin(), open.count, 0);
   const bool has_infix = !table.cuts.empty() && table.cuts.back().feature.facet == Facet::infix;
   for (std::size_t i = 0; i + has_infix < table.cuts.size() && open.count > 0; ++i)
-    apply(table, i, open);
-  const std::size_t before = key_lookups_.size();
+    if (table.cuts[i].is_hashed()) apply(table.cuts[i], *table.axes[i], open);
+  const std::size_t before = cursors_.size();
   if (has_infix)
     start_infix_lookups(table, open);
+  else if (table.has_gates())
+    start_gate_lookups(table, open);
   else
     start_key_lookups(table, open);
-  if (key_lookups_.size() > before) entered_.push({&table, key_lookups_.size()});
+  if (cursors_.size() > before) entered_.push({&table, cursors_.size()});
   meter_.add_table(table, open.count);
 }
 
 // Every event is written, and only those that stay are counted, because a branch would often be mispredicted.
-void Lookup::apply(const Table& table, std::size_t index_of_cut, Open& open) {
-  const Cut& cut = table.cuts[index_of_cut];
-  const Axis& axis = *table.axes[index_of_cut];
-  const Key* keys = reader_.keys(axis);
-  const std::size_t count = open.count;
+void Lookup::apply(const Screen& screen, Open& open) {
   std::size_t kept = 0;
-  if (!cut.is_hashed()) {
-    const auto [low, high] = table.extents[index_of_cut];
-    for (std::size_t i = 0; i < count; ++i) {
-      const double number = number_of(keys[open.events[kept] = open.events[i]]);
-      kept += (low <= number) & (number <= high);
+  if (screen.axis->feature.is_set) {
+    const std::uint8_t* bytes = reader_.bytes(*screen.axis, open.list());
+    for (const unsigned bins = screen.bins; const std::uint8_t event : open.list()) {
+      open.events[kept] = event;
+      kept += bins >> (bytes[event] >> 4) & 1;
     }
   } else {
-    const std::uint64_t* values = cut.kind == Cut::Kind::grid ? reader_.places(axis) : keys;
-    const unsigned level = cut.level;
-    for (std::size_t i = 0; i < count; ++i) {
-      const std::size_t event = open.events[kept] = open.events[i];
-      open.hashes[kept] = join(open.hashes[i], values[event] >> level);
-      kept += keys[event] != kAbsentKey;
+    const Key* keys = reader_.keys(*screen.axis, open.list());
+    for (const auto [low, high] = screen.interval; const std::uint8_t event : open.list()) {
+      const double number = number_of(keys[event]);
+      open.events[kept] = event;
+      kept += (low <= number) & (number <= high);
     }
   }
   open.count = kept;
 }
 
+void Lookup::apply(const Cut& cut, const Axis& axis, Open& open) {
+  const Key* keys = reader_.keys(axis, open.list());
+  const std::uint64_t* values = cut.kind == Cut::Kind::grid ? reader_.places(axis, open.list()) : keys;
+  const std::size_t count = open.count, level = cut.level;
+  std::size_t kept = 0;
+  for (std::size_t i = 0; i < count; ++i) {
+    const std::size_t event = open.events[kept] = open.events[i];
+    open.hashes[kept] = join(open.hashes[i], values[event] >> level);
+    kept += keys[event] != kAbsentKey;
+  }
+  open.count = kept;
+}
+
 void Lookup::start_key_lookups(const Table& table, const Open& open) {
-  KeyLookup *const first = key_lookups_.room(open.count), *end = first;
+  const std::size_t count = open.count;
+  KeyTable::Cursor* const cursors = cursors_.room(count);
+  std::uint8_t* const events = events_of_cursors_.room(count);
   const KeyTable::Directory directory = table.keys.directory();
-  for (std::size_t i = 0; i < open.count; ++i) {
-    const KeyTable::Cursor cursor = directory.cursor_for(open.hashes[i]);
-    first[i] = {cursor, open.events[i]};
-    prefetch_line(&cursor.sieve_word());
+  for (std::size_t i = 0; i < count; ++i) {
+    cursors[i] = directory.cursor_for(open.hashes[i]);
+    prefetch_line(&cursors[i].sieve_word());
   }
-  for (const KeyLookup lookup : std::span(first, open.count)) {
-    *end = lookup;
-    end += lookup.cursor.passes_sieve();
+  std::size_t kept = 0;
+  for (std::size_t i = 0; i < count; ++i) {
+    const KeyTable::Cursor cursor = cursors[kept] = cursors[i];
+    events[kept] = open.events[i];
+    kept += cursor.passes_sieve();
   }
-  for (const KeyLookup& lookup : std::span(first, end)) prefetch_line_far(lookup.cursor.slots + lookup.cursor.home());
-  key_lookups_.commit_to(end);
+  for (const KeyTable::Cursor& cursor : std::span(cursors, kept)) prefetch_line_far(cursor.slots + cursor.home());
+  cursors_.commit_to(cursors + kept);
+  events_of_cursors_.commit_to(events + kept);
+}
+
+void Lookup::start_gate_lookups(const Table& table, const Open& open) {
+  const Key* keys = reader_.keys(*table.axes.front(), open.list());
+  for (const std::uint8_t event : open.list())
+    for (std::size_t index = 0; index < table.gates.size(); ++index) {
+      if (!table.gates[index].contains(number_of(keys[event]))) continue;
+      cursors_.push(table.keys.directory().cursor_for(join(0, index)));
+      events_of_cursors_.push(event);
+    }
 }
 
 // An infix that recurs in the text is looked up once, or a long repetitive string would find the same rows many times.
@@ -169,20 +191,21 @@ void Lookup::start_infix_lookups(const Table& table, const Open& open) {
     for (const std::uint64_t key : infixes_) {
       const KeyTable::Cursor cursor = directory.cursor_for(key);
       prefetch_line_far(cursor.slots + cursor.home());
-      key_lookups_.push({cursor, open.events[i]});
+      cursors_.push(cursor);
+      events_of_cursors_.push(open.events[i]);
     }
   }
 }
 
 // A few visits are written whatever the size of the page, so that most pages take no branch that depends on it.
-void Lookup::list_visits(const Table& table, std::span<const KeyLookup> lookups) {
+void Lookup::list_visits(const Table& table, KeyLookups lookups) {
   constexpr std::size_t kAtOnce = 4, kRows = Visit::kMaxRows;
-  for (std::uint32_t signature = signatures_.size(); const KeyLookup& lookup : lookups) {
-    for (const Page& page : table.pages.of(lookup.cursor.finish())) {
+  for (std::size_t lookup = 0; lookup < lookups.size(); ++lookup) {
+    for (const Page& page : table.pages.of(lookups.cursors[lookup].finish())) {
       const std::size_t size = page.size, whole = size / kRows;
       if (size == 0) continue;
       Visit* const visits = search_.visits.room(Page::kMaxRows / kRows + kAtOnce);
-      Visit visit{page.rows(pool_), signature, UINT8_MAX, lookup.event};
+      Visit visit{page.rows(pool_), std::uint32_t(signatures_.size() + lookup), UINT8_MAX, lookups.events[lookup]};
       for (std::size_t at = 0; at * kRows < size;) {
 #pragma GCC unroll 4
         for (std::size_t i = 0; i < kAtOnce; ++i, visit.rows += kRows) visits[at++] = visit;
@@ -191,32 +214,33 @@ void Lookup::list_visits(const Table& table, std::span<const KeyLookup> lookups)
       search_.visits.commit_to(visits + (size + kRows - 1) / kRows);
     }
     if (!meter_.has_room_for(search_.visits.size())) return;
-    ++signature;
   }
 }
 
 // This writes a probe and its visit even if the event is outside the tree's box, because a branch on that would often
 // be mispredicted.
-void Lookup::list_probes(const Table& table, std::span<const KeyLookup> lookups) {
+void Lookup::list_probes(const Table& table, KeyLookups lookups) {
   Probe* const probes = search_.probes.room(lookups.size());
   for (std::size_t c = 0, side = 0; side < table.geometry.sides; side += table.cuts[c++].sides()) {
     if (table.cuts[c].sides() == 0) continue;
     const Axis& axis = *table.axes[c];
-    const Place* places = reader_.places(axis);
-    Box kept{}, negated{};
-    std::fill_n(kept.begin(), side, -1);
-    if (table.cuts[c].kind != Cut::Kind::low) std::fill(&negated[side + table.cuts[c].sides() - 1], negated.end(), -1);
+    const Place* places = reader_.places(axis, lookups.events);
+    const Key* keys = reader_.keys(axis, lookups.events);
+    // The word goes to this side and to all later ones, and is negated where it meets an upper bound.
+    constexpr FourWords kSides{0, 1, 2, 3};
+    const FourWords is_earlier = kSides < Word(side);
+    const FourWords is_upper = kSides >= Word(table.cuts[c].kind == Cut::Kind::low ? kMaxSides : side + table.cuts[c].sides() - 1);
     for (std::size_t i = 0; i < lookups.size(); ++i) {
-      const Word word = axis.word_of(places[lookups[i].event]);
-      for (std::size_t s = 0; s < kMaxSides; ++s)
-        probes[i].words[s] = (probes[i].words[s] & kept[s]) | (((word ^ negated[s]) - negated[s]) & ~kept[s]);
+      const Word word = axis.word_of(places[lookups.events[i]]), is_absent = -Word{keys[lookups.events[i]] == kAbsentKey};
+      const FourWords words = (((word ^ is_upper) - is_upper) & ~is_absent) | (kAbsentWord & is_absent);
+      probes[i].words = std::bit_cast<Box>((std::bit_cast<FourWords>(probes[i].words) & is_earlier) | (words & ~is_earlier));
     }
   }
   NodeVisit *inner = search_.inner.room(lookups.size()), *leaves = search_.leaves.room(lookups.size());
   for (std::size_t i = 0; i < lookups.size(); ++i) {
-    const Tree tree = lookups[i].cursor.finish().tree;
+    const Tree tree = lookups.cursors[i].finish().tree;
     Probe& probe = probes[i];
-    probe = {probe.words, std::uint32_t(signatures_.size() + i), std::uint8_t(lookups[i].event), table.geometry.sides,
+    probe = {probe.words, std::uint32_t(signatures_.size() + i), lookups.events[i], table.geometry.sides,
              std::uint8_t(tree.capacity)};
     Word margins = 0;
     for (std::size_t s = 0; s < kMaxSides; ++s) margins |= (probe.words[s] - tree.box[s]) & -Word{s < probe.sides};
@@ -230,19 +254,19 @@ void Lookup::list_probes(const Table& table, std::span<const KeyLookup> lookups)
   search_.probes.commit_to(probes + lookups.size());
 }
 
-void Lookup::write_signatures(const Table& table, std::span<const KeyLookup> lookups) {
+void Lookup::write_signatures(const Table& table, KeyLookups lookups) {
   Signature* const signatures = signatures_.room(lookups.size());
   signatures_.commit_to(std::fill_n(signatures, lookups.size(), Signature{}));
   for (std::size_t c = 1; c < table.columns.size(); ++c) {
     const Column column = table.columns[c];
     if (!column.axis) continue;
     if (column.level == 0) {
-      const std::uint8_t* bytes = reader_.bytes(*column.axis);
-      for (std::size_t i = 0; i < lookups.size(); ++i) signatures[i][c] = bytes[lookups[i].event];
+      const std::uint8_t* bytes = reader_.bytes(*column.axis, lookups.events);
+      for (std::size_t i = 0; i < lookups.size(); ++i) signatures[i][c] = bytes[lookups.events[i]];
     } else {
-      const Place* places = reader_.places(*column.axis);
+      const Place* places = reader_.places(*column.axis, lookups.events);
       for (std::size_t i = 0; i < lookups.size(); ++i)
-        signatures[i][c] = places[lookups[i].event] >> (column.level - Cut::kBitsInACell);
+        signatures[i][c] = places[lookups.events[i]] >> (column.level - Cut::kBitsInACell);
     }
   }
 }

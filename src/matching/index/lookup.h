@@ -24,16 +24,20 @@ class Lookup {
  private:
   /// The events that are still to be looked up in a table, with the hashes of their values on the cuts so far.
   struct Open {
+    EventReader::Events list() const { return {events.data(), count}; }
+
     std::size_t count;
     std::array<std::uint8_t, kGroupSize> events;
     std::array<std::uint64_t, kGroupSize> hashes;
   };
-  /// A lookup of one event's key.
-  struct KeyLookup {
-    KeyTable::Cursor cursor;
-    std::uint16_t event;
+  /// The lookups in one table, side by side.
+  struct KeyLookups {
+    const KeyTable::Cursor* cursors;
+    EventReader::Events events;
+
+    std::size_t size() const { return events.size(); }
   };
-  /// A table, and where its part of `key_lookups_` ends.
+  /// A table, and where its part of `cursors_` ends.
   struct Entered {
     const Table* table;
     std::size_t end;
@@ -51,12 +55,14 @@ class Lookup {
   bool walk(std::span<const Bytes> events);
   void clear();
   void enter(const Table& table);
-  void apply(const Table& table, std::size_t index_of_cut, Open& open);
+  void apply(const Screen& screen, Open& open);
+  void apply(const Cut& cut, const Axis& axis, Open& open);
   void start_key_lookups(const Table& table, const Open& open);
+  void start_gate_lookups(const Table& table, const Open& open);
   void start_infix_lookups(const Table& table, const Open& open);
-  void list_visits(const Table& table, std::span<const KeyLookup> lookups);
-  void list_probes(const Table& table, std::span<const KeyLookup> lookups);
-  void write_signatures(const Table& table, std::span<const KeyLookup> lookups);
+  void list_visits(const Table& table, KeyLookups lookups);
+  void list_probes(const Table& table, KeyLookups lookups);
+  void write_signatures(const Table& table, KeyLookups lookups);
 
   void run_checks();
   void run_check(const Check& check, Finding& finding);
@@ -80,7 +86,8 @@ class Lookup {
   // Working memory, kept to spare allocations.
   std::size_t count_ = 0;
   WorkList<Entered> entered_;
-  WorkList<KeyLookup> key_lookups_;
+  WorkList<KeyTable::Cursor> cursors_;
+  WorkList<std::uint8_t> events_of_cursors_;
   WorkList<std::uint64_t> infixes_;
   WorkList<Signature> signatures_;  ///< One for each lookup.
   Search search_;

@@ -16,6 +16,9 @@ inline constexpr std::size_t kFanout = 16, kMaxSides = 4;
 /// any side of a box if its word is at least the box's. Only a tie leaves that in doubt.
 using Word = std::int32_t;
 using Box = std::array<Word, kMaxSides>;
+using FourWords [[gnu::vector_size(16)]] = Word;
+/// An event that has no value has this, which is below all others.
+inline constexpr Word kAbsentWord = -(1 << 29);
 /// No event passes this, so a search need not know how many slots of a node are in use.
 inline constexpr Word kUnusedWord = 1 << 30;
 

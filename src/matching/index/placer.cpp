@@ -38,6 +38,12 @@ std::array<const Condition*, Row::kTests> most_selective(const Table& table, Con
   return conditions;
 }
 
+std::uint64_t key_of_gate(Table& table, Interval gate) {
+  const std::size_t index = std::ranges::find(table.gates, gate) - table.gates.begin();
+  if (index == table.gates.size()) table.gates.push_back(gate);
+  return join(0, index);
+}
+
 std::uint8_t level_of(const Table& table, const Condition& condition) {
   const Cut* cut = cut_taking(table, condition);
   return cut ? cut->level : 0;
@@ -109,14 +115,19 @@ void Placer::place(std::uint32_t handle, Filter filter, std::uint32_t similar) {
 bool Placer::note_what_rows_decide() {
   if (reader_.terms() != 1) return false;
   const Table& table = *placings_.front().table;
-  bool is_all = reader_.remainder().empty() && reader_.is_complete();
+  const Row& row = placings_.front().row;
+  Condition* largest_key = nullptr;
+  std::size_t boxed = 0;
   for (Condition& condition : reader_.conditions()) {
     const Cut* cut = cut_taking(table, condition);
-    const bool is_key = cut && cut->is_hashed() && table.has_exact_keys;
-    condition.is_implied |= is_key;
-    is_all &= is_key || (cut && cut->sides() > 0);
+    boxed += cut && cut->sides() > 0;
+    if (cut && cut->is_hashed() && table.has_only_sets && (!largest_key || condition.size() > largest_key->size()))
+      largest_key = &condition;
+    for (std::size_t i = 0; i < Row::kTests && condition.is_test_exact; ++i)
+      condition.is_implied |= table.columns[row.column(i)].axis == condition.axis && row.test(i) == condition.test;
   }
-  return is_all;
+  if (largest_key) largest_key->is_implied = true;
+  return reader_.remainder().empty() && reader_.is_complete() && boxed + (largest_key != nullptr) == reader_.conditions().size();
 }
 
 // Two filters with the same keys list their rows in the same order, which is how a row finds its counterpart.
@@ -140,31 +151,23 @@ void Placer::insert(const Placing& placing, Owner owner, std::uint32_t target, s
 void Placer::list_rows(Conditions term) {
   const Plan::Offer* offer = plan_->choose(term);
   Table* table = offer ? &plan_->table_of(*offer, term) : &unplanned_tables_.acquire(plan_->improvise(term), term);
-  // Behind a gate that no event passes, one row without tests will do for all of a filter's terms.
-  if (offer && offer->is_unread && table->cuts.back().kind == Cut::Kind::gate) {
-    if (const auto earlier = std::ranges::find(placings_, table, &Placing::table); earlier != placings_.end()) {
-      for (std::size_t i = 0; i < Row::kTests; ++i) catalog_.release_column(*table, earlier->row.column(i));
-      earlier->row = {};
-      return;
-    }
-  }
-
   const Tested tested = most_selective(*table, term);
   if (table->columns.size() == sizeof(Signature) && tested[0]) table = &with_room_for(*table, term, *tested[0]);
+  catalog_.widen_screens(*table, term);
   Row row;
   for (std::size_t i = 0; i < Row::kTests && tested[i]; ++i)
     if (const std::size_t column = Catalog::acquire_column(*table, *tested[i]->axis, level_of(*table, *tested[i])))
       row.set(i, column, tested[i]->test);
 
+  const std::uint64_t key = table->has_gates() ? key_of_gate(*table, table->cuts.front().find_in(term)->interval) : 0;
+  if (table->has_gates() && merge_with_earlier(*table, key, row)) return;
   const std::size_t first = placings_.size();
-  placings_.push_back({table, 0, row});
+  placings_.push_back({table, key, row});
   for (std::size_t c = 0, side = 0; c < table->cuts.size(); ++c) {
     const Cut& cut = table->cuts[c];
     const Condition& taken = *cut.find_in(term);
     if (cut.is_hashed()) multiply(first, cut, taken, tested);
     if (cut.sides() == 0) continue;
-    Interval& extent = table->extents[c];
-    extent = {std::min(extent.low, taken.interval.low), std::max(extent.high, taken.interval.high)};
     if (taken.has_low()) placings_[first].box[side++] = taken.axis->word_of(taken.first);
     if (taken.has_high()) placings_[first].box[side++] = -taken.axis->word_of(taken.last);
   }
@@ -174,12 +177,28 @@ void Placer::list_rows(Conditions term) {
   table->rows += copies;
 }
 
+// Behind a gate one row will do for all of a filter's terms, with the tests that they have in common.
+bool Placer::merge_with_earlier(Table& table, std::uint64_t key, const Row& row) {
+  const auto earlier = std::ranges::find_if(placings_, [&](const Placing& each) { return each.table == &table && each.key == key; });
+  if (earlier == placings_.end()) return false;
+  for (std::size_t i = 0; i < Row::kTests; ++i) {
+    bool is_common = false;
+    for (std::size_t j = 0; j < Row::kTests; ++j)
+      is_common |= earlier->row.column(i) == row.column(j) && earlier->row.test(i) == row.test(j);
+    if (is_common) continue;
+    catalog_.release_column(table, earlier->row.column(i));
+    earlier->row.set(i, 0, Test());
+  }
+  for (std::size_t i = 0; i < Row::kTests; ++i) catalog_.release_column(table, row.column(i));
+  return true;
+}
+
 // If a table has no column left for a term's best test, the term goes in one that is also cut by that condition.
 Table& Placer::with_room_for(Table& table, Conditions term, const Condition& tested) {
-  const Cut cut{tested.feature, tested.feature.is_set ? Cut::Kind::set : Cut::Kind::gate};
+  const Cut cut = tested.feature.is_set ? Cut{tested.feature} : Cut::boxing(tested);
   const auto is_usable = [&](const Column& column) { return !column.axis || column.axis == tested.axis; };
   if (std::any_of(table.columns.begin() + 1, table.columns.end(), is_usable) || cut_taking(table, tested) ||
-      !cut.takes(tested) || cut.copies_of(tested) > 1)
+      !cut.takes(tested) || cut.copies_of(tested) > 1 || table.has_gates() || table.geometry.sides + cut.sides() > kMaxSides)
     return table;
   Cuts cuts = table.cuts;
   cuts.push_back(cut);
@@ -207,8 +226,10 @@ void Placer::multiply(std::size_t first, const Cut& cut, const Condition& taken,
 
 // An event has one key in a table, unless that is cut by an infix. Two rows of a term have the same one only by chance.
 bool Placer::may_repeat() const {
-  if (placings_.size() <= 1 || (reader_.terms() == 1 && placings_[0].table->has_exact_keys)) return false;
-  if (reader_.terms() > 1 || placings_.size() > Copies::kMost || placings_[0].table->cuts.back().feature.facet == Facet::infix)
+  if (placings_.size() <= 1) return false;
+  const Table& table = *placings_[0].table;
+  if (reader_.terms() == 1 && table.has_only_sets && std::ranges::count_if(table.cuts, &Cut::is_hashed) == 1) return false;
+  if (reader_.terms() > 1 || placings_.size() > Copies::kMost || table.cuts.back().feature.facet == Facet::infix)
     return true;
   std::uint64_t seen[16]{};
   for (auto placing = placings_.begin(); placing != placings_.end(); ++placing) {

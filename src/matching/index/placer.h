@@ -45,11 +45,12 @@ class Placer {
   using Tested = std::array<const Condition*, Row::kTests>;
 
   void list_rows(Conditions term);
+  bool merge_with_earlier(Table& table, std::uint64_t key, const Row& row);
   Table& with_room_for(Table& table, Conditions term, const Condition& tested);
   /// Replaces the rows from `first` on by a copy for each of the condition's keys or cells.
   void multiply(std::size_t first, const Cut& cut, const Condition& taken, const Tested& tested);
   bool may_repeat() const;
-  /// Spares the check a set that the keys decide. Returns whether the boxes decide all the rest.
+  /// Spares the check the sets that keys and tests decide. Returns whether keys and boxes decide everything.
   bool note_what_rows_decide();
   void insert(const Placing& placing, Owner owner, std::uint32_t target, std::uint32_t similar);
   void erase(Owner owner, SparseLeaf sparse);

@@ -76,6 +76,7 @@ Cuts Plan::improvise(Conditions term) const {
   const auto rank = [](const Condition* each) { return std::pair(each->feature.facet == Facet::boolean, each->share); };
   float share = 1;
   for (const Condition* each : term) {
+    if (each->is_exception) return {{each->feature, Cut::Kind::gate}};
     share *= each->share;
     if (each->can_be_key() && (!set || rank(each) < rank(set))) set = each;
   }
@@ -90,7 +91,6 @@ Cuts Plan::improvise(Conditions term) const {
     sides += cut.sides();
     cuts.push_back(cut);
   }
-  if (cuts.empty() && !term.empty() && !term[0]->feature.is_set) cuts.push_back({term[0]->feature, Cut::Kind::gate});
   return cuts;
 }
 
@@ -100,12 +100,12 @@ std::string Plan::describe() const {
   for (TableId id = 0; id < catalog_.tables().limit(); ++id) {
     if (!catalog_.tables().has(id) || catalog_.tables()[id].rows == 0) continue;
     text += fmt::format("{} rows by", catalog_.tables()[id].rows);
-    for (const auto& [feature, kind, level, gate] : catalog_.tables()[id].cuts) {
+    for (const auto& [feature, kind, level] : catalog_.tables()[id].cuts) {
       text += " " + attribute_text(catalog_.attributes()[feature.attribute].name) +
               kFacets[static_cast<int>(feature.facet)] + (feature.length ? std::to_string(feature.length) : "");
       text += kind == Cut::Kind::band ? "><" : kind == Cut::Kind::low ? ">" : kind == Cut::Kind::high ? "<" : "";
       if (kind == Cut::Kind::grid) text += fmt::format("/{:g}", std::ldexp(1, int{Scale::kSpanBits} - level));
-      if (kind == Cut::Kind::gate) text += fmt::format("[{:g}, {:g}]", gate.low, gate.high);
+      if (kind == Cut::Kind::gate) text += "!";
     }
     text += '\n';
   }

@@ -74,7 +74,7 @@ void Planner::for_each_option(const Cuts& cuts, std::size_t d, const Options& op
   for (std::size_t i = 0; i < options.size(); ++i) {
     if (options[i].after.terms == 0) continue;
     if (i >= kLevels)
-      cut = {cut.feature, Cut::Kind(i - kLevels), 0, dimension.gate.value_or(Interval())};
+      cut = {cut.feature, Cut::Kind(i - kLevels)};
     else if (!cut.feature.is_set)
       cut = {cut.feature, Cut::Kind::grid, std::uint8_t(Cut::kBitsInACell + i)};
     visit(changed, options[i]);
@@ -86,9 +86,18 @@ Sliced Planner::run(const Records& records, std::span<const std::string> events,
   for (Sliced part = sample_.draw(records, events, current, random); !part.is_done();) co_yield part.advance();
   for (const Sample::Dimension& dimension : sample_.dimensions()) plan_->add(*dimension.axis);
 
-  drafts_.emplace_back();
-  for (const Sample::Term& term : sample_.terms()) drafts_.front().terms.push_back(&term);
+  // A term that needs an exception goes behind its gate, unless events are seen to pass that.
+  drafts_.resize(1 + sample_.dimensions().size());
+  for (const Sample::Term& term : sample_.terms()) {
+    const auto exception = std::ranges::find_if(term.conditions, [&](const Condition* each) {
+      return each->is_exception && count(Sample::trial_of(each).passing) == 0;
+    });
+    Draft& draft = drafts_[exception == term.conditions.end() ? 0 : 1 + Sample::trial_of(*exception).dimension];
+    if (&draft != &drafts_.front()) draft.cuts = {{(*exception)->feature, Cut::Kind::gate}};
+    draft.terms.push_back(&term);
+  }
   for (; !drafts_.empty(); drafts_.pop_front()) {
+    if (drafts_.front().terms.empty()) continue;
     for (Sliced part = adjust(drafts_.front()); !part.is_done();) co_yield part.advance();
     for (Sliced part = split(drafts_.front()); !part.is_done();) co_yield part.advance();
   }
@@ -105,7 +114,7 @@ Sliced Planner::run(const Records& records, std::span<const std::string> events,
   expected_work_ = kCostOfReading + cost(*plan_, fresh);
   saving_ = 1 - expected_work_ / (kCostOfReading + cost(current, old));
   if (getenv("DBG")) { fprintf(stderr,"PLAN size %zu events %zu old %.0f new %.0f newaxes %d drafts %zu uncut %.0f\n", records.size(), events.size(), cost(current,old), cost(*plan_,fresh), sample_.has_new_axes(), dbg_n, fresh.tallies.back().terms); // DBG
-   if (!events.empty()) for (std::size_t i=0;i<plan_->offers().size();++i) { auto& t=fresh.tallies[i]; auto&c=plan_->offers()[i].cuts; fprintf(stderr,"  terms %4.0f copies %4.1f open %.3f rows %6.1f checks %5.1f cost %4.0f :", t.terms, fresh.rows[i]/t.terms, open_share(c), for_each_event(t.reached), for_each_event(t.checked), cost(c,t)); for (auto&x:c) fprintf(stderr," %c%u/%d","GBLHSg"[int(x.kind)],x.feature.attribute,x.level?1<<(32-x.level):0); fprintf(stderr,"\n"); } } // DBG
+   if (!events.empty() || (getenv("ALL")&&records.size()>200000)) for (std::size_t i=0;i<plan_->offers().size();++i) { auto& t=fresh.tallies[i]; auto&c=plan_->offers()[i].cuts; fprintf(stderr,"  terms %4.0f copies %4.1f open %.3f rows %6.1f checks %5.1f cost %4.0f :", t.terms, fresh.rows[i]/t.terms, open_share(c), for_each_event(t.reached), for_each_event(t.checked), cost(c,t)); for (auto&x:c) fprintf(stderr," %c%u/%d","GBLHSg"[int(x.kind)],x.feature.attribute,x.level?1<<(32-x.level):0); fprintf(stderr,"\n"); } } // DBG
   if (sample_.has_new_axes()) saving_ = std::max(saving_, 0.5);
   if (saving_ < kLeastShareSaved) plan_.reset();
 }
@@ -265,7 +274,7 @@ Planner::Member Planner::member_of(const Cuts& cuts, const Sample::Term& term) c
     member.copies = member.copies.with(cut, trial);
     decided += cut.sides() > 0 || (cut.kind == Cut::Kind::set && std::ranges::count_if(cuts, &Cut::is_hashed) == 1);
     if (cut.kind == Cut::Kind::gate) {
-      member.reaching &= dimension.within(cut.gate);
+      member.reaching &= trial.passing;
     } else if (cut.kind == Cut::Kind::grid) {
       member.reaching &= in_cells(cut.level);
       if (count(member.checked) > 0) member.checked &= in_cells(cut.level - Cut::kBitsInACell);
@@ -285,13 +294,13 @@ Planner::Tally Planner::tally_of(const Member& member) const {
           is_checked * count(member.checked)};
 }
 
-// An option replaces any cut that is on the same feature, and only a gate or a finer grid may do that.
+// An option replaces any cut that is on the same feature, and only a finer grid may do that.
 void Planner::tally_options(const Cuts& cuts, const Member& member, const Sample::Trial& trial, double sign,
                             Options& options) const {
   const Sample::Dimension& dimension = sample_.dimensions()[trial.dimension];
   const auto replaced = std::ranges::find(cuts, trial.feature, &Cut::feature);
   const bool is_new = replaced == cuts.end();
-  if (!is_new && (trial.feature.is_set || replaced->kind == Cut::Kind::gate)) return;
+  if ((!is_new && replaced->kind != Cut::Kind::grid) || (!cuts.empty() && cuts.front().kind == Cut::Kind::gate)) return;
   const Tally before = tally_of(member);
   const auto add = [&](std::size_t option, const Tally& after) {
     options[option].before.add(before, sign);
@@ -308,9 +317,8 @@ void Planner::tally_options(const Cuts& cuts, const Member& member, const Sample
     add(cut.is_hashed() ? 0 : kLevels + std::size_t(cut.kind), tally_of(after));
   };
   if (trial.feature.is_set) return try_cut({trial.feature}, trial.passing, std::ranges::none_of(cuts, &Cut::is_hashed));
-  if (dimension.gate && dimension.gate->contains(trial.interval)) try_cut({trial.feature, Cut::Kind::gate, 0, *dimension.gate}, dimension.within(*dimension.gate), false);
   if (const Cut cut = Cut::boxing(trial); is_new && sides_of(cuts) + cut.sides() <= kMaxSides) try_cut(cut, trial.passing, true);
-  if (!trial.is_band() || (!is_new && replaced->kind != Cut::Kind::grid)) return;
+  if (!trial.is_band()) return;
 
   // Cells are nested, so one pass over the events counts all levels: it finds the finest cell that each event shares
   // with the band.
@@ -343,7 +351,7 @@ double Planner::open_share(const Cuts& cuts) const {
   SampledEvents open = SampledEvents::all();
   for (const Cut& cut : cuts) {
     const Sample::Dimension& dimension = sample_.dimensions()[dimension_of(cut)];
-    open &= cut.kind == Cut::Kind::gate ? dimension.within(cut.gate) : dimension.present;
+    open &= cut.kind == Cut::Kind::gate ? dimension.exceptional : dimension.present;
   }
   return double(count(open)) / kSampledEvents;
 }

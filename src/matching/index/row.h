@@ -20,6 +20,7 @@ struct Test {
 
   unsigned mask() const { return a | b << 8; }
   bool passes(std::uint8_t byte) const { return is_mask ? mask() >> (byte >> 4) & 1 : std::uint8_t(byte - a) <= b; }
+  bool operator==(const Test&) const = default;
 
   bool is_mask = false;
   std::uint8_t a = 0, b = UINT8_MAX;

@@ -4,7 +4,6 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <cmath>
 
-#include "matching/filter/loosening.h"
 #include "matching/index/infixes.h"
 
 namespace weir::match {
@@ -118,11 +117,7 @@ void Sample::add_filter(const Filter& filter, const FilterReader& reader) {
       attributes_.retain(catalog_.attributes()[condition.feature.attribute]);
     }
     Trial& trial = trials_.emplace_back(Trial{condition, d, filters_.size() - 1});
-    if (trial.is_negated) trial.keys = negated_keys_.emplace_back(trial.keys);
-    trial.is_exception = is_exception(catalog_.attributes()[trial.feature.attribute].name, trial.interval);
-    // Filters that were not sampled may have lower limits.
-    if (std::optional<Interval>& gate = dimensions_[d].gate; trial.is_exception && !(gate && gate->contains(trial.interval)))
-      gate = Interval{std::min(trial.interval.low, trial.interval.low / 16), trial.interval.high};
+    if (trial.is_negated || trial.feature.is_of_integers()) trial.keys = listed_keys_.emplace_back(trial.keys);
     dimensions_[d].trials.push_back(&trial);
     copies.push_back(&trial);
   }
@@ -147,6 +142,8 @@ Sliced Sample::read_points(const Dimension& dimension, std::span<const std::stri
     const std::optional<Value> value = view.value_in(EventView(events[event]));
     if (!value) {
       if (feature.facet == Facet::presence) points.push_back({0, event});
+    } else if (const auto* integer = std::get_if<std::int64_t>(&*value); feature.is_of_integers()) {
+      points.push_back({integer_key(integer ? Number::of(*integer) : Number::of(std::get<double>(*value))), event});
     } else if (const Bytes* text = std::get_if<Bytes>(&*value); text && feature.facet == Facet::infix) {
       const std::size_t most = points.size() + kMostInfixes;
       points.push_back({0, event});
@@ -260,6 +257,7 @@ Sliced Sample::try_conditions(Dimension& dimension, std::span<const Point> point
     for (unsigned bins = trial->test.is_mask ? trial->test.mask() : 0; bins; bins &= bins - 1)
       pass(16 * std::size_t(std::countr_zero(bins)), 16);
     if (!axis.feature.is_set) trial->passing = dimension.within(trial->interval);
+    if (trial->is_exception) dimension.exceptional |= trial->passing;
     Work work = 200;
     for (std::size_t i = 0; trial->can_be_key() && i < std::min(trial->size(), kMostKeysTried); ++i, work += 60)
       for (auto point = std::ranges::lower_bound(points, trial->key(i), {}, &Point::key);

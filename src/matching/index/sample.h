@@ -20,7 +20,6 @@ class Sample {
   /// A condition, with the events that pass it.
   struct Trial : Condition {
     std::size_t dimension = 0, filter = 0;
-    bool is_exception = false;  ///< See weir::is_exception().
     SampledEvents passing;
     SampledEvents passing_test;  ///< Those that its Test lets through.
   };
@@ -40,10 +39,10 @@ class Sample {
     Axis* axis = nullptr;
     std::vector<Trial*> trials;
     SampledEvents present;
+    SampledEvents exceptional;  ///< Those that pass one of its exceptions.
 
     // For intervals.
     std::vector<Place> places;  ///< By event.
-    std::optional<Interval> gate;  ///< Holds the exceptions of loosened arithmetic, if there are any.
     SampledEvents within(Interval interval) const;
     SampledEvents within(Place first, Place last) const;
 
@@ -93,7 +92,7 @@ class Sample {
   Holder<Axis> axes_;
   std::vector<Filter> filters_;
   std::vector<SampledEvents> made_from_;  ///< By filter, the events that have a value made up from it.
-  std::deque<std::string> negated_keys_;
+  std::deque<std::string> listed_keys_;
   std::deque<Trial> trials_;
   std::vector<Term> terms_;
   std::vector<Dimension> dimensions_;

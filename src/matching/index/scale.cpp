@@ -48,8 +48,25 @@ bool Scale::serves_as_well_as(const Scale& fresh) const {
   if (fitted_to_ < std::min(kEnoughBounds, (fresh.fitted_to_ + 3) / 4)) return false;
   const double tolerance = kSpan * (0.1 + 1.5 / std::sqrt(fresh.fitted_to_));
   for (std::size_t at = 1; at < kPieces && !std::isnan(fresh.from_[at]); ++at)
-    if (std::abs(double((*this)(fresh.from_[at])) - double(fresh.start_[at])) > tolerance) return false;
+    if (fresh.start_[at] >= place_of_quantile(0.04) && fresh.start_[at] <= place_of_quantile(0.96) && std::abs(double((*this)(fresh.from_[at])) - double(fresh.start_[at])) > tolerance) return false;
   return true;
+}
+
+void Scale::place_each(std::span<const std::uint8_t> listed, const std::uint64_t* numbers, Place* places) const {
+  constexpr std::size_t kAtOnce = 8;
+  for (; listed.size() >= kAtOnce && is_fitted(); listed = listed.subspan(kAtOnce)) {
+    std::array<double, kAtOnce> number;
+    std::array<std::size_t, kAtOnce> at{};
+#pragma GCC unroll 8
+    for (std::size_t i = 0; i < kAtOnce; ++i) number[i] = std::bit_cast<double>(numbers[listed[i]]);
+#pragma GCC unroll 8
+    for (std::size_t step = kPieces / 2; step > 0; step /= 2)
+#pragma GCC unroll 8
+      for (std::size_t i = 0; i < kAtOnce; ++i) at[i] += step * (from_[at[i] + step] <= number[i]);
+#pragma GCC unroll 8
+    for (std::size_t i = 0; i < kAtOnce; ++i) places[listed[i]] = place_on(at[i], number[i]);
+  }
+  for (const std::size_t i : listed) places[i] = (*this)(std::bit_cast<double>(numbers[i]));
 }
 
 // Adding zero turns -0 into 0.

@@ -34,15 +34,20 @@ class Scale {
     std::size_t at = 0;
 #pragma GCC unroll 8
     for (std::size_t step = kPieces / 2; step > 0; step /= 2) at += step * (from_[at + step] <= number);
-    // The compiler would make std::clamp() two branches.
-    const __m128d along = _mm_max_sd(_mm_set_sd((number - from_[at]) * slope_[at]), _mm_setzero_pd());
-    return start_[at] + _mm_cvttsd_si64(_mm_min_sd(along, _mm_set_sd(length_[at])));
+    return place_on(at, number);
   }
+  /// The same for the listed elements of an array of doubles' bits. Their searches overlap, which is much quicker.
+  void place_each(std::span<const std::uint8_t> listed, const std::uint64_t* numbers, Place* places) const;
 
  private:
   static constexpr std::size_t kPieces = 32;
 
   static Place logarithmic_place(double number);
+  Place place_on(std::size_t at, double number) const {
+    // The compiler would make std::clamp() two branches.
+    const __m128d along = _mm_max_sd(_mm_set_sd((number - from_[at]) * slope_[at]), _mm_setzero_pd());
+    return start_[at] + _mm_cvttsd_si64(_mm_min_sd(along, _mm_set_sd(length_[at])));
+  }
 
   // The straight pieces. Unused ones begin at NaN.
   std::array<double, kPieces> from_{}, slope_{}, length_{};
