@@ -60,18 +60,19 @@ void FilterReader::take_lists(Bytes remainder) {
     const bool is_list = step.op == Op::member && !is_expression(step.attribute) && lists_ < kMaxLists &&
                          (step.negated || step.type == Facet::number) && Members(step).size() <= kMaxListedKeys;
     has_inexact_terms_ |= step.op != Op::member || !step.negated;
-    const Bytes written(keys, is_list ? Members(step).size() * sizeof(Key) : 0);
+    boost::container::static_vector<Key, kMaxListedKeys> list;
     bool is_exact = is_list;
-    for (std::size_t at = 0; is_exact && at < written.size(); at += sizeof(Key)) {
-      const Key key = exact_key(Members(step)[at / sizeof(Key)], step.negated);
-      store(keys + at, key);
+    for (std::size_t i = 0; is_exact && i < Members(step).size(); ++i) {
+      const Key key = exact_key(Members(step)[i], step.negated);
+      if (list.empty() || list.back() != key) list.push_back(key);
       is_exact = key != kAbsentKey;
     }
     if (!is_exact) {
       shorter_remainder_.append(from.substr(0, from.size() - remainder.size()));
       continue;
     }
-    keys += written.size();
+    const Bytes written(keys, list.size() * sizeof(Key));
+    for (const Key key : list) store(std::exchange(keys, keys + sizeof key), key);
     const AttributeId attribute = attributes_.acquire(step.attribute).id;
     conditions_.push_back({.feature = step.negated ? Feature{attribute, step.type, 0, true} : Feature::of_integers(attribute),
                            .keys = written, .is_negated = step.negated});

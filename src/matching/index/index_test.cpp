@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "base/split_mix.h"
 #include "matching/index/kernels.h"
 #include "tests/support/random_selectors.h"
 
@@ -43,19 +44,23 @@ class DifferentialTest {
       else
         remove(random.below(held_.size()));
       if (step % (1 + peak / 300) == 0) compare(next_event());
+      if (step == 3 * peak) plan_at_peak = indexes_[0].describe_plan();
       if (testing::Test::HasFailure()) return;
     }
-    EXPECT_GT(matched_, 1000u);
+    EXPECT_GT(matched_, fewest_matches);
   }
 
   RandomSelectors random;
   bool leaves_trees_sparse = false;
+  std::size_t fewest_matches = 1000;
+  std::string plan_at_peak;
 
  private:
   struct Held {
     Index::Handle handle;
     std::uint32_t tag;
     Filter filter;
+    std::string text;
   };
 
   void put(std::optional<std::size_t> replaced, const std::string& selector) {
@@ -64,6 +69,7 @@ class DifferentialTest {
     const bool as_term = !terms.empty() && random.below(4) == 0;
     Held& held = replaced ? held_[*replaced] : held_.emplace_back(Held{.tag = next_tag_++});
     held.filter = as_term ? Filter::of(terms[0]) : filter;
+    held.text = as_term ? to_text(terms[0]) : selector;
     for (Index& index : indexes_) {
       if (replaced && as_term)
         index.replace(held.handle, terms[0]);
@@ -100,7 +106,10 @@ class DifferentialTest {
     }
     std::ranges::sort(found);
     std::ranges::sort(expected);
-    ASSERT_EQ(found, expected);
+    if (found == expected) return;
+    for (const Held& held : held_)
+      EXPECT_EQ(std::ranges::count(found, held.tag), std::ranges::count(expected, held.tag)) << held.text;
+    FAIL() << "on " << testing::PrintToString(event.bytes());
   }
 
   std::vector<Index> indexes_;
@@ -110,7 +119,7 @@ class DifferentialTest {
 };
 
 TEST(Index, AgreesWithALinearScanOnEveryShapeOfFilter) {
-  DifferentialTest test(1);
+  DifferentialTest test(getenv("SEED") ? atoi(getenv("SEED")) : 1);  // DBG1
   auto& random = test.random;
   test.run(
       1500, [&] { return random.selector(random.below(4)).text; }, [&] { return random.event(); });
@@ -155,7 +164,7 @@ TEST(Index, AgreesWithALinearScanWhenKeysAreMany) {
 TEST(Index, AgreesWithALinearScanWhenOneKeyHasFiltersOfManyForms) {
   DifferentialTest test(5);
   const auto any = [&](std::size_t limit) { return static_cast<std::int64_t>(test.random.below(limit)); };
-  constexpr int kAttributes = 150;  // More than a screen has room for.
+  constexpr int kAttributes = 150;  // More than a table has columns for.
   const char* tests[] = {"> 5", "< 5", "BETWEEN 3 AND 6", "IS NULL", "IN (1, 2, 7)", "<> 4"};
   test.run(
       1500,
@@ -176,7 +185,7 @@ TEST(Index, AgreesWithALinearScanWhenOneKeyHasFiltersOfManyForms) {
 TEST(Index, AgreesWithALinearScanOnFiltersWithManySets) {
   DifferentialTest test(6);
   const auto any = [&](std::size_t limit) { return static_cast<std::int64_t>(test.random.below(limit)); };
-  const std::size_t values[] = {2, 3, 5, 8, 30, 40, 100};  // Too many for ballots, and some too varied.
+  const std::size_t values[] = {2, 3, 5, 8, 30, 40, 100};  // Some have more values than a mask has bins.
   test.run(
       2500,
       [&] {
@@ -539,6 +548,103 @@ TEST(IndexPlan, TakesInAFormThatItHasNeverSeen) {
   const double before = load.settle(event);
   load.add(3000, [&] { return fmt::format("side = {} AND user = {}", load.any(2), load.any(5000)); });
   EXPECT_LT(load.settle(event), before + 3);
+}
+
+/// Filters of a few random forms, as programs write them, so that plans have tables of every kind.
+class Families {
+ public:
+  explicit Families(std::uint64_t seed) : random_(seed) {
+    for (std::int64_t& count : values_) count = std::int64_t{2} << random_.below(12);
+    for (std::uint64_t& form : forms_) form = random_.below(1 << 30);
+  }
+
+  std::string selector() {
+    SplitMix form(forms_[random_.below(forms_.size())]);
+    std::string text = test(form);
+    for (auto left = form.next() % 5; left > 0; --left) {
+      const std::string first = test(form);
+      text += " AND " + (form.next() % 5 ? first : fmt::format("({} OR {})", first, test(form)));
+    }
+    return text;
+  }
+
+  Event event() {
+    Event event;
+    for (std::size_t i = 0; i < values_.size(); ++i) {
+      if (random_.below(16)) event.set(fmt::format("x{}", i), random_.below(2) ? Value(value(i)) : Value(value(i) + 0.5));
+      if (random_.below(16)) event.set(fmt::format("s{}", i), text(i));
+      if (random_.below(16)) event.set(fmt::format("id{}", i), kFirstId + value(i));
+    }
+    return event;
+  }
+
+ private:
+  static constexpr std::int64_t kFirstId = std::int64_t{1} << 60;
+
+  std::int64_t value(std::size_t i) { return random_.below(values_[i]); }
+  std::string text(std::size_t i) { return fmt::format("{}<{}>", i % 2 ? "a longer one " : "", value(i)); }
+
+  std::string test(SplitMix& form) {
+    const std::size_t i = form.next() % values_.size(), other = (i + 1) % values_.size();
+    const std::int64_t low = value(i), high = low + random_.below(2 + (values_[i] >> form.next() % 8));
+    const char* const kTests[] = {"x{0} BETWEEN {2} AND {3}", "x{0} >= {2} AND x{0} < {3}", "x{0} > {2} AND x{0} <= {3}.5",
+                                  "x{0} NOT BETWEEN {2} AND {3}", "x{0} > {2}", "x{0} <= {2}", "x{0} IN ({2}, {3})",
+                                  "x{0} <> {2}", "s{0} = '{4}'", "s{0} IN ('{4}', '{5}')", "s{0} NOT IN ('{4}', '{5}')",
+                                  "s{0} LIKE '%<{2}%'", "s{0} LIKE '%{2}>'", "s{0} IS NOT NULL", "id{0} = {6}",
+                                  "x{0} BETWEEN x{1} + {2} AND x{1} + {3}.5", "x{0} - x{1} BETWEEN {2} AND {3}",
+                                  "x{0} > x{1} * 1.{2}"};
+    const std::string first = text(i);
+    return fmt::format(fmt::runtime(kTests[form.next() % std::size(kTests)]), i, other, low, high, first, text(i), kFirstId + low);
+  }
+
+  RandomSelectors random_;
+  std::array<std::int64_t, 4> values_;
+  std::array<std::uint64_t, 5> forms_;
+};
+
+TEST(IndexPlan, AgreesWithALinearScanUnderPlansOfEveryKind) {
+  std::string plans;
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    Families families(seed + (getenv("SEED") ? 8 * atoi(getenv("SEED")) : 0));  // DBG2
+    DifferentialTest test(seed);
+    test.fewest_matches = 0;
+    test.run(1200, [&] { return families.selector(); }, [&] { return families.event(); });
+    plans += test.plan_at_peak;
+  }
+  EXPECT_THAT(plans, testing::AllOf(testing::ContainsRegex("x./[0-9]"), testing::ContainsRegex("x.>"),
+                                    testing::HasSubstr("!"), testing::HasSubstr("infix"), testing::HasSubstr(" id")));
+}
+
+TEST(IndexPlan, CutsBySeveralBandsThatAreWeakAlone) {
+  Load load;
+  load.add(20'000, [&] {
+    std::string selector = "TRUE";
+    for (int x = 0; x < 5; ++x) selector += fmt::format(" AND x{0} BETWEEN {1} AND {1} + 100", x, load.any(900));
+    return selector;
+  });
+  const auto event = [&] {
+    Event event;
+    for (int x = 0; x < 5; ++x) event.set(fmt::format("x{}", x), load.any(1000));
+    return event;
+  };
+  EXPECT_LT(load.settle(event), 40);
+}
+
+TEST(IndexPlan, FindsPairsOfThresholdsThatAreWeakAlone) {
+  Load load;
+  load.add(10'000, [&] { return fmt::format("bid <= {0} AND ask >= {0}", load.any(100'000)); });
+  const auto event = [&] {
+    const std::int64_t bid = load.any(100'000);
+    return Event().set("bid", bid).set("ask", bid + 5);
+  };
+  EXPECT_LT(load.settle(event), 8);
+}
+
+TEST(IndexPlan, TellsApartIdentifiersThatDoublesCannot) {
+  constexpr std::int64_t kFirst = std::int64_t{1} << 62;
+  Load load;
+  load.add(2000, [&] { return fmt::format("id = {}", kFirst + load.any(2000)); });
+  EXPECT_LT(load.settle([&] { return Event().set("id", kFirst + load.any(2000)); }), 3);
 }
 
 TEST(Index, SurvivesDamagedEvents) {

@@ -121,7 +121,7 @@ bool Placer::note_what_rows_decide() {
   for (Condition& condition : reader_.conditions()) {
     const Cut* cut = cut_taking(table, condition);
     boxed += cut && cut->sides() > 0;
-    if (cut && cut->is_hashed() && table.has_only_sets && (!largest_key || condition.size() > largest_key->size()))
+    if (cut && cut->is_hashed() && table.has_only_sets && cut->find_in(reader_.term(0)) == &condition && (!largest_key || condition.size() > largest_key->size()))
       largest_key = &condition;
     for (std::size_t i = 0; i < Row::kTests && condition.is_test_exact; ++i)
       condition.is_implied |= table.columns[row.column(i)].axis == condition.axis && row.test(i) == condition.test;
