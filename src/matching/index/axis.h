@@ -29,11 +29,7 @@ class Axis : public Registered, public Encoding {
   static std::uint8_t byte_of_place(Place place) {
     return std::min<std::int64_t>(std::max<std::int64_t>(std::int64_t(place - Scale::kSpanStart) >> (Scale::kSpanBits - 8), 1), UINT8_MAX);
   }
-  Word word_of(Place place) const {
-    constexpr std::int64_t kMost = kUnusedWord / 2 - 1;
-    const std::int64_t word = scale.is_fitted() ? std::int64_t(place - Scale::kSpanStart) >> 9 : std::int64_t(place >> 33) - kMost;
-    return Word(std::min(std::max(word, -kMost), kMost));
-  }
+  Word word_of(double number) const { return match::word_of(number - scale.origin()); }
   std::uint8_t byte_of_key(Key key) const {
     const std::uint64_t hash = key * multiplier_;
     const unsigned bin = guesses_[hash >> 56], is_own = -unsigned{keys_[bin] == key};

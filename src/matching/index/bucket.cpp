@@ -27,9 +27,9 @@ std::size_t Page::add(Pool& pool, const Row& row) {
   return position;
 }
 
-Row Page::remove(Pool& pool, Link link, std::size_t position) {
+Row Page::remove(Pool& pool, const Row& like, std::size_t position) {
   Row* const all = rows(pool);
-  const auto is_wanted = [&](const Row& row) { return row.link == link && !row.is_hole(); };
+  const auto is_wanted = [&](const Row& row) { return row.has_link_of(like); };
   if (position >= size || !is_wanted(all[position])) position = std::find_if(all, all + size, is_wanted) - all;
   WEIR_CHECK(position < size);
   const Row removed = std::exchange(all[position], Row::hole(first_hole));
@@ -81,12 +81,12 @@ void Pages::begin_list(Bucket& bucket) {
   unused_lists_.pop_back();
 }
 
-Row Pages::remove(Bucket& bucket, Link link, std::uint32_t position) {
-  if (!bucket.has_several_pages()) return bucket.page.remove(pool_, link, position);
+Row Pages::remove(Bucket& bucket, const Row& like, std::uint32_t position) {
+  if (!bucket.has_several_pages()) return bucket.page.remove(pool_, like, position);
   PageList& list = lists_[bucket.page.line];
   Page& page = list.pages[position / Page::kMaxRows];
   if (page.is_full()) list.with_room.push_back(position / Page::kMaxRows);
-  const Row removed = page.remove(pool_, link, position % Page::kMaxRows);
+  const Row removed = page.remove(pool_, like, position % Page::kMaxRows);
   if (--list.rows == 0) {
     list = {};
     unused_lists_.push_back(std::exchange(bucket.page, {}).line);

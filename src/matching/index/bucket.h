@@ -20,8 +20,8 @@ struct Page {
   /// Where add() will put a row.
   std::size_t next_position() const { return holes > 0 ? first_hole : size; }
   std::size_t add(Pool& pool, const Row& row);
-  /// Removes and returns a row that has the link. It is at `position` unless it has moved.
-  Row remove(Pool& pool, Link link, std::size_t position);
+  /// Removes and returns a row that has the same link. It is at `position` unless it has moved.
+  Row remove(Pool& pool, const Row& like, std::size_t position);
 
  private:
   void reallocate(Pool& pool, std::size_t room);
@@ -49,7 +49,7 @@ class Pages {
 
   /// Returns the row's position.
   std::uint32_t add(Bucket& bucket, const Row& row);
-  Row remove(Bucket& bucket, Link link, std::uint32_t position);
+  Row remove(Bucket& bucket, const Row& like, std::uint32_t position);
   /// Prefetches the row at that position, and the place for the next one.
   void prefetch(const Bucket& bucket, std::uint32_t position) const;
 

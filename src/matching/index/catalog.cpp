@@ -71,7 +71,7 @@ Table& Catalog::acquire(Cuts cuts, Conditions term) {
   for (const bool is_set : {false, true})
     for (const Condition* each : term)
       if (each->feature.is_set == is_set && each->feature.facet != Facet::infix)
-        ++table.screens.emplace_back(Screen{each->axis, each->interval, 0}).axis->uses;
+        ++table.screens.emplace_back(Screen{each->axis, each->interval, is_set ? Test::of_mask(0) : each->test}).axis->uses;
   if (cuts.empty())
     uncut_ = &table;
   else
@@ -89,24 +89,19 @@ void Catalog::forget(Table& table) {
   for (const Screen& screen : gone->screens) release(*screen.axis);
 }
 
-// A screen that passes most events is not worth testing.
 void Catalog::widen_screens(Table& table, Conditions term) {
-  constexpr float kMostShare = 0.7F;
   const auto still_serves = [&](Screen& screen) {
     const auto found = std::ranges::find(term, screen.axis, &Condition::axis);
     if (found == term.end()) return false;
     const Condition& added = **found;
-    const Axis& axis = *screen.axis;
-    if (axis.feature.is_set) {
-      const std::uint16_t bins = screen.bins | (added.test.is_mask ? added.test.mask() : 1 << (added.test.a >> 4));
-      return bins == std::exchange(screen.bins, bins) || axis.share_passing(Test::of_mask(bins)) < kMostShare;
+    const Test before = screen.test, test = added.test;
+    if (added.feature.is_set) {
+      screen.test = Test::of_mask(before.mask() | (test.is_mask ? test.mask() : 1 << (test.a >> 4)));
+      return screen.test.mask() < UINT16_MAX - 1;
     }
-    if (screen.interval.contains(added.interval)) return true;
     screen.interval = {std::min(screen.interval.low, added.interval.low), std::max(screen.interval.high, added.interval.high)};
-    const auto byte_of = [&](double number) { return Axis::byte_of_place(axis.scale(number)); };
-    // Bytes are too rough to judge a threshold by.
-    return !axis.scale.is_fitted() || (screen.interval != Interval() && std::isinf(screen.interval.high - screen.interval.low)) ||
-           axis.share_passing(Test::of_range(byte_of(screen.interval.low), byte_of(screen.interval.high))) < kMostShare;
+    screen.test = Test::of_range(std::min(before.a, test.a), std::max(before.a + before.b, test.a + test.b));
+    return screen.interval != Interval();
   };
   for (auto screen = table.screens.begin(); screen != table.screens.end();) {
     if (still_serves(*screen)) {

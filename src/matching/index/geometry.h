@@ -21,23 +21,19 @@ struct Selectivity {
   Box loosest;
   std::array<float, kMaxSides> steepness;
 
-  /// Works on one box or on a vector of them. to_float(words, result) converts.
-  template <class Words, class Floats>
-  [[gnu::always_inline]] void estimate(const std::array<Words, kMaxSides>& box, Floats& chance, auto to_float) const {
-    Floats width = Floats{} + 1, distance = width, part;
-    for (std::size_t s = 0; s < first_threshold; s += 2) {
-      to_float(1 - box[s] - box[s + 1], part);
-      width *= part;
-    }
-    for (std::size_t s = first_threshold; s < sides; ++s) {
-      to_float(box[s] - loosest[s], part);
-      distance *= 1 + part * steepness[s];
-    }
+  /// Works on one box or on a vector of them.
+  template <class Words>
+  [[gnu::always_inline]] void estimate(const std::array<Words, kMaxSides>& box, Words& chance) const {
+    // This keeps a band of one value from hiding the other sides.
+    constexpr Word kLeastWidth = 1e-9F;
+    Words width = Words{} + 1, distance = width;
+    for (std::size_t s = 0; s < first_threshold; s += 2) width *= -box[s + 1] - box[s] + kLeastWidth;
+    for (std::size_t s = first_threshold; s < sides; ++s) distance *= 1 + (box[s] - loosest[s]) * steepness[s];
     chance = width / (distance * distance);
   }
   float of(const Box& box) const {
     float chance;
-    estimate(box, chance, [](Word word, float& result) { result = float(word); });
+    estimate(box, chance);
     return chance;
   }
 };

@@ -11,7 +11,7 @@
 namespace weir::match {
 namespace {
 
-void scan_plainly(std::span<const Visit> visits, const Signature* signatures, Candidates& candidates) {
+void scan_plainly(std::span<const Visit> visits, const Signature* signatures, Candidates& candidates, Candidates& matches) {
   for (const Visit& visit : visits)
     for (unsigned rest = visit.wanted; rest; rest &= rest - 1) {
       const Row& row = visit.rows[std::countr_zero(rest)];
@@ -19,8 +19,9 @@ void scan_plainly(std::span<const Visit> visits, const Signature* signatures, Ca
       for (std::size_t i = 0; i < Row::kTests; ++i)
         passes &= row.test(i).passes(signatures[visit.signature][row.column(i)]);
       if (!passes) continue;
-      candidates.links.push(row.link);
-      candidates.events.push(visit.event);
+      Candidates& list = row.has_tag() ? matches : candidates;
+      list.links.push(row.link);
+      list.events.push(visit.event);
     }
 }
 
@@ -47,9 +48,12 @@ const Row* second_half(const Visit& visit) { return visit.rows + ((visit.wanted 
   return _mm256_broadcastsi128_si256(_mm_load_si128(static_cast<const __m128i*>(bytes)));
 }
 
-/// Returns a bit for each row that passes, and all the rows' links.
-[[gnu::target("avx2"), gnu::always_inline]] inline unsigned test_rows(const Visit& visit, const Signature& signature,
-                                                                      __m256i& links) {
+struct TestedRows {
+  __m256i links;
+  unsigned passed, with_tags;  ///< A bit for each row.
+};
+
+[[gnu::target("avx2"), gnu::always_inline]] inline TestedRows test_rows(const Visit& visit, const Signature& signature) {
   __m256i rows[4];
 #pragma GCC unroll 4
   for (std::size_t i = 0; i < 4; ++i)
@@ -60,7 +64,6 @@ const Row* second_half(const Visit& visit) { return visit.rows + ((visit.wanted 
   const __m256i back[] = {_mm256_unpackhi_epi32(rows[0], rows[1]), _mm256_unpackhi_epi32(rows[2], rows[3])};
   const __m256i columns = _mm256_unpacklo_epi64(front[0], front[1]), a = _mm256_unpackhi_epi64(front[0], front[1]);
   const __m256i b = _mm256_unpacklo_epi64(back[0], back[1]), zero = _mm256_setzero_si256();
-  links = _mm256_unpackhi_epi64(back[0], back[1]);
 
   // A shuffle looks up 16 bytes, and a blend chooses by the top bit of each byte.
   const __m256i bytes =
@@ -73,11 +76,20 @@ const Row* second_half(const Visit& visit) { return visit.rows + ((visit.wanted 
                           (_mm256_shuffle_epi8(_mm256_setr_epi64x(0, kEachBit, 0, kEachBit), bins) & b);
   const __m256i fails = _mm256_blendv_epi8(beyond_range, _mm256_cmpeq_epi8(in_mask, zero), _mm256_slli_epi32(columns, 1));
   const __m256i passes = _mm256_andnot_si256(columns, _mm256_cmpeq_epi32(fails, zero));  // The sign marks a hole.
-  return _mm256_movemask_ps(_mm256_castsi256_ps(passes)) & visit.wanted;
+  return {_mm256_unpackhi_epi64(back[0], back[1]), _mm256_movemask_ps(__m256(passes)) & unsigned{visit.wanted},
+          unsigned(_mm256_movemask_ps(__m256(_mm256_slli_epi32(columns, 2))))};
+}
+
+[[gnu::target("avx2,popcnt"), gnu::always_inline]] inline void append(__m256i all, unsigned rows, int event, Link*& links, std::uint8_t*& events) {
+  const __m256i lanes = _mm256_cvtepu8_epi32(_mm_loadu_si64(&kPackedLanes[rows]));
+  _mm256_storeu_si256(reinterpret_cast<__m256i*>(links), _mm256_permutevar8x32_epi32(all, lanes));
+  std::memset(events, event, Visit::kMaxRows);
+  links += __builtin_popcount(rows);
+  events += __builtin_popcount(rows);
 }
 
 [[gnu::target("avx2,popcnt")]] void scan_with_avx2(std::span<const Visit> visits, const Signature* signatures,
-                                                   Candidates& candidates) {
+                                                   Candidates& candidates, Candidates& matches) {
   constexpr std::size_t kAhead = 32, kAtOnce = 512;
   const auto prefetch_rows = [](const Visit& visit) {
     prefetch_line_far(first_half(visit));
@@ -91,26 +103,27 @@ const Row* second_half(const Visit& visit) { return visit.rows + ((visit.wanted 
     for (; at < end; ++at) {
       prefetch_rows(visits[std::min(at + kAhead, visits.size() - 1)]);
       const Visit visit = visits[at];
-      __m256i all;
-      const unsigned passed = test_rows(visit, signatures[visit.signature], all);
-      const __m256i lanes = _mm256_cvtepu8_epi32(_mm_loadu_si64(&kPackedLanes[passed]));
-      _mm256_storeu_si256(reinterpret_cast<__m256i*>(links), _mm256_permutevar8x32_epi32(all, lanes));
-      std::memset(events, visit.event, Visit::kMaxRows);
-      links += __builtin_popcount(passed);
-      events += __builtin_popcount(passed);
+      const auto [all, passed, with_tags] = test_rows(visit, signatures[visit.signature]);
+      append(all, passed & ~with_tags, visit.event, links, events);
+      if (!(passed & with_tags)) continue;
+      std::uint32_t* tags = matches.links.room(Visit::kMaxRows);
+      std::uint8_t* matched = matches.events.room(Visit::kMaxRows);
+      append(all, passed & with_tags, visit.event, tags, matched);
+      matches.links.commit_to(tags);
+      matches.events.commit_to(matched);
     }
     candidates.links.commit_to(links);
     candidates.events.commit_to(events);
   }
 }
 
-using FourFloats [[gnu::vector_size(16)]] = float;
+using FourIntegers [[gnu::vector_size(16)]] = std::int32_t;
+using EightIntegers [[gnu::vector_size(32)]] = std::int32_t;
 using EightWords [[gnu::vector_size(32)]] = Word;
-using EightFloats [[gnu::vector_size(32)]] = float;
-unsigned signs_of_four(const FourWords& words) { return _mm_movemask_ps(__m128(words)); }
-[[gnu::target("avx2")]] unsigned signs_of_eight(const EightWords& words) { return _mm256_movemask_ps(__m256(words)); }
-using PlainTrees = TreeKernels<4, FourWords, FourFloats, signs_of_four>;
-using WideTrees = TreeKernels<8, EightWords, EightFloats, signs_of_eight>;
+unsigned signs_of_four(const FourIntegers& lanes) { return _mm_movemask_ps(__m128(lanes)); }
+[[gnu::target("avx2")]] unsigned signs_of_eight(const EightIntegers& lanes) { return _mm256_movemask_ps(__m256(lanes)); }
+using PlainTrees = TreeKernels<4, FourWords, FourIntegers, signs_of_four>;
+using WideTrees = TreeKernels<8, EightWords, EightIntegers, signs_of_eight>;
 
 /// The function, compiled for AVX2.
 template <auto& kFunction, class Result, class... Arguments>

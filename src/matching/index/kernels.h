@@ -52,8 +52,8 @@ struct Search {
 struct Kernels {
   const char* name;
 
-  /// Appends the rows that pass all their tests, in order.
-  void (*scan)(std::span<const Visit> visits, const Signature* signatures, Candidates& candidates);
+  /// Appends the rows that pass all their tests, in order, each to one of the lists.
+  void (*scan)(std::span<const Visit> visits, const Signature* signatures, Candidates& candidates, Candidates& matches);
   /// Reads the queued nodes and every matching node below them, and appends to the matches and the visits.
   void (*search)(const Pool& pool, Search& search);
 

@@ -82,7 +82,7 @@ bool Lookup::walk(std::span<const Bytes> events) {
   search_.most_visits = meter_.visits_left();
   kernels_.search(pool_, search_);
   if (search_.has_too_many_visits()) return false;
-  kernels_.scan({search_.visits.begin(), search_.visits.end()}, signatures_.begin(), candidates_);
+  kernels_.scan({search_.visits.begin(), search_.visits.end()}, signatures_.begin(), candidates_, search_.matches);
   meter_.add_visits(search_);
   return !may_give_up || candidates_.links.size() + search_.matches.links.size() <= kMaxObservedCandidates;
 }
@@ -93,7 +93,7 @@ void Lookup::enter(const Table& table) {
   open.count = count_;
   open.events = kAllEvents;
   for (const Screen& screen : table.screens)
-    if (open.count > 0) apply(screen, open);
+    if (open.count > 0 && screen.is_worth_testing()) apply(screen, open);
   std::fill_n(open.hashes.begin(), open.count, 0);
   const bool has_infix = !table.cuts.empty() && table.cuts.back().feature.facet == Facet::infix;
   for (std::size_t i = 0; i + has_infix < table.cuts.size() && open.count > 0; ++i)
@@ -114,7 +114,7 @@ void Lookup::apply(const Screen& screen, Open& open) {
   std::size_t kept = 0;
   if (screen.axis->feature.is_set) {
     const std::uint8_t* bytes = reader_.bytes(*screen.axis, open.list());
-    for (const unsigned bins = screen.bins; const std::uint8_t event : open.list()) {
+    for (const unsigned bins = screen.test.mask(); const std::uint8_t event : open.list()) {
       open.events[kept] = event;
       kept += bins >> (bytes[event] >> 4) & 1;
     }
@@ -224,16 +224,17 @@ void Lookup::list_probes(const Table& table, KeyLookups lookups) {
   for (std::size_t c = 0, side = 0; side < table.geometry.sides; side += table.cuts[c++].sides()) {
     if (table.cuts[c].sides() == 0) continue;
     const Axis& axis = *table.axes[c];
-    const Place* places = reader_.places(axis, lookups.events);
     const Key* keys = reader_.keys(axis, lookups.events);
     // The word goes to this side and to all later ones, and is negated where it meets an upper bound.
     constexpr FourWords kSides{0, 1, 2, 3};
-    const FourWords is_earlier = kSides < Word(side);
-    const FourWords is_upper = kSides >= Word(table.cuts[c].kind == Cut::Kind::low ? kMaxSides : side + table.cuts[c].sides() - 1);
+    constexpr Word kIfAbsent[] = {0, -kUnusedWord};
+    const auto is_earlier = kSides < Word(side);
+    const auto is_upper = kSides >= Word(table.cuts[c].kind == Cut::Kind::low ? kMaxSides : side + table.cuts[c].sides() - 1);
     for (std::size_t i = 0; i < lookups.size(); ++i) {
-      const Word word = axis.word_of(places[lookups.events[i]]), is_absent = -Word{keys[lookups.events[i]] == kAbsentKey};
-      const FourWords words = (((word ^ is_upper) - is_upper) & ~is_absent) | (kAbsentWord & is_absent);
-      probes[i].words = std::bit_cast<Box>((std::bit_cast<FourWords>(probes[i].words) & is_earlier) | (words & ~is_earlier));
+      const Key key = keys[lookups.events[i]];
+      const FourWords word = FourWords{} + axis.word_of(number_of(key));
+      const FourWords words = (is_upper ? -word : word) + kIfAbsent[key == kAbsentKey];
+      probes[i].words = std::bit_cast<Box>(is_earlier ? std::bit_cast<FourWords>(probes[i].words) : words);
     }
   }
   NodeVisit *inner = search_.inner.room(lookups.size()), *leaves = search_.leaves.room(lookups.size());
@@ -242,9 +243,8 @@ void Lookup::list_probes(const Table& table, KeyLookups lookups) {
     Probe& probe = probes[i];
     probe = {probe.words, std::uint32_t(signatures_.size() + i), lookups.events[i], table.geometry.sides,
              std::uint8_t(tree.capacity)};
-    Word margins = 0;
-    for (std::size_t s = 0; s < kMaxSides; ++s) margins |= (probe.words[s] - tree.box[s]) & -Word{s < probe.sides};
-    const bool is_inside = (margins >= 0) & (tree.root != 0);
+    const int failed = _mm_movemask_ps(_mm_cmpgt_ps(std::bit_cast<__m128>(tree.box), std::bit_cast<__m128>(probe.words)));
+    const bool is_inside = ((failed & ((1 << probe.sides) - 1)) == 0) & (tree.root != 0);
     *inner = *leaves = {tree.root, std::uint32_t(search_.probes.size() + i)};
     inner += is_inside & !is_leaf(tree.root);
     leaves += is_inside & is_leaf(tree.root);

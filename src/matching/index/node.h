@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstdint>
+#include <limits>
 
 #include "base/prefetch.h"
 #include "matching/index/pool.h"
@@ -12,15 +14,22 @@ namespace weir::match {
 
 inline constexpr std::size_t kFanout = 16, kMaxSides = 4;
 
-/// A place on a Scale, shortened. An upper bound is negated, and compared with the negated value, so an event passes
-/// any side of a box if its word is at least the box's. Only a tie leaves that in doubt.
-using Word = std::int32_t;
+/// A number, rounded. An upper bound is negated, and compared with the negated value, so an event passes any side of a
+/// box if its word is at least the box's. Only a tie leaves that in doubt.
+using Word = float;
 using Box = std::array<Word, kMaxSides>;
 using FourWords [[gnu::vector_size(16)]] = Word;
-/// An event that has no value has this, which is below all others.
-inline constexpr Word kAbsentWord = -(1 << 29);
 /// No event passes this, so a search need not know how many slots of a node are in use.
-inline constexpr Word kUnusedWord = 1 << 30;
+inline constexpr Word kUnusedWord = std::numeric_limits<Word>::infinity();
+
+/// This never reverses the order of two numbers. It rounds to odd, so that `x > 100` does not tie with 100.
+inline Word word_of(double number) {
+  constexpr std::uint64_t kDropped = (1 << 29) - 1, kSign = 1ull << 63;
+  constexpr auto kLeast = std::bit_cast<std::uint64_t>(0x1p-100), kMost = std::bit_cast<std::uint64_t>(0x1p100);
+  const auto bits = std::bit_cast<std::uint64_t>(number);
+  const std::uint64_t size = (bits | ((bits & kDropped) + kDropped)) & ~kDropped & ~kSign;
+  return Word(std::bit_cast<double>((bits & kSign) | std::min(std::max(size, (size > 0) * kLeast), kMost)));
+}
 
 /// The line at which a node's sides begin, and below that a bit that is set for a leaf. Zero is no node.
 using NodeId = std::uint32_t;

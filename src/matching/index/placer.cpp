@@ -60,7 +60,7 @@ void Placer::prefetch(std::span<const std::uint32_t> handles) {
     Record& record = records_[handle];
     weir::prefetch(record.rows.all().data(), std::min(record.rows.size(), kRowsAtOnce) * sizeof(Location));
     record.filter.prefetch();
-    prefetch_check(pool_, record.check);
+    if (record.check) prefetch_check(pool_, record.check);
   }
   prefetched_.clear();
   for (const std::uint32_t handle : handles) {
@@ -100,11 +100,14 @@ void Placer::place(std::uint32_t handle, Filter filter, std::uint32_t similar) {
   const auto prefetch_bucket = [&](std::size_t i) { placings_[i].table->keys.prefetch(placings_[i].key); };
   for (std::size_t i = 0; i < std::min(kRowsAtOnce, placings_.size()); ++i) prefetch_bucket(i);
   const std::uint32_t target = note_what_rows_decide() ? std::min(record.tag, kUndecided) : kUndecided;
-  record.check = checks_.write({.tag = record.tag, .handle = handle, .may_repeat = may_repeat()}, record.filter, reader_);
+  const bool needs_check = target == kUndecided || placings_[0].table->has_trees();
+  if (needs_check)
+    record.check = checks_.write({.tag = record.tag, .handle = handle, .may_repeat = may_repeat()}, record.filter, reader_);
   record.rows.assign(placings_.size(), pool_);
   for (std::uint32_t i = 0; i < placings_.size(); ++i) {
     if (i + kRowsAtOnce < placings_.size()) prefetch_bucket(i + kRowsAtOnce);
     placings_[i].row.link = record.check;
+    if (!needs_check) placings_[i].row = Row::of_tag(target);
     insert(placings_[i], {handle, i}, target, similar);
   }
   unplanned_tables_.clear();
@@ -168,8 +171,8 @@ void Placer::list_rows(Conditions term) {
     const Condition& taken = *cut.find_in(term);
     if (cut.is_hashed()) multiply(first, cut, taken, tested);
     if (cut.sides() == 0) continue;
-    if (taken.has_low()) placings_[first].box[side++] = taken.axis->word_of(taken.first);
-    if (taken.has_high()) placings_[first].box[side++] = -taken.axis->word_of(taken.last);
+    if (taken.has_low()) placings_[first].box[side++] = taken.axis->word_of(taken.interval.low);
+    if (taken.has_high()) placings_[first].box[side++] = -taken.axis->word_of(taken.interval.high);
   }
   const std::size_t copies = placings_.size() - first;
   for (std::size_t i = 0; i < Row::kTests; ++i) table->columns[row.column(i)].uses += copies - 1;
@@ -261,12 +264,13 @@ void Placer::replace(std::uint32_t handle, Filter filter) {
 void Placer::remove(std::uint32_t handle, SparseLeaf sparse) {
   WEIR_CHECK(records_.is_live(handle));
   const std::span<const Location> rows = records_[handle].rows.all();
-  prefetch_check(pool_, records_[handle].check);
+  const Link check = records_[handle].check;
+  if (check) prefetch_check(pool_, check);
   for (std::uint32_t index = 0; index < rows.size(); ++index) {
     if (index > 0 && index % kRowsAtOnce == 0) prefetch_rows(rows.subspan(index, std::min(kRowsAtOnce, rows.size() - index)));
     erase({handle, index}, sparse);
   }
-  checks_.erase(records_[handle].check);
+  if (check) checks_.erase(check);
   records_.release(handle);
 }
 
@@ -277,7 +281,7 @@ void Placer::erase(Owner owner, SparseLeaf sparse) {
   Table& table = catalog_.tables()[location.table];
   Bucket& bucket = table.keys.find(location.key);
   const Row row = table.has_trees() ? TreeWriter(pool_, records_, kernels_, table.geometry, bucket.tree).erase(location.position, owner, sparse)
-                                    : table.pages.remove(bucket, record.check, location.position);
+                                    : table.pages.remove(bucket, record.check ? Row{.link = record.check} : Row::of_tag(record.tag), location.position);
   if (bucket.empty()) table.keys.erase(bucket);
   for (std::size_t i = 0; i < Row::kTests; ++i) catalog_.release_column(table, row.column(i));
   --table.rows;

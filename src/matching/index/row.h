@@ -30,11 +30,15 @@ struct Test {
 struct Row {
   static constexpr std::size_t kTests = 4;
   /// The parts of an element of `columns`.
-  static constexpr std::uint8_t kColumn = 31, kIsMask = 64, kIsHole = 128;
+  static constexpr std::uint8_t kColumn = 31, kHasTag = 32, kIsMask = 64, kIsHole = 128;
 
   /// What a removed row leaves behind. No event passes it.
   static Row hole(std::uint32_t next_hole) { return {.columns = {0, 0, 0, kIsHole}, .link = next_hole}; }
   bool is_hole() const { return columns.back() & kIsHole; }
+  /// For a filter that its key decides.
+  static Row of_tag(std::uint32_t tag) { return {.columns = {0, 0, 0, kHasTag}, .link = tag}; }
+  bool has_tag() const { return columns.back() & kHasTag; }
+  bool has_link_of(const Row& other) const { return link == other.link && has_tag() == other.has_tag() && !is_hole(); }
 
   std::size_t column(std::size_t index) const { return columns[index] & kColumn; }
   Test test(std::size_t index) const { return {(columns[index] & kIsMask) != 0, a[index], b[index]}; }

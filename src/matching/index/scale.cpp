@@ -26,6 +26,7 @@ Scale::Scale(std::span<const double> bounds) : fitted_to_(bounds.size()) {
   const double least = bound_at(kQuantiles[0]), most = bound_at(std::end(kQuantiles)[-1]);
   const double width = std::max({most - least, std::abs(most) * 1e-12, kLeastWidth});
 
+  if (least < most && 64 * (bound_at(0.9) - bound_at(0.1)) < std::abs(bound_at(0.5))) origin_ = bound_at(0.5);
   from_.fill(NAN);
   from_[0] = least - 2 * kSpansBeyond * width;
   start_[0] = kSpanStart - Place(kSpansBeyond * kSpan);

@@ -25,6 +25,8 @@ class Scale {
   explicit Scale(std::span<const double> bounds);
 
   bool is_fitted() const { return fitted_to_ > 0; }
+  /// Numbers that crowd far from zero, such as times, are measured from here, so that floats can tell them apart.
+  double origin() const { return origin_; }
   /// Whether it is nearly as good as one that has just been fitted.
   bool serves_as_well_as(const Scale& fresh) const;
 
@@ -52,6 +54,7 @@ class Scale {
   // The straight pieces. Unused ones begin at NaN.
   std::array<double, kPieces> from_{}, slope_{}, length_{};
   std::array<Place, kPieces> start_{};
+  double origin_ = 0;
   std::size_t fitted_to_ = 0;  ///< How many bounds.
 };
 

@@ -19,9 +19,9 @@ Order order_by(const Overflow& rows, std::size_t side) {
   std::array<Word, kRows> words;
   for (std::size_t i = 0; i < kRows; ++i) words[i] = rows[i].box[side];
   Order order;
-  for (Word i = 0; i < Word{kRows}; ++i) {
+  for (int i = 0; i < int{kRows}; ++i) {
     unsigned rank = words.back() < words[i];
-    for (Word other = 0; other < Word{kFanout}; ++other)
+    for (int other = 0; other < int{kFanout}; ++other)
       rank += (words[other] < words[i]) | ((words[other] == words[i]) & (other < i));
     order[rank] = i;
   }

@@ -12,35 +12,34 @@
 
 namespace weir::match {
 
-template <std::size_t kLanes, class Words, class Floats, unsigned (&signs_of)(const Words&)>
+template <std::size_t kLanes, class Words, class Integers, unsigned (&signs_of)(const Integers&)>
 struct TreeKernels {
   static constexpr std::size_t kParts = kFanout / kLanes;
 
   /// Lanes beyond the node's capacity hold nothing of use. A small node's slots are read repeatedly, because a loop of
-  /// fixed length is cheaper than a mispredicted branch. Four slots may be read as eight, which what follows them in the
+  /// fixed length is cheaper than a mispredicted branch. FourWords slots may be read as eight, which what follows them in the
   /// node makes room for.
-  static void load_part(const void* field, std::size_t part, std::size_t capacity, Words& words) {
+  static void load_part(const void* field, std::size_t part, std::size_t capacity, auto& words) {
     std::memcpy(&words, static_cast<const Word*>(field) + (part * kLanes & (capacity - 1)), sizeof words);
   }
 
   static unsigned slots_holding(Node& node, const std::uint32_t* field, std::uint32_t wanted) {
     unsigned slots = 0;
     for (std::size_t part = 0; part < kParts; ++part) {
-      Words words;
+      Integers words;
       load_part(field, part, node.capacity, words);
-      slots |= signs_of(words == Word(wanted)) << part * kLanes;
+      slots |= signs_of(words == std::int32_t(wanted)) << part * kLanes;
     }
     return slots & ((1u << node.count) - 1);
   }
 
   static Box hull(Node& node) {
-    using Four [[gnu::vector_size(16), gnu::may_alias]] = Word;
     Box box{};
     for (std::size_t s = 0; s < node.sides; ++s) {
-      const auto* parts = reinterpret_cast<const Four*>(node.side(s));
-      const auto least = [](Four a, Four b) { return a < b ? a : b; };
+      const auto* parts = reinterpret_cast<const FourWords*>(node.side(s));
+      const auto least = [](FourWords a, FourWords b) { return a < b ? a : b; };
       const std::size_t last = node.capacity / 4 - 1;
-      const Four all = least(least(parts[0], parts[1 & last]), least(parts[2 & last], parts[last]));
+      const FourWords all = least(least(parts[0], parts[1 & last]), least(parts[2 & last], parts[last]));
       box[s] = std::min(std::min(+all[0], +all[1]), std::min(+all[2], +all[3]));
     }
     return box;
@@ -50,9 +49,8 @@ struct TreeKernels {
   // for all the rows that were there before. Overstating those keeps siblings from creeping over each other.
   static unsigned best_children(Node& node, const Box& box, const Selectivity& selectivity) {
     constexpr float kRowsBefore = 10'000;
-    const auto to_float = [](const Words& words, Floats& floats) { floats = __builtin_convertvector(words, Floats); };
     // Positive floats sort as their bits do.
-    alignas(Words) std::array<Word, kFanout> costs;
+    alignas(Words) std::array<std::int32_t, kFanout> costs;
     for (std::size_t part = 0; part < kParts; ++part) {
       std::array<Words, kMaxSides> boxes{}, stretched{};
       for (std::size_t s = 0; s < selectivity.sides; ++s) {
@@ -60,14 +58,14 @@ struct TreeKernels {
         const Words added = Words{} + box[s];
         stretched[s] = boxes[s] < added ? boxes[s] : added;
       }
-      Floats before, after;
-      selectivity.estimate(boxes, before, to_float);
-      selectivity.estimate(stretched, after, to_float);
-      const Words cost = (Words(after + (after - before) * kRowsBefore) | (boxes[0] == kUnusedWord)) & INT32_MAX;
+      Words before, after;
+      selectivity.estimate(boxes, before);
+      selectivity.estimate(stretched, after);
+      const Integers cost = (Integers(after + (after - before) * kRowsBefore) | (boxes[0] == kUnusedWord)) & INT32_MAX;
       std::memcpy(&costs[part * kLanes], &cost, sizeof cost);
     }
-    Word least = INT32_MAX;
-    for (const Word cost : costs) least = std::min(least, cost);
+    std::int32_t least = INT32_MAX;
+    for (const std::int32_t cost : costs) least = std::min(least, cost);
     return slots_holding(node, reinterpret_cast<const std::uint32_t*>(costs.data()), least);
   }
 
@@ -81,7 +79,8 @@ struct TreeKernels {
     unsigned failed = 0, in_doubt = 0;
 #pragma GCC unroll 4
     for (std::size_t part = 0; part < kParts; ++part) {
-      Words fails{}, doubts, side;
+      Integers fails{}, doubts;
+      Words side;
       load_part(words + probe.sides * capacity, part, capacity, doubts);
 #pragma GCC unroll 4
       for (std::size_t s = 0; s < kMaxSides; ++s) {

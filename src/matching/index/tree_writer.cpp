@@ -50,7 +50,7 @@ void TreeWriter::insert(const Slot& slot, NodeId beside, Owner similar) {
 // root regardless, to catch one that narrows a little at a time.
 bool TreeWriter::belongs_beside(Node& leaf, const Box& box, Owner similar) {
   constexpr std::uint32_t kIgnoredOneIn = 32;
-  if (SplitMix::scramble(box[0] + similar.handle) % kIgnoredOneIn == 0) return false;
+  if (SplitMix::scramble(std::bit_cast<std::uint32_t>(box[0]) + similar.handle) % kIgnoredOneIn == 0) return false;
   const Selectivity selectivity = selectivity_for(box);
   return 2 * selectivity.of(box) >= selectivity.of(leaf.box(slot_of_owner(kernels_, leaf, similar)));
 }
@@ -60,8 +60,8 @@ Selectivity TreeWriter::selectivity_for(const Box& box) {
   Selectivity selectivity{geometry_.sides, geometry_.first_threshold, tree_.box};
   for (std::size_t s = geometry_.first_threshold; s < geometry_.sides; ++s) {
     float& spread = geometry_.spread[s];
-    if (box[s] > tree_.box[s]) spread += (float(box[s] - tree_.box[s]) - spread) / kMemory;
-    selectivity.steepness[s] = 2 / (spread + 1);
+    if (box[s] > tree_.box[s]) spread += (box[s] - tree_.box[s] - spread) / kMemory;
+    selectivity.steepness[s] = 2 / (spread + 1e-9F);
   }
   return selectivity;
 }

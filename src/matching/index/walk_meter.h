@@ -67,7 +67,7 @@ class WalkMeter {
     while (until_sample_ < 0) {
       until_sample_ += kWorkBetweenSamples / 2 + random_.next() % kWorkBetweenSamples;
       if (const Row* row = some_row(); row && !row->is_hole())
-        observer_->on_walk(check_at(pool_, row->link).tag, kWorkBetweenSamples);
+        observer_->on_walk(row->has_tag() ? row->link : check_at(pool_, row->link).tag, kWorkBetweenSamples);
     }
   }
 

@@ -12,6 +12,12 @@ using testing::IsEmpty;
 using Phase = FilterTable::Phase;
 
 struct DispatcherTest : DeliveryFixture {
+  /// The index must read all of them for an x of 100, and none for zero. The last keeps it from ruling 100 out at once.
+  void add_filters_that_just_miss(int count) {
+    for (int id = 0; id < count; ++id)
+      add_filter(*session, id, "(x > 50 OR x > 51 OR x > 52 OR x > 53) AND x <> " + std::to_string(100 + id / (count - 1)));
+  }
+
   const SessionRef session = add_session("s");
 };
 
@@ -68,7 +74,7 @@ TEST_F(DispatcherTest, FiltersThatJustMissEndTheTurnAndAreChargedToTheirTenant) 
   session->account = &heavy;
   other->account = &light;
   context.settings[setting::matching_per_turn] = 5ms;
-  for (int id = 0; id < 20'000; ++id) add_filter(*session, id, "x > 100");
+  add_filters_that_just_miss(20'000);
   for (int id = 0; id < 1000; ++id) add_filter(*other, id, "x > 200");
   for (int n = 0; n < 128; ++n) publish(100);
   EXPECT_FALSE(deliver_live()) << "even one group of events is too much";
@@ -91,7 +97,7 @@ TEST_F(DispatcherTest, FiltersThatJustMissEndTheTurnAndAreChargedToTheirTenant) 
 TEST_F(DispatcherTest, ATenantPaysForTheTimeThatALongWalkReallyTakes) {
   Account heavy{.tenant = {.quotas = kDefaultQuotas}};
   session->account = &heavy;
-  for (int id = 0; id < 20'000; ++id) add_filter(*session, id, "x > 100");
+  add_filters_that_just_miss(20'000);
   const auto price_of_an_event = [&](std::int64_t x, Duration measured) {
     FakeWorkClock clock(measured);
     context.work_clock = &clock;
@@ -115,7 +121,7 @@ TEST_F(DispatcherTest, ATenantPaysForTheTimeThatALongWalkReallyTakes) {
 TEST_F(DispatcherTest, RetiredFiltersLeaveTheIndexFirstAlsoOnAMachineThatIsSlowerThanEstimated) {
   Account heavy{.tenant = {.quotas = kDefaultQuotas}};
   session->account = &heavy;
-  for (int id = 0; id < 20'000; ++id) add_filter(*session, id, "x > 100");
+  add_filters_that_just_miss(20'000);
   for (Version version = 0; version < 20'000; ++version) dispatcher.filters().retire(version);
   FakeWorkClock slow(20ms);
   context.work_clock = &slow;
