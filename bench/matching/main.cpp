@@ -241,7 +241,6 @@ Totals run_index(const Options& options, const Script& script, Stopwatch& watch)
   if (options.warm_up)
     for (Holder& holder : holders) holder.warm_up(script.events);
 
-  if (getenv("PHASE")) fprintf(stderr, "PHASE %.6f\n", now_ns() / 1e9);  // DBG
   auto change = script.changes.begin();
   for (std::size_t first = 0; first < options.events; first += options.batch) {
     const auto events = std::span(script.events).subspan(first, std::min(options.batch, options.events - first));
@@ -257,7 +256,6 @@ Totals run_index(const Options& options, const Script& script, Stopwatch& watch)
     while (change != script.changes.end() && change->after_event < first + events.size()) ++change;
     if (change != due) holder.apply({due, change});
   }
-  if (getenv("PHASE")) fprintf(stderr, "PHASE %.6f\n", now_ns() / 1e9);  // DBG
   totals.counts = holders.front().scratch.counts();
   if (options.explain) fmt::print(stderr, "{}", holders.front().index.describe_plan());
   totals.bytes = (heap_bytes() - before) / options.copies - options.filters * sizeof(Index::Handle);

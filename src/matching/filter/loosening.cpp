@@ -273,7 +273,9 @@ bool is_shared_expression(Bytes expression) { return is_shared(Node::root_of(exp
 
 bool is_exception(Bytes attribute, Interval interval) {
   if (interval == Interval{.high = kLeastDivisor}) return true;
-  if (int exponent = 0; !is_expression(attribute) || interval.high != Interval::kInfinity || std::frexp(interval.low, &exponent) != 0.5) return false;
+  if (int exponent = 0;
+      !is_expression(attribute) || interval.high != Interval::kInfinity || std::frexp(interval.low, &exponent) != 0.5)
+    return false;
   const Node root = Node::root_of(attribute);
   return (root.opcode() == Opcode::ratio ? root.left() : root).opcode() >= Opcode::magnitude;
 }

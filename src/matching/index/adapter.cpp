@@ -111,7 +111,8 @@ Work Adapter::move_some() {
   boost::container::static_vector<std::uint32_t, kAtOnce> misplaced;
   std::size_t rows = 0;
   for (std::size_t read = 0; read < kAtOnce && rows < kManyRows && unmoved_ > 0; ++read) {
-    if (!records_.is_live(--unmoved_) || records_[unmoved_].rows.size() > kMostRowsMoved || placer_.is_as_planned(unmoved_))
+    if (!records_.is_live(--unmoved_) || records_[unmoved_].rows.size() > kMostRowsMoved ||
+        placer_.is_as_planned(unmoved_))
       continue;
     misplaced.push_back(unmoved_);
     rows += records_[unmoved_].rows.size();

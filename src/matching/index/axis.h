@@ -27,7 +27,8 @@ class Axis : public Registered, public Encoding {
   explicit Axis(const Encoding& encoding);
 
   static std::uint8_t byte_of_place(Place place) {
-    return std::min<std::int64_t>(std::max<std::int64_t>(std::int64_t(place - Scale::kSpanStart) >> (Scale::kSpanBits - 8), 1), UINT8_MAX);
+    return std::min<std::int64_t>(
+        std::max<std::int64_t>(std::int64_t(place - Scale::kSpanStart) >> (Scale::kSpanBits - 8), 1), UINT8_MAX);
   }
   Word word_of(double number) const { return match::word_of(number - scale.origin()); }
   std::uint8_t byte_of_key(Key key) const {

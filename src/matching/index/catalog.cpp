@@ -71,7 +71,8 @@ Table& Catalog::acquire(Cuts cuts, Conditions term) {
   for (const bool is_set : {false, true})
     for (const Condition* each : term)
       if (each->feature.is_set == is_set && each->feature.facet != Facet::infix)
-        ++table.screens.emplace_back(Screen{each->axis, each->interval, is_set ? Test::of_mask(0) : each->test}).axis->uses;
+        ++table.screens.emplace_back(Screen{each->axis, each->interval, is_set ? Test::of_mask(0) : each->test})
+              .axis->uses;
   if (cuts.empty())
     uncut_ = &table;
   else
@@ -99,7 +100,8 @@ void Catalog::widen_screens(Table& table, Conditions term) {
       screen.test = Test::of_mask(before.mask() | (test.is_mask ? test.mask() : 1 << (test.a >> 4)));
       return screen.test.mask() < UINT16_MAX - 1;
     }
-    screen.interval = {std::min(screen.interval.low, added.interval.low), std::max(screen.interval.high, added.interval.high)};
+    screen.interval = {std::min(screen.interval.low, added.interval.low),
+                       std::max(screen.interval.high, added.interval.high)};
     screen.test = Test::of_range(std::min(before.a, test.a), std::max(before.a + before.b, test.a + test.b));
     return screen.interval != Interval();
   };
@@ -115,7 +117,8 @@ void Catalog::widen_screens(Table& table, Conditions term) {
 
 std::size_t Catalog::acquire_column(Table& table, Axis& axis, std::uint8_t level) {
   std::vector<Column>& columns = table.columns;
-  auto found = std::ranges::find_if(columns, [&](const Column& each) { return each.axis == &axis && each.level == level; });
+  auto found =
+      std::ranges::find_if(columns, [&](const Column& each) { return each.axis == &axis && each.level == level; });
   if (found == columns.end()) {
     found = std::ranges::find(columns.begin() + 1, columns.end(), nullptr, &Column::axis);
     if (found == columns.end() && columns.size() == sizeof(Signature)) return 0;

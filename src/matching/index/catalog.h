@@ -43,7 +43,7 @@ struct Table : Registered {
   Pages pages;
   Geometry geometry;
   std::size_t rows = 0;
-  Cuts cuts;  ///< In the order of their kinds, but with an infix last.
+  Cuts cuts;                   ///< In the order of their kinds, but with an infix last.
   bool has_only_sets = false;  ///< In its keys. Then the key and all but one of its values determine that one.
   std::vector<Screen> screens;
   std::vector<Interval> gates;  ///< Those that it has had a bucket for. The index gives the key.

@@ -120,7 +120,8 @@ CheckWriter::Results CheckWriter::write_condition(const Condition& condition, bo
   using enum Instruction::Op;
   const Feature feature = condition.feature;
   const std::size_t count = condition.size();
-  if (Attribute& attribute = catalog_.attributes()[feature.attribute]; !std::ranges::count(attributes_.all(), &attribute))
+  if (Attribute& attribute = catalog_.attributes()[feature.attribute];
+      !std::ranges::count(attributes_.all(), &attribute))
     attributes_.retain(attribute);
 
   Instruction::Op op = constraint;
@@ -130,12 +131,14 @@ CheckWriter::Results CheckWriter::write_condition(const Condition& condition, bo
     op = integers;
   else if (feature.facet == Facet::number && !feature.is_set)
     op = condition.is_band() ? between : condition.has_high() ? at_most : at_least;
-  else if (feature.facet == Facet::text ? text_of(condition.key(count - 1)).has_value() : feature.facet <= Facet::boolean)
+  else if (feature.facet == Facet::text ? text_of(condition.key(count - 1)).has_value()
+                                        : feature.facet <= Facet::boolean)
     op = among;
   if (op == present && count == 2) return 0;
 
   const bool is_negated = op == present ? condition.key(0) == 0 : condition.is_negated;
-  const Results result = begin(op, is_required, is_negated, count, EventReader::source(feature.attribute, feature.facet));
+  const Results result =
+      begin(op, is_required, is_negated, count, EventReader::source(feature.attribute, feature.facet));
   if (!fits_ || op == present) return result;
   if (op == constraint) code_.append_fixed(std::array{std::uint8_t(feature.facet), feature.length});
   code_.append(condition.keys);
@@ -243,7 +246,8 @@ bool CheckWriter::write_operations(const char*& node, std::size_t depth, std::si
 CheckWriter::Results CheckWriter::begin(Instruction::Op op, bool is_required, bool is_negated, std::size_t count,
                                         EventReader::Source source) {
   code_.append_fixed(Instruction{op, is_required, is_negated, static_cast<std::uint32_t>(count), source});
-  fits_ &= count <= Instruction::kMaxCount && source <= Instruction::kMaxSource && (is_required || results_ < kMaxResults);
+  fits_ &=
+      count <= Instruction::kMaxCount && source <= Instruction::kMaxSource && (is_required || results_ < kMaxResults);
   return is_required || !fits_ ? 0 : 1u << results_++;
 }
 

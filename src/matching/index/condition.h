@@ -38,7 +38,8 @@ struct Feature {
 /// A number's key on Feature::of_integers(). One unlikely integer has none, and nor has a fraction.
 inline Key integer_key(Number number) {
   const double real = number.real();
-  if (!number.is_integer && !(real >= -0x1p63 && real < 0x1p63 && double(std::int64_t(real)) == real)) return kAbsentKey;
+  if (!number.is_integer && !(real >= -0x1p63 && real < 0x1p63 && double(std::int64_t(real)) == real))
+    return kAbsentKey;
   return (number.is_integer ? number.bits : Key(std::int64_t(real))) ^ 0x7e57'ab1e'5eed'c0de;
 }
 
@@ -47,9 +48,9 @@ struct Condition {
   Feature feature;
   Bytes keys;
   Interval interval;
-  bool is_negated = false;  ///< The event must have a value, and it must be none of the keys.
+  bool is_negated = false;    ///< The event must have a value, and it must be none of the keys.
   bool is_exception = false;  ///< See weir::is_exception().
-  bool is_implied = false;  ///< The filter's remainder or its rows' keys decide it, so a check need not.
+  bool is_implied = false;    ///< The filter's remainder or its rows' keys decide it, so a check need not.
 
   // These are set by Axis::locate().
   Test test;

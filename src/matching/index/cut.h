@@ -65,10 +65,13 @@ struct Copies {
   static constexpr double kMost = 64;
 
   double rows = 1, largest_set = 1;
+  double exposure = 1;  ///< How often events meet them, compared with other terms in the same table.
 
   Copies with(const Cut& cut, const Condition& taken) const {
+    constexpr double kLeastShare = 0.002;
     const auto factor = double(std::int64_t(cut.copies_of(taken)));
-    return {rows * factor, cut.kind == Cut::Kind::set ? std::max(largest_set, factor) : largest_set};
+    return {rows * factor, cut.kind == Cut::Kind::set ? std::max(largest_set, factor) : largest_set,
+            exposure * (cut.kind == Cut::Kind::grid ? factor : taken.share + kLeastShare)};
   }
   bool are_too_many() const { return rows > std::max(kMost, largest_set); }
   /// Rises steeply before there are too many, because rows take memory as well as time.

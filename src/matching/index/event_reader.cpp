@@ -204,7 +204,8 @@ const Key* EventReader::keys(const Axis& axis, Events events) {
     derive([&](std::size_t event) {
       const Bytes whole = text(feature.attribute, event);
       if (whole.size() < feature.length) return kAbsentKey;
-      return text_key({whole.data() + (feature.facet == Facet::suffix ? whole.size() - feature.length : 0), feature.length});
+      return text_key(
+          {whole.data() + (feature.facet == Facet::suffix ? whole.size() - feature.length : 0), feature.length});
     });
   }
   return values.own_keys.data();

@@ -108,7 +108,7 @@ class EventReader {
   std::size_t known_count_ = 0;
 
   Values absent_values_;
-  std::vector<Values*> values_;  ///< By Source. Each is `absent_values_` or is lent from `spare_values_`.
+  std::vector<Values*> values_;           ///< By Source. Each is `absent_values_` or is lent from `spare_values_`.
   std::vector<AxisValues*> axis_values_;  ///< By axis. Each is null or is lent from `spare_axis_values_`.
   std::vector<std::unique_ptr<Values>> spare_values_;
   std::vector<std::unique_ptr<AxisValues>> spare_axis_values_;

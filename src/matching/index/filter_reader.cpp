@@ -74,8 +74,10 @@ void FilterReader::take_lists(Bytes remainder) {
     const Bytes written(keys, list.size() * sizeof(Key));
     for (const Key key : list) store(std::exchange(keys, keys + sizeof key), key);
     const AttributeId attribute = attributes_.acquire(step.attribute).id;
-    conditions_.push_back({.feature = step.negated ? Feature{attribute, step.type, 0, true} : Feature::of_integers(attribute),
-                           .keys = written, .is_negated = step.negated});
+    conditions_.push_back(
+        {.feature = step.negated ? Feature{attribute, step.type, 0, true} : Feature::of_integers(attribute),
+         .keys = written,
+         .is_negated = step.negated});
     encoded_.emplace_back();
     ++lists_;
   }
@@ -108,7 +110,8 @@ std::size_t FilterReader::find_or_add(const ConstraintView& constraint, Bytes en
   added.is_implied = has_inexact_terms_ && is_inexact(added, attribute);
   // A term asks for a value of the type that a negation needs anyway.
   for (const Condition& negation : std::span(conditions_).first(lists_))
-    added.is_implied |= keys.empty() && interval == Interval{} && negation.is_negated && negation.feature.attribute == attribute.id &&
+    added.is_implied |= keys.empty() && interval == Interval{} && negation.is_negated &&
+                        negation.feature.attribute == attribute.id &&
                         negation.feature.facet == (facet == Facet::order ? Facet::text : Facet::number);
   encoded_.push_back(encoded);
   return conditions_.size() - 1;

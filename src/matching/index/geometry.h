@@ -11,8 +11,8 @@ struct Geometry {
   std::array<float, kMaxSides> spread{};
 };
 
-/// Estimates the chance, up to a constant, that an event lies in a box. The estimate shapes the trees, and never affects
-/// which filters match.
+/// Estimates the chance, up to a constant, that an event lies in a box. The estimate shapes the trees, and never
+/// affects which filters match.
 ///
 /// A band counts by its width. A threshold has none. Most filters are meant to reject most events, so the estimate
 /// falls quickly as a threshold rises above the loosest in its tree.

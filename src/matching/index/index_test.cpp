@@ -119,7 +119,7 @@ class DifferentialTest {
 };
 
 TEST(Index, AgreesWithALinearScanOnEveryShapeOfFilter) {
-  DifferentialTest test(getenv("SEED") ? atoi(getenv("SEED")) : 1);  // DBG1
+  DifferentialTest test(1);
   auto& random = test.random;
   test.run(
       1500, [&] { return random.selector(random.below(4)).text; }, [&] { return random.event(); });
@@ -571,7 +571,8 @@ class Families {
   Event event() {
     Event event;
     for (std::size_t i = 0; i < values_.size(); ++i) {
-      if (random_.below(16)) event.set(fmt::format("x{}", i), random_.below(2) ? Value(value(i)) : Value(value(i) + 0.5));
+      if (random_.below(16))
+        event.set(fmt::format("x{}", i), random_.below(2) ? Value(value(i)) : Value(value(i) + 0.5));
       if (random_.below(16)) event.set(fmt::format("s{}", i), text(i));
       if (random_.below(16)) event.set(fmt::format("id{}", i), kFirstId + value(i));
     }
@@ -587,14 +588,27 @@ class Families {
   std::string test(SplitMix& form) {
     const std::size_t i = form.next() % values_.size(), other = (i + 1) % values_.size();
     const std::int64_t low = value(i), high = low + random_.below(2 + (values_[i] >> form.next() % 8));
-    const char* const kTests[] = {"x{0} BETWEEN {2} AND {3}", "x{0} >= {2} AND x{0} < {3}", "x{0} > {2} AND x{0} <= {3}.5",
-                                  "x{0} NOT BETWEEN {2} AND {3}", "x{0} > {2}", "x{0} <= {2}", "x{0} IN ({2}, {3})",
-                                  "x{0} <> {2}", "s{0} = '{4}'", "s{0} IN ('{4}', '{5}')", "s{0} NOT IN ('{4}', '{5}')",
-                                  "s{0} LIKE '%<{2}%'", "s{0} LIKE '%{2}>'", "s{0} IS NOT NULL", "id{0} = {6}",
-                                  "x{0} BETWEEN x{1} + {2} AND x{1} + {3}.5", "x{0} - x{1} BETWEEN {2} AND {3}",
+    const char* const kTests[] = {"x{0} BETWEEN {2} AND {3}",
+                                  "x{0} >= {2} AND x{0} < {3}",
+                                  "x{0} > {2} AND x{0} <= {3}.5",
+                                  "x{0} NOT BETWEEN {2} AND {3}",
+                                  "x{0} > {2}",
+                                  "x{0} <= {2}",
+                                  "x{0} IN ({2}, {3})",
+                                  "x{0} <> {2}",
+                                  "s{0} = '{4}'",
+                                  "s{0} IN ('{4}', '{5}')",
+                                  "s{0} NOT IN ('{4}', '{5}')",
+                                  "s{0} LIKE '%<{2}%'",
+                                  "s{0} LIKE '%{2}>'",
+                                  "s{0} IS NOT NULL",
+                                  "id{0} = {6}",
+                                  "x{0} BETWEEN x{1} + {2} AND x{1} + {3}.5",
+                                  "x{0} - x{1} BETWEEN {2} AND {3}",
                                   "x{0} > x{1} * 1.{2}"};
     const std::string first = text(i);
-    return fmt::format(fmt::runtime(kTests[form.next() % std::size(kTests)]), i, other, low, high, first, text(i), kFirstId + low);
+    return fmt::format(fmt::runtime(kTests[form.next() % std::size(kTests)]), i, other, low, high, first, text(i),
+                       kFirstId + low);
   }
 
   RandomSelectors random_;
@@ -605,10 +619,11 @@ class Families {
 TEST(IndexPlan, AgreesWithALinearScanUnderPlansOfEveryKind) {
   std::string plans;
   for (std::uint64_t seed = 1; seed <= 8; ++seed) {
-    Families families(seed + (getenv("SEED") ? 8 * atoi(getenv("SEED")) : 0));  // DBG2
+    Families families(seed);
     DifferentialTest test(seed);
     test.fewest_matches = 0;
-    test.run(1200, [&] { return families.selector(); }, [&] { return families.event(); });
+    test.run(
+        1200, [&] { return families.selector(); }, [&] { return families.event(); });
     plans += test.plan_at_peak;
   }
   EXPECT_THAT(plans, testing::AllOf(testing::ContainsRegex("x./[0-9]"), testing::ContainsRegex("x.>"),

@@ -11,7 +11,8 @@
 namespace weir::match {
 namespace {
 
-void scan_plainly(std::span<const Visit> visits, const Signature* signatures, Candidates& candidates, Candidates& matches) {
+void scan_plainly(std::span<const Visit> visits, const Signature* signatures, Candidates& candidates,
+                  Candidates& matches) {
   for (const Visit& visit : visits)
     for (unsigned rest = visit.wanted; rest; rest &= rest - 1) {
       const Row& row = visit.rows[std::countr_zero(rest)];
@@ -53,7 +54,8 @@ struct TestedRows {
   unsigned passed, with_tags;  ///< A bit for each row.
 };
 
-[[gnu::target("avx2"), gnu::always_inline]] inline TestedRows test_rows(const Visit& visit, const Signature& signature) {
+[[gnu::target("avx2"), gnu::always_inline]] inline TestedRows test_rows(const Visit& visit,
+                                                                        const Signature& signature) {
   __m256i rows[4];
 #pragma GCC unroll 4
   for (std::size_t i = 0; i < 4; ++i)
@@ -74,13 +76,15 @@ struct TestedRows {
   const __m256i bins = _mm256_srli_epi32(bytes, 4) & _mm256_set1_epi8(15);
   const __m256i in_mask = (_mm256_shuffle_epi8(_mm256_setr_epi64x(kEachBit, 0, kEachBit, 0), bins) & a) |
                           (_mm256_shuffle_epi8(_mm256_setr_epi64x(0, kEachBit, 0, kEachBit), bins) & b);
-  const __m256i fails = _mm256_blendv_epi8(beyond_range, _mm256_cmpeq_epi8(in_mask, zero), _mm256_slli_epi32(columns, 1));
+  const __m256i fails =
+      _mm256_blendv_epi8(beyond_range, _mm256_cmpeq_epi8(in_mask, zero), _mm256_slli_epi32(columns, 1));
   const __m256i passes = _mm256_andnot_si256(columns, _mm256_cmpeq_epi32(fails, zero));  // The sign marks a hole.
   return {_mm256_unpackhi_epi64(back[0], back[1]), _mm256_movemask_ps(__m256(passes)) & unsigned{visit.wanted},
           unsigned(_mm256_movemask_ps(__m256(_mm256_slli_epi32(columns, 2))))};
 }
 
-[[gnu::target("avx2,popcnt"), gnu::always_inline]] inline void append(__m256i all, unsigned rows, int event, Link*& links, std::uint8_t*& events) {
+[[gnu::target("avx2,popcnt"), gnu::always_inline]] inline void append(__m256i all, unsigned rows, int event,
+                                                                      Link*& links, std::uint8_t*& events) {
   const __m256i lanes = _mm256_cvtepu8_epi32(_mm_loadu_si64(&kPackedLanes[rows]));
   _mm256_storeu_si256(reinterpret_cast<__m256i*>(links), _mm256_permutevar8x32_epi32(all, lanes));
   std::memset(events, event, Visit::kMaxRows);
@@ -121,7 +125,9 @@ using FourIntegers [[gnu::vector_size(16)]] = std::int32_t;
 using EightIntegers [[gnu::vector_size(32)]] = std::int32_t;
 using EightWords [[gnu::vector_size(32)]] = Word;
 unsigned signs_of_four(const FourIntegers& lanes) { return _mm_movemask_ps(__m128(lanes)); }
-[[gnu::target("avx2")]] unsigned signs_of_eight(const EightIntegers& lanes) { return _mm256_movemask_ps(__m256(lanes)); }
+[[gnu::target("avx2")]] unsigned signs_of_eight(const EightIntegers& lanes) {
+  return _mm256_movemask_ps(__m256(lanes));
+}
 using PlainTrees = TreeKernels<4, FourWords, FourIntegers, signs_of_four>;
 using WideTrees = TreeKernels<8, EightWords, EightIntegers, signs_of_eight>;
 

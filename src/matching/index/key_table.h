@@ -49,7 +49,9 @@ class KeyTable {
 
     bool is_passed(std::size_t at) const { return (slots[at].key != key) & !slots[at].empty(); }
     /// Reads the first line, and prefetches the second if the search will go on there.
-    void look_ahead() const { prefetch_line(slots + ((home() + kSlotsInALine * (is_passed(home()) & is_passed(home() + 1))) & mask)); }
+    void look_ahead() const {
+      prefetch_line(slots + ((home() + kSlotsInALine * (is_passed(home()) & is_passed(home() + 1))) & mask));
+    }
     /// The key's bucket, or else an empty one. It is usually in the first line, and is then found without a branch.
     Bucket& finish() const {
       std::size_t at = home() + is_passed(home());

@@ -71,9 +71,9 @@ bool Lookup::walk(std::span<const Bytes> events) {
   for (std::size_t first = 0; const auto [table, end] : entered_) {
     const KeyLookups lookups{&cursors_[first], {&events_of_cursors_[first], end - first}};
     if (table->has_trees())
- list_probes(*table, lookups);
- else
- list_visits(*table, lookups);
+      list_probes(*table, lookups);
+    else
+      list_visits(*table, lookups);
     if (meter_.has_given_up()) break;
     write_signatures(*table, lookups);
     first = end;
@@ -179,11 +179,12 @@ void Lookup::start_infix_lookups(const Table& table, const Open& open) {
   for (std::size_t i = 0; i < open.count; ++i) {
     infixes_.clear();
     std::optional<std::uint64_t> previous;
-    for_each_infix(reader_.text(feature.attribute, open.events[i]), feature.length, [&, hash = open.hashes[i]](Key infix) {
-      const std::uint64_t key = join(hash, infix);
-      if (directory.cursor_for(key).passes_sieve() && key != std::exchange(previous, key)) [[unlikely]]
-        infixes_.push(key);
-    });
+    for_each_infix(reader_.text(feature.attribute, open.events[i]), feature.length,
+                   [&, hash = open.hashes[i]](Key infix) {
+                     const std::uint64_t key = join(hash, infix);
+                     if (directory.cursor_for(key).passes_sieve() && key != std::exchange(previous, key)) [[unlikely]]
+                       infixes_.push(key);
+                   });
     if (infixes_.size() > 1) {
       std::ranges::sort(infixes_);
       infixes_.commit_to(std::unique(infixes_.begin(), infixes_.end()));
@@ -229,7 +230,8 @@ void Lookup::list_probes(const Table& table, KeyLookups lookups) {
     constexpr FourWords kSides{0, 1, 2, 3};
     constexpr Word kIfAbsent[] = {0, -kUnusedWord};
     const auto is_earlier = kSides < Word(side);
-    const auto is_upper = kSides >= Word(table.cuts[c].kind == Cut::Kind::low ? kMaxSides : side + table.cuts[c].sides() - 1);
+    const auto is_upper =
+        kSides >= Word(table.cuts[c].kind == Cut::Kind::low ? kMaxSides : side + table.cuts[c].sides() - 1);
     for (std::size_t i = 0; i < lookups.size(); ++i) {
       const Key key = keys[lookups.events[i]];
       const FourWords word = FourWords{} + axis.word_of(number_of(key));
@@ -243,7 +245,8 @@ void Lookup::list_probes(const Table& table, KeyLookups lookups) {
     Probe& probe = probes[i];
     probe = {probe.words, std::uint32_t(signatures_.size() + i), lookups.events[i], table.geometry.sides,
              std::uint8_t(tree.capacity)};
-    const int failed = _mm_movemask_ps(_mm_cmpgt_ps(std::bit_cast<__m128>(tree.box), std::bit_cast<__m128>(probe.words)));
+    const int failed =
+        _mm_movemask_ps(_mm_cmpgt_ps(std::bit_cast<__m128>(tree.box), std::bit_cast<__m128>(probe.words)));
     const bool is_inside = ((failed & ((1 << probe.sides) - 1)) == 0) & (tree.root != 0);
     *inner = *leaves = {tree.root, std::uint32_t(search_.probes.size() + i)};
     inner += is_inside & !is_leaf(tree.root);

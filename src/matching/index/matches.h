@@ -14,8 +14,8 @@ namespace match {
 class Lookup;
 }
 
-/// A *check* decides whether a filter accepts an event that passed one of its rows. The caller of Index::match implements this
-/// interface to learn what checks and the walk through the index cost, and to stop matching early.
+/// A *check* decides whether a filter accepts an event that passed one of its rows. The caller of Index::match
+/// implements this interface to learn what checks and the walk through the index cost, and to stop matching early.
 class CheckObserver {
  public:
   /// Reports a sample of the checks, as a profiler would, so that the figures are right on average and cost very

@@ -65,7 +65,8 @@ struct Node {
     return Pool::lines_for(sizeof(Node) + leaf * capacity * sizeof(Owner));
   }
   static constexpr std::size_t lines(std::size_t sides, std::size_t capacity, bool leaf) {
-    return lines_before(capacity, leaf) + Pool::lines_for(searched_bytes(sides, capacity) + leaf * capacity * sizeof(Row));
+    return lines_before(capacity, leaf) +
+           Pool::lines_for(searched_bytes(sides, capacity) + leaf * capacity * sizeof(Row));
   }
 
   Word* side(std::size_t index) { return reinterpret_cast<Word*>(this + 1) + index * capacity; }

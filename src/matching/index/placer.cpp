@@ -83,7 +83,8 @@ void Placer::prefetch_rows(std::span<const Location> locations) const {
   }
   for (const Location& location : locations) {
     if (!catalog_.tables()[location.table].has_trees()) continue;
-    if (const Node& leaf = node_at(pool_, location.position); leaf.parent) prefetch_node(pool_, leaf.parent, leaf.sides);
+    if (const Node& leaf = node_at(pool_, location.position); leaf.parent)
+      prefetch_node(pool_, leaf.parent, leaf.sides);
   }
 }
 
@@ -95,6 +96,7 @@ void Placer::place(std::uint32_t handle, Filter filter, std::uint32_t similar) {
   reader_.read(record.filter);
   plan_->locate(reader_.conditions(), unplanned_axes_);
   placings_.clear();
+  listed_.clear();
   for (std::size_t i = 0; i < reader_.terms(); ++i) list_rows(reader_.term(i));
 
   const auto prefetch_bucket = [&](std::size_t i) { placings_[i].table->keys.prefetch(placings_[i].key); };
@@ -102,7 +104,8 @@ void Placer::place(std::uint32_t handle, Filter filter, std::uint32_t similar) {
   const std::uint32_t target = note_what_rows_decide() ? std::min(record.tag, kUndecided) : kUndecided;
   const bool needs_check = target == kUndecided || placings_[0].table->has_trees();
   if (needs_check)
-    record.check = checks_.write({.tag = record.tag, .handle = handle, .may_repeat = may_repeat()}, record.filter, reader_);
+    record.check =
+        checks_.write({.tag = record.tag, .handle = handle, .may_repeat = may_repeat()}, record.filter, reader_);
   record.rows.assign(placings_.size(), pool_);
   for (std::uint32_t i = 0; i < placings_.size(); ++i) {
     if (i + kRowsAtOnce < placings_.size()) prefetch_bucket(i + kRowsAtOnce);
@@ -124,13 +127,15 @@ bool Placer::note_what_rows_decide() {
   for (Condition& condition : reader_.conditions()) {
     const Cut* cut = cut_taking(table, condition);
     boxed += cut && cut->sides() > 0;
-    if (cut && cut->is_hashed() && table.has_only_sets && cut->find_in(reader_.term(0)) == &condition && (!largest_key || condition.size() > largest_key->size()))
+    if (cut && cut->is_hashed() && table.has_only_sets && cut->find_in(reader_.term(0)) == &condition &&
+        (!largest_key || condition.size() > largest_key->size()))
       largest_key = &condition;
     for (std::size_t i = 0; i < Row::kTests && condition.is_test_exact; ++i)
       condition.is_implied |= table.columns[row.column(i)].axis == condition.axis && row.test(i) == condition.test;
   }
   if (largest_key) largest_key->is_implied = true;
-  return reader_.remainder().empty() && reader_.is_complete() && boxed + (largest_key != nullptr) == reader_.conditions().size();
+  return reader_.remainder().empty() && reader_.is_complete() &&
+         boxed + (largest_key != nullptr) == reader_.conditions().size();
 }
 
 // Two filters with the same keys list their rows in the same order, which is how a row finds its counterpart.
@@ -157,18 +162,22 @@ void Placer::list_rows(Conditions term) {
   const Tested tested = most_selective(*table, term);
   if (table->columns.size() == sizeof(Signature) && tested[0]) table = &with_room_for(*table, term, *tested[0]);
   catalog_.widen_screens(*table, term);
+  Listed listed{table, {}, tested, placings_.size()};
+  for (std::size_t c = 0; c < table->cuts.size(); ++c) listed.taken[c] = table->cuts[c].find_in(term);
+  for (Listed& earlier : listed_)
+    if (earlier.table == table && earlier.taken == listed.taken && merge(earlier, listed)) return;
+
   Row row;
   for (std::size_t i = 0; i < Row::kTests && tested[i]; ++i)
     if (const std::size_t column = Catalog::acquire_column(*table, *tested[i]->axis, level_of(*table, *tested[i])))
       row.set(i, column, tested[i]->test);
 
-  const std::uint64_t key = table->has_gates() ? key_of_gate(*table, table->cuts.front().find_in(term)->interval) : 0;
-  if (table->has_gates() && merge_with_earlier(*table, key, row)) return;
+  const std::uint64_t key = table->has_gates() ? key_of_gate(*table, listed.taken[0]->interval) : 0;
   const std::size_t first = placings_.size();
   placings_.push_back({table, key, row});
   for (std::size_t c = 0, side = 0; c < table->cuts.size(); ++c) {
     const Cut& cut = table->cuts[c];
-    const Condition& taken = *cut.find_in(term);
+    const Condition& taken = *listed.taken[c];
     if (cut.is_hashed()) multiply(first, cut, taken, tested);
     if (cut.sides() == 0) continue;
     if (taken.has_low()) placings_[first].box[side++] = taken.axis->word_of(taken.interval.low);
@@ -178,22 +187,44 @@ void Placer::list_rows(Conditions term) {
   for (std::size_t i = 0; i < Row::kTests; ++i) table->columns[row.column(i)].uses += copies - 1;
   table->uses += copies;
   table->rows += copies;
+  listed.end = placings_.size();
+  listed_.push_back(listed);
 }
 
-// Behind a gate one row will do for all of a filter's terms, with the tests that they have in common.
-bool Placer::merge_with_earlier(Table& table, std::uint64_t key, const Row& row) {
-  const auto earlier = std::ranges::find_if(placings_, [&](const Placing& each) { return each.table == &table && each.key == key; });
-  if (earlier == placings_.end()) return false;
-  for (std::size_t i = 0; i < Row::kTests; ++i) {
-    bool is_common = false;
-    for (std::size_t j = 0; j < Row::kTests; ++j)
-      is_common |= earlier->row.column(i) == row.column(j) && earlier->row.test(i) == row.test(j);
-    if (is_common) continue;
-    catalog_.release_column(table, earlier->row.column(i));
-    earlier->row.set(i, 0, Test());
+// Two terms that lie in the same buckets share their rows, if that lets few more events through. Behind a gate that is
+// always so. Otherwise they may differ in one test, as the halves of NOT BETWEEN do.
+bool Placer::merge(Listed& earlier, const Listed& added) {
+  const auto only_in = [](const Tested& one, const Tested& other) {
+    unsigned tests = 0;
+    for (std::size_t i = 0; i < Row::kTests; ++i) tests |= unsigned{one[i] && !std::ranges::count(other, one[i])} << i;
+    return tests;
+  };
+  unsigned lost = only_in(earlier.tested, added.tested);
+  if (lost && !earlier.table->has_gates()) {
+    constexpr float kWeak = 0.6F;
+    const unsigned gained = only_in(added.tested, earlier.tested);
+    if (!std::has_single_bit(lost) || !std::has_single_bit(gained)) return false;
+    const std::size_t index = std::countr_zero(lost);
+    const Condition &one = *earlier.tested[index], &other = *added.tested[std::countr_zero(gained)];
+    if (cut_taking(*added.table, one) || cut_taking(*added.table, other)) return false;
+    if (const Test held = placings_[earlier.first].row.test(index);
+        one.axis == other.axis && !one.feature.is_set && held == one.test) {
+      retest(earlier, index, Test::of_both_ranges(held, other.test));
+      return true;
+    }
+    if (one.share + other.share < kWeak) return false;
   }
-  for (std::size_t i = 0; i < Row::kTests; ++i) catalog_.release_column(table, row.column(i));
+  for (; lost; lost &= lost - 1) retest(earlier, std::countr_zero(lost), std::nullopt);
   return true;
+}
+
+/// Replaces a test in all the rows, or removes it.
+void Placer::retest(Listed& listed, std::size_t index, std::optional<Test> test) {
+  if (!test) listed.tested[index] = nullptr;
+  for (Placing& placing : std::span(placings_).subspan(listed.first, listed.end - listed.first)) {
+    if (!test) catalog_.release_column(*placing.table, placing.row.column(index));
+    placing.row.set(index, test ? placing.row.column(index) : 0, test.value_or(Test()));
+  }
 }
 
 // If a table has no column left for a term's best test, the term goes in one that is also cut by that condition.
@@ -201,7 +232,8 @@ Table& Placer::with_room_for(Table& table, Conditions term, const Condition& tes
   const Cut cut = tested.feature.is_set ? Cut{tested.feature} : Cut::boxing(tested);
   const auto is_usable = [&](const Column& column) { return !column.axis || column.axis == tested.axis; };
   if (std::any_of(table.columns.begin() + 1, table.columns.end(), is_usable) || cut_taking(table, tested) ||
-      !cut.takes(tested) || cut.copies_of(tested) > 1 || table.has_gates() || table.geometry.sides + cut.sides() > kMaxSides)
+      !cut.takes(tested) || cut.copies_of(tested) > 1 || table.has_gates() ||
+      table.geometry.sides + cut.sides() > kMaxSides)
     return table;
   Cuts cuts = table.cuts;
   cuts.push_back(cut);
@@ -221,8 +253,9 @@ void Placer::multiply(std::size_t first, const Cut& cut, const Condition& taken,
       placing.key = join(placing.key, value);
       if (column == 0) continue;
       const unsigned shift = cut.level - Cut::kBitsInACell;
-      placing.row.set(test, column,
-                      Test::of_range(copy == 0 ? taken.first >> shift : 0, copy + 1 == factor ? taken.last >> shift : UINT8_MAX));
+      placing.row.set(
+          test, column,
+          Test::of_range(copy == 0 ? taken.first >> shift : 0, copy + 1 == factor ? taken.last >> shift : UINT8_MAX));
     }
   }
 }
@@ -231,8 +264,9 @@ void Placer::multiply(std::size_t first, const Cut& cut, const Condition& taken,
 bool Placer::may_repeat() const {
   if (placings_.size() <= 1) return false;
   const Table& table = *placings_[0].table;
-  if (reader_.terms() == 1 && table.has_only_sets && std::ranges::count_if(table.cuts, &Cut::is_hashed) == 1) return false;
-  if (reader_.terms() > 1 || placings_.size() > Copies::kMost || table.cuts.back().feature.facet == Facet::infix)
+  if (listed_.size() == 1 && table.has_only_sets && std::ranges::count_if(table.cuts, &Cut::is_hashed) == 1)
+    return false;
+  if (listed_.size() > 1 || placings_.size() > Copies::kMost || table.cuts.back().feature.facet == Facet::infix)
     return true;
   std::uint64_t seen[16]{};
   for (auto placing = placings_.begin(); placing != placings_.end(); ++placing) {
@@ -267,7 +301,8 @@ void Placer::remove(std::uint32_t handle, SparseLeaf sparse) {
   const Link check = records_[handle].check;
   if (check) prefetch_check(pool_, check);
   for (std::uint32_t index = 0; index < rows.size(); ++index) {
-    if (index > 0 && index % kRowsAtOnce == 0) prefetch_rows(rows.subspan(index, std::min(kRowsAtOnce, rows.size() - index)));
+    if (index > 0 && index % kRowsAtOnce == 0)
+      prefetch_rows(rows.subspan(index, std::min(kRowsAtOnce, rows.size() - index)));
     erase({handle, index}, sparse);
   }
   if (check) checks_.erase(check);
@@ -280,8 +315,11 @@ void Placer::erase(Owner owner, SparseLeaf sparse) {
   const Location location = record.rows.all()[owner.index];
   Table& table = catalog_.tables()[location.table];
   Bucket& bucket = table.keys.find(location.key);
-  const Row row = table.has_trees() ? TreeWriter(pool_, records_, kernels_, table.geometry, bucket.tree).erase(location.position, owner, sparse)
-                                    : table.pages.remove(bucket, record.check ? Row{.link = record.check} : Row::of_tag(record.tag), location.position);
+  const Row row =
+      table.has_trees()
+          ? TreeWriter(pool_, records_, kernels_, table.geometry, bucket.tree).erase(location.position, owner, sparse)
+          : table.pages.remove(bucket, record.check ? Row{.link = record.check} : Row::of_tag(record.tag),
+                               location.position);
   if (bucket.empty()) table.keys.erase(bucket);
   for (std::size_t i = 0; i < Row::kTests; ++i) catalog_.release_column(table, row.column(i));
   --table.rows;

@@ -43,9 +43,17 @@ class Placer {
   };
   /// For each of a row's tests, its condition or null.
   using Tested = std::array<const Condition*, Row::kTests>;
+  /// The rows of one term, or of several that have been merged.
+  struct Listed {
+    const Table* table;
+    std::array<const Condition*, kMaxCuts> taken;  ///< By cut.
+    Tested tested;
+    std::size_t first, end;  ///< In `placings_`.
+  };
 
   void list_rows(Conditions term);
-  bool merge_with_earlier(Table& table, std::uint64_t key, const Row& row);
+  bool merge(Listed& earlier, const Listed& added);
+  void retest(Listed& listed, std::size_t index, std::optional<Test> test);
   Table& with_room_for(Table& table, Conditions term, const Condition& tested);
   /// Replaces the rows from `first` on by a copy for each of the condition's keys or cells.
   void multiply(std::size_t first, const Cut& cut, const Condition& taken, const Tested& tested);
@@ -69,6 +77,7 @@ class Placer {
   Holder<Axis> unplanned_axes_{catalog_};
   Holder<Table> unplanned_tables_{catalog_};
   std::vector<Placing> placings_;
+  std::vector<Listed> listed_;
   std::vector<Location> prefetched_;
 };
 

@@ -21,7 +21,6 @@ void Plan::add(Axis& axis) {
 
 void Plan::set_offers(std::vector<Offer> offers) {
   offers_ = std::move(offers);
-  std::ranges::stable_sort(offers_, {}, &Offer::price);
   for (Offer& offer : offers_)
     for (const Cut& cut : offer.cuts) offer.features |= bit_of(cut.feature);
 }
@@ -47,15 +46,16 @@ const Plan::Offer* Plan::choose(Conditions term) const {
   double least = INFINITY;
   for (const Offer& offer : offers_) {
     if ((offer.features & ~features) || offer.is_withdrawn) continue;
-    if (offer.price >= least) break;
     Copies copies;
     const bool fits = std::ranges::all_of(offer.cuts, [&](const Cut& cut) {
       const Condition* taken = cut.find_in(term);
       if (taken) copies = copies.with(cut, *taken);
       return taken != nullptr;
     });
-    if (!fits || copies.are_too_many() || offer.price * copies.rows >= least) continue;
-    least = offer.price * copies.rows;
+    if (!fits || copies.are_too_many()) continue;
+    const double price = offer.price_of_a_row * copies.rows + offer.price_of_exposure * copies.exposure;
+    if (price >= least) continue;
+    least = price;
     best = &offer;
   }
   return best;
@@ -80,7 +80,8 @@ Cuts Plan::improvise(Conditions term) const {
     share *= each->share;
     if (each->can_be_key() && (!set || rank(each) < rank(set))) set = each;
   }
-  if (share < kSelective && !offers_.empty() && (!catalog_.uncut() || catalog_.uncut()->rows < kMostUncutRows)) return {};
+  if (share < kSelective && !offers_.empty() && (!catalog_.uncut() || catalog_.uncut()->rows < kMostUncutRows))
+    return {};
 
   Cuts cuts;
   if (set) cuts.push_back({set->feature, Cut::Kind::set});

@@ -14,8 +14,7 @@ class Plan {
   /// A table that terms may go in.
   struct Offer {
     Cuts cuts;
-    double price = 0;        ///< What a row in it costs.
-    bool is_unread = false;  ///< No sampled event passed its gates.
+    double price_of_a_row = 0, price_of_exposure = 0;  ///< See Copies.
     bool is_withdrawn = false;
 
     std::uint64_t features = 0;  ///< A Bloom filter of those of the cuts.
@@ -49,7 +48,7 @@ class Plan {
   Holder<Axis> held_axes_;
   Holder<Table> held_tables_;
   boost::unordered_flat_map<std::uint64_t, Axis*, KeyedHash> axes_;  ///< By Feature::bits().
-  std::vector<Offer> offers_;                                        ///< The cheapest first.
+  std::vector<Offer> offers_;
   std::size_t unplanned_ = 0;
 };
 

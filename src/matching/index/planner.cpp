@@ -8,9 +8,9 @@ namespace weir::match {
 namespace {
 
 /// The cost model, in nanoseconds for each event. See journal/flat-index.md.
-constexpr double kCostOfARow = 1.2, kCostOfACheck = 25, kCostOfABucket = 20, kCostOfANode = 20;
+constexpr double kCostOfARow = 1.2, kCostOfACheck = 30, kCostOfABucket = 28, kCostOfANode = 22;
 /// Of one more row for every filter, with a change for every ten events or so.
-constexpr double kCostOfACopy = 8, kCostOfACopyInATree = 35;
+constexpr double kCostOfACopy = 10, kCostOfACopyInATree = 55;
 /// For every event, for one that passes the gates, and for each of that one's cuts.
 constexpr double kCostOfATable = 3, kCostOfAKey = 3, kCostOfACut = 1.5;
 /// A split must save at least this much, or it is likely to be noise.
@@ -41,7 +41,8 @@ double nodes_read(double rows, double inside, double conditions) {
 }
 
 Cuts without(Cuts cuts, Feature feature) {
-  cuts.erase(std::remove_if(cuts.begin(), cuts.end(), [&](const Cut& cut) { return cut.feature == feature; }), cuts.end());
+  cuts.erase(std::remove_if(cuts.begin(), cuts.end(), [&](const Cut& cut) { return cut.feature == feature; }),
+             cuts.end());
   return cuts;
 }
 
@@ -61,8 +62,8 @@ double for_some(const SampledEvents& events, const SampledEvents& present, std::
 }  // namespace
 
 void Planner::Tally::add(const Tally& other, double sign) {
-  *this = {terms + sign * other.terms, copies + sign * other.copies, reached + sign * other.reached,
-tested + sign * other.tested, checked + sign * other.checked};
+  *this = {terms + sign * other.terms,     copies + sign * other.copies, exposure + sign * other.exposure,
+           reached + sign * other.reached, tested + sign * other.tested, checked + sign * other.checked};
 }
 
 void Planner::for_each_option(const Cuts& cuts, std::size_t d, const Options& options, auto visit) const {
@@ -101,7 +102,6 @@ Sliced Planner::run(const Records& records, std::span<const std::string> events,
     for (Sliced part = adjust(drafts_.front()); !part.is_done();) co_yield part.advance();
     for (Sliced part = split(drafts_.front()); !part.is_done();) co_yield part.advance();
   }
-  const std::size_t dbg_n = offers_.size(); // DBG
   plan_->set_offers(std::move(offers_));
   for (int round = 0; round < 2; ++round)
     for (Sliced part = prune(); !part.is_done();) co_yield part.advance();
@@ -113,8 +113,6 @@ Sliced Planner::run(const Records& records, std::span<const std::string> events,
   constexpr double kCostOfReading = 50, kLeastShareSaved = 0.15;
   expected_work_ = kCostOfReading + cost(*plan_, fresh);
   saving_ = 1 - expected_work_ / (kCostOfReading + cost(current, old));
-  if (getenv("DBG")) { fprintf(stderr,"PLAN size %zu events %zu old %.0f new %.0f newaxes %d drafts %zu uncut %.0f\n", records.size(), events.size(), cost(current,old), cost(*plan_,fresh), sample_.has_new_axes(), dbg_n, fresh.tallies.back().terms); // DBG
-   if (!events.empty() || (getenv("ALL")&&records.size()>200000)) for (std::size_t i=0;i<plan_->offers().size();++i) { auto& t=fresh.tallies[i]; auto&c=plan_->offers()[i].cuts; fprintf(stderr,"  terms %4.0f copies %4.1f open %.3f rows %6.1f checks %5.1f cost %4.0f :", t.terms, fresh.rows[i]/t.terms, open_share(c), for_each_event(t.reached), for_each_event(t.checked), cost(c,t)); for (auto&x:c) fprintf(stderr," %c%u/%d","GBLHSg"[int(x.kind)],x.feature.attribute,x.level?1<<(32-x.level):0); fprintf(stderr,"\n"); } } // DBG
   if (sample_.has_new_axes()) saving_ = std::max(saving_, 0.5);
   if (saving_ < kLeastShareSaved) plan_.reset();
 }
@@ -123,6 +121,7 @@ Sliced Planner::run(const Records& records, std::span<const std::string> events,
 Sliced Planner::adjust(Draft& draft) {
   const Cuts original = draft.cuts;
   for (const Cut& cut : original) {
+    if (cut.kind == Cut::Kind::gate) break;
     const Cuts others = without(draft.cuts, cut.feature);
     Tally uncut;
     Options options{};
@@ -130,7 +129,7 @@ Sliced Planner::adjust(Draft& draft) {
       const Member member = member_of(others, *term);
       uncut.add(tally_of(member));
       tally_options(others, member, Sample::trial_of(cut.find_in(term->conditions)), 1, options);
-      co_yield kWorkOfACut * others.size() + kWorkOfOptions;
+      co_yield kWorkOfACut* others.size() + kWorkOfOptions;
     }
     double least = INFINITY;
     if (!others.empty()) {
@@ -150,17 +149,15 @@ Sliced Planner::adjust(Draft& draft) {
 Sliced Planner::split(Draft& draft) {
   std::vector<Options> options(sample_.dimensions().size());
   Tally all;
-  double rows = 0;
   const auto count_in = [&](const Sample::Term& term, double sign) {
     const Member member = member_of(draft.cuts, term);
     all.add(tally_of(member), sign);
-    rows += sign * member.copies.rows;
     for (const Condition* each : term.conditions)
       tally_options(draft.cuts, member, Sample::trial_of(each), sign, options[Sample::trial_of(each).dimension]);
     return kWorkOfACut * draft.cuts.size() + kWorkOfOptions * term.conditions.size();
   };
   for (const Sample::Term* term : draft.terms) co_yield count_in(*term, 1);
-  if (!draft.cuts.empty()) offers_.push_back({draft.cuts, price(draft.cuts, all, rows)});
+  if (!draft.cuts.empty()) offers_.push_back(offer(draft.cuts, all));
 
   const double open = open_share(draft.cuts);
   // Estimates are rough, so adjusting may only have undone the last cut.
@@ -203,14 +200,12 @@ Sliced Planner::split(Draft& draft) {
 Sliced Planner::assign(const Plan& plan, Assignment& assignment) const {
   const std::size_t offers = plan.offers().size();
   assignment.tallies.resize(offers + 1);
-  assignment.rows.resize(offers + 1);
   assignment.terms.resize(offers + 1);
   for (const Sample::Term& term : sample_.terms()) {
     const Plan::Offer* offer = plan.choose(term.conditions);
     const std::size_t index = offer ? offer - plan.offers().data() : offers;
     const Member member = member_of(offer ? offer->cuts : Cuts(), term);
     assignment.tallies[index].add(tally_of(member));
-    assignment.rows[index] += member.copies.rows;
     assignment.terms[index].push_back(&term);
     co_yield 5 * kWorkOfACut + 2 * offers;
   }
@@ -231,33 +226,30 @@ Sliced Planner::prune() {
     if (now.terms[index].empty()) continue;
     offers[index].is_withdrawn = true;
     std::vector<Tally> tallies = now.tallies;
-    std::vector<double> rows = now.rows;
     std::vector<std::size_t> destinations;
     for (const Sample::Term* term : now.terms[index]) {
       const Plan::Offer* other = plan_->choose(term->conditions);
       const std::size_t to = destinations.emplace_back(other ? other - offers.data() : offers.size());
       const Member member = member_of(cuts_of(to), *term);
       tallies[to].add(tally_of(member));
-      rows[to] += member.copies.rows;
       co_yield 5 * kWorkOfACut + 2 * offers.size();
     }
     tallies[index] = {};
     double saving = 0;
     for (std::size_t i = 0; i < tallies.size(); ++i)
-      if (tallies[i].terms != now.tallies[i].terms) saving += cost(cuts_of(i), now.tallies[i]) - cost(cuts_of(i), tallies[i]);
+      if (tallies[i].terms != now.tallies[i].terms)
+        saving += cost(cuts_of(i), now.tallies[i]) - cost(cuts_of(i), tallies[i]);
     co_yield kWorkOfAChoice;
     offers[index].is_withdrawn = saving > -kLeastSaving / 2;
     if (!offers[index].is_withdrawn) continue;
     for (std::size_t i = 0; i < destinations.size(); ++i) now.terms[destinations[i]].push_back(now.terms[index][i]);
     now.terms[index].clear();
     now.tallies = std::move(tallies);
-    now.rows = std::move(rows);
   }
 
   std::vector<Plan::Offer> kept;
   for (std::size_t i = 0; i < offers.size(); ++i)
-    if (!now.terms[i].empty())
-      kept.push_back({offers[i].cuts, price(offers[i].cuts, now.tallies[i], now.rows[i]), open_share(offers[i].cuts) == 0});
+    if (!now.terms[i].empty()) kept.push_back(offer(offers[i].cuts, now.tallies[i]));
   plan_->set_offers(std::move(kept));
 }
 
@@ -290,7 +282,11 @@ Planner::Member Planner::member_of(const Cuts& cuts, const Sample::Term& term) c
 
 Planner::Tally Planner::tally_of(const Member& member) const {
   const double is_checked = member.undecided > 0;
-  return {1, member.copies.weight(), double(count(member.reaching)), double(count(member.tested)),
+  return {1,
+          member.copies.weight(),
+          member.copies.exposure,
+          double(count(member.reaching)),
+          double(count(member.tested)),
           is_checked * count(member.checked)};
 }
 
@@ -317,7 +313,8 @@ void Planner::tally_options(const Cuts& cuts, const Member& member, const Sample
     add(cut.is_hashed() ? 0 : kLevels + std::size_t(cut.kind), tally_of(after));
   };
   if (trial.feature.is_set) return try_cut({trial.feature}, trial.passing, std::ranges::none_of(cuts, &Cut::is_hashed));
-  if (const Cut cut = Cut::boxing(trial); is_new && sides_of(cuts) + cut.sides() <= kMaxSides) try_cut(cut, trial.passing, true);
+  if (const Cut cut = Cut::boxing(trial); is_new && sides_of(cuts) + cut.sides() <= kMaxSides)
+    try_cut(cut, trial.passing, true);
   if (!trial.is_band()) return;
 
   // Cells are nested, so one pass over the events counts all levels: it finds the finest cell that each event shares
@@ -329,7 +326,8 @@ void Planner::tally_options(const Cuts& cuts, const Member& member, const Sample
       ++each[std::bit_width(place ^ std::min(std::max(place, trial.first), trial.last))];
     });
     std::array<double, Scale::kSpanBits + 1> counts;
-    for (std::uint32_t level = 0, sum = 0; level < counts.size(); ++level) counts[level] = weight * (sum += each[level]);
+    for (std::uint32_t level = 0, sum = 0; level < counts.size(); ++level)
+      counts[level] = weight * (sum += each[level]);
     return counts;
   };
   const auto reached = count_by_level(member.reaching), checked = count_by_level(member.checked);
@@ -339,12 +337,14 @@ void Planner::tally_options(const Cuts& cuts, const Member& member, const Sample
   for (Cut cut{trial.feature, Cut::Kind::grid, std::uint8_t(is_new ? Scale::kSpanBits : replaced->level - 1)};
        cut.level >= Cut::kBitsInACell && cut.copies_of(trial) <= kMostCells; --cut.level) {
     const std::size_t finer = cut.level - Cut::kBitsInACell;
-    add(finer, {1, others.with(cut, trial).weight(), reached[cut.level], tested[cut.level], checked[finer]});
+    const Copies copies = others.with(cut, trial);
+    add(finer, {1, copies.weight(), copies.exposure, reached[cut.level], tested[cut.level], checked[finer]});
   }
 }
 
 std::size_t Planner::dimension_of(const Cut& cut) const {
-  return std::ranges::find(sample_.dimensions(), cut.feature, &Sample::Dimension::feature) - sample_.dimensions().begin();
+  return std::ranges::find(sample_.dimensions(), cut.feature, &Sample::Dimension::feature) -
+         sample_.dimensions().begin();
 }
 
 double Planner::open_share(const Cuts& cuts) const {
@@ -380,9 +380,11 @@ double Planner::cost(const Plan& plan, const Assignment& assignment) const {
 
 // A table in which few terms were sampled may have been lucky, so it is given one more pair. Checks are left out, since
 // most are of true matches.
-double Planner::price(const Cuts& cuts, const Tally& tally, double rows) const {
-  const Tally of_rows{tally.terms, rows, tally.reached + 1, tally.tested + 1};
-  return (cost(cuts, of_rows) - cost(cuts, {tally.terms})) / rows;
+Plan::Offer Planner::offer(const Cuts& cuts, const Tally& tally) const {
+  const double fixed = cost(cuts, {.terms = 1});
+  return {
+      cuts, cost(cuts, {.terms = 1, .copies = 1}) - fixed,
+      (cost(cuts, {.terms = 1, .reached = tally.reached + 1, .tested = tally.tested + 1}) - fixed) / tally.exposure};
 }
 
 }  // namespace weir::match

@@ -31,7 +31,7 @@ class Planner {
  private:
   /// What some sampled terms cost in one table.
   struct Tally {
-    double terms = 0, copies = 0;  ///< The latter sums Copies::weight().
+    double terms = 0, copies = 0, exposure = 0;  ///< The second sums Copies::weight().
     /// Pairs of a term and an event, in which the event reaches the term's bucket, its row, and its check.
     double reached = 0, tested = 0, checked = 0;
 
@@ -59,7 +59,6 @@ class Planner {
   /// Where a plan puts the sampled terms. These are by offer, with one more for the terms that fit none.
   struct Assignment {
     std::vector<Tally> tallies;
-    std::vector<double> rows;
     std::vector<std::vector<const Sample::Term*>> terms;
   };
 
@@ -71,7 +70,8 @@ class Planner {
 
   Member member_of(const Cuts& cuts, const Sample::Term& term) const;
   Tally tally_of(const Member& member) const;
-  void tally_options(const Cuts& cuts, const Member& member, const Sample::Trial& trial, double sign, Options& options) const;
+  void tally_options(const Cuts& cuts, const Member& member, const Sample::Trial& trial, double sign,
+                     Options& options) const;
   /// Calls visit(cuts, option) for each option on the dimension that some term can take.
   void for_each_option(const Cuts& cuts, std::size_t dimension, const Options& options, auto visit) const;
 
@@ -81,7 +81,7 @@ class Planner {
   double cost(const Cuts& cuts, const Tally& tally) const { return cost(cuts, open_share(cuts), tally); }
   double cost(const Cuts& cuts, double open, const Tally& tally) const;
   double cost(const Plan& plan, const Assignment& assignment) const;
-  double price(const Cuts& cuts, const Tally& tally, double rows) const;
+  Plan::Offer offer(const Cuts& cuts, const Tally& tally) const;
   /// Turns a count of sampled pairs into how many an event has.
   double for_each_event(double pairs) const { return pairs * sample_.weight() / kSampledEvents; }
   std::size_t count(const SampledEvents& events) const { return kernels_.count_bits(events.words); }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 
@@ -17,6 +18,13 @@ struct Test {
   static Test of_range(std::uint8_t first, std::uint8_t last) { return {false, first, std::uint8_t(last - first)}; }
   /// The mask has a bit for each value of the byte's upper four bits.
   static Test of_mask(std::uint16_t mask) { return {true, std::uint8_t(mask), std::uint8_t(mask >> 8)}; }
+  /// The shorter range that holds two, neither of which wraps around. The result may.
+  static Test of_both_ranges(Test one, Test other) {
+    if (one.a > other.a) std::swap(one, other);
+    const Test straight = of_range(one.a, std::max(one.a + one.b, other.a + other.b)),
+               around = of_range(other.a, one.a + one.b);
+    return one.a + one.b < other.a && around.b < straight.b ? around : straight;
+  }
 
   unsigned mask() const { return a | b << 8; }
   bool passes(std::uint8_t byte) const { return is_mask ? mask() >> (byte >> 4) & 1 : std::uint8_t(byte - a) <= b; }

@@ -122,7 +122,8 @@ void Sample::add_filter(const Filter& filter, const FilterReader& reader) {
     copies.push_back(&trial);
   }
   for (std::size_t i = 0; i < reader.terms(); ++i) {
-    Term& term = terms_.emplace_back(Term{.filter = filters_.size() - 1, .is_whole_filter = reader.terms() == 1 && reader.remainder().empty()});
+    Term& term = terms_.emplace_back(
+        Term{.filter = filters_.size() - 1, .is_whole_filter = reader.terms() == 1 && reader.remainder().empty()});
     term.conditions.reserve(reader.term(i).size());
     for (const Condition* condition : reader.term(i))
       if (const Condition* copy = copies[condition - reader.conditions().data()]) term.conditions.push_back(copy);
@@ -174,13 +175,17 @@ std::vector<Sample::Point> Sample::invent_points(const Dimension& dimension, std
     }
     const std::size_t filter = filters.next() % filters_.size();
     const std::size_t own = count_while(donors, [&](const Trial* trial) { return trial->filter < filter; });
-    const Trial* donor = donors[own < donors.size() && donors[own]->filter == filter ? own : random.next() % donors.size()];
+    const Trial* donor =
+        donors[own < donors.size() && donors[own]->filter == filter ? own : random.next() % donors.size()];
     for (int i = 0; i < kThresholdsCompared && donor->has_low() != donor->has_high(); ++i)
-      if (const Trial* other = donors[random.next() % donors.size()]; other->interval.contains(donor->interval)) donor = other;
+      if (const Trial* other = donors[random.next() % donors.size()]; other->interval.contains(donor->interval))
+        donor = other;
     const auto [low, high] = donor->interval;
     double number = donor->is_band() ? low / 2 + high / 2 : donor->has_low() ? low : high;
-    if (!donor->is_band() && random.next() % 2) number = std::nextafter(number, donor->has_low() ? -INFINITY : INFINITY);
-    points.push_back({dimension.feature.is_set ? donor->key(random.next() % donor->size()) : number_key(number), event});
+    if (!donor->is_band() && random.next() % 2)
+      number = std::nextafter(number, donor->has_low() ? -INFINITY : INFINITY);
+    points.push_back(
+        {dimension.feature.is_set ? donor->key(random.next() % donor->size()) : number_key(number), event});
     made_from_[donor->filter].add(event);
   }
   return points;
@@ -239,7 +244,8 @@ Sliced Sample::try_conditions(Dimension& dimension, std::span<const Point> point
   Axis& axis = *dimension.axis;
   std::vector<std::uint8_t> bytes(kSampledEvents);
   for (const Point& point : points)
-    bytes[point.event] = axis.feature.is_set ? axis.byte_of_key(point.key) : Axis::byte_of_place(dimension.places[point.event]);
+    bytes[point.event] =
+        axis.feature.is_set ? axis.byte_of_key(point.key) : Axis::byte_of_place(dimension.places[point.event]);
   axis.learn_shares(bytes);
   std::vector<SampledEvents> below(257);
   for (std::size_t event = 0; event < kSampledEvents; ++event) below[bytes[event] + 1].add(event);

@@ -10,8 +10,8 @@ namespace {
 constexpr double kSpan = Place{1} << Scale::kSpanBits;
 
 /// Pieces are shorter in the tails, where the density changes fastest.
-constexpr double kQuantiles[] = {0.001, 0.005, 0.02, 0.04, 0.07, 0.1,  0.14, 0.18, 0.22,  0.26, 0.3,
-                                 0.34,  0.38,  0.42, 0.46, 0.5,  0.54, 0.58, 0.62, 0.66,  0.7,  0.74,
+constexpr double kQuantiles[] = {0.001, 0.005, 0.02, 0.04, 0.07, 0.1,  0.14, 0.18,  0.22, 0.26, 0.3,
+                                 0.34,  0.38,  0.42, 0.46, 0.5,  0.54, 0.58, 0.62,  0.66, 0.7,  0.74,
                                  0.78,  0.82,  0.86, 0.9,  0.93, 0.96, 0.98, 0.995, 0.999};
 
 /// The margins let a byte tell the events beyond all bounds from those at the last one.
@@ -49,7 +49,9 @@ bool Scale::serves_as_well_as(const Scale& fresh) const {
   if (fitted_to_ < std::min(kEnoughBounds, (fresh.fitted_to_ + 3) / 4)) return false;
   const double tolerance = kSpan * (0.1 + 1.5 / std::sqrt(fresh.fitted_to_));
   for (std::size_t at = 1; at < kPieces && !std::isnan(fresh.from_[at]); ++at)
-    if (fresh.start_[at] >= place_of_quantile(0.04) && fresh.start_[at] <= place_of_quantile(0.96) && std::abs(double((*this)(fresh.from_[at])) - double(fresh.start_[at])) > tolerance) return false;
+    if (fresh.start_[at] >= place_of_quantile(0.04) && fresh.start_[at] <= place_of_quantile(0.96) &&
+        std::abs(double((*this)(fresh.from_[at])) - double(fresh.start_[at])) > tolerance)
+      return false;
   return true;
 }
 

@@ -17,8 +17,8 @@ struct TreeKernels {
   static constexpr std::size_t kParts = kFanout / kLanes;
 
   /// Lanes beyond the node's capacity hold nothing of use. A small node's slots are read repeatedly, because a loop of
-  /// fixed length is cheaper than a mispredicted branch. FourWords slots may be read as eight, which what follows them in the
-  /// node makes room for.
+  /// fixed length is cheaper than a mispredicted branch. FourWords slots may be read as eight, which what follows them
+  /// in the node makes room for.
   static void load_part(const void* field, std::size_t part, std::size_t capacity, auto& words) {
     std::memcpy(&words, static_cast<const Word*>(field) + (part * kLanes & (capacity - 1)), sizeof words);
   }
@@ -102,7 +102,8 @@ struct TreeKernels {
         const Probe& probe = probes[queue[next].probe];
 #pragma GCC unroll 5
         for (std::size_t s = 0; s <= kMaxSides; ++s)
-          prefetch_line_far(pool[queue[next].node / 2] + std::min<std::size_t>(s, probe.sides) * probe.capacity * sizeof(Word));
+          prefetch_line_far(pool[queue[next].node / 2] +
+                            std::min<std::size_t>(s, probe.sides) * probe.capacity * sizeof(Word));
       }
     }
 

@@ -154,7 +154,8 @@ Row TreeWriter::erase(NodeId id, Owner owner, SparseLeaf sparse) {
     free_node(leaf);
   } else {
     if (!covers(leaf, erased.box)) tighten(&leaf);
-    if (!leaf.parent && leaf.capacity > kSmallestRoot && leaf.count <= leaf.capacity / 4) resize_root(leaf.capacity / 2);
+    if (!leaf.parent && leaf.capacity > kSmallestRoot && leaf.count <= leaf.capacity / 4)
+      resize_root(leaf.capacity / 2);
   }
   return erased.row;
 }

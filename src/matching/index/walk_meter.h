@@ -45,7 +45,8 @@ class WalkMeter {
   }
   void add_visits(const Search& search) {
     for (const WorkList<NodeVisit>* visits : {&search.inner, &search.leaves})
-      sample(kWorkOfANode * visits->size(), [&] { return some_row_below((*visits)[random_.next() % visits->size()].node); });
+      sample(kWorkOfANode * visits->size(),
+             [&] { return some_row_below((*visits)[random_.next() % visits->size()].node); });
     sample(kWorkOfAVisit * search.visits.size(), [&] {
       const Visit& visit = search.visits[random_.next() % search.visits.size()];
       std::size_t row = 0;

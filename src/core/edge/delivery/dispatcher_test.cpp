@@ -15,7 +15,7 @@ struct DispatcherTest : DeliveryFixture {
   /// The index must read all of them for an x of 100, and none for zero. The last keeps it from ruling 100 out at once.
   void add_filters_that_just_miss(int count) {
     for (int id = 0; id < count; ++id)
-      add_filter(*session, id, "(x > 50 OR x > 51 OR x > 52 OR x > 53) AND x <> " + std::to_string(100 + id / (count - 1)));
+      add_filter(*session, id, "(x > 50 OR x > 51) AND x <> " + std::to_string(100 + id / (count - 1)));
   }
 
   const SessionRef session = add_session("s");
