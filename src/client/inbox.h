@@ -7,9 +7,8 @@
 
 namespace weir::client {
 
-/// The part of a session that a delivery needs. A client's listeners are stored together, so that they take few cache
-/// lines.
-struct Listener {
+/// The part of a session that a delivery needs. It is one cache line.
+struct alignas(64) Listener {
   std::function<void(const Delivery&)> on_event;
   std::uint32_t column = 0;  ///< The session's column in the DedupTable.
   bool listening = true;
@@ -18,7 +17,7 @@ struct Listener {
 /// Decodes deliveries, drops duplicates, and passes the rest to sessions. The Core owns it.
 ///
 /// Each delivery reads a route, a row and a cell of the DedupTable, and a listener, and on a busy machine none of those
-/// is in the CPU cache. So events are handled in batches of three passes, each of which prefetches what the next will
+/// is in the CPU cache. So events are handled in batches of two passes, and the first prefetches what the second will
 /// need.
 class Inbox {
  public:
@@ -28,6 +27,12 @@ class Inbox {
 
   /// Takes the body of a `deliveries` frame. Returns false if it is malformed.
   bool deliver(Link& link, Bytes body);
+  /// The highest number that the session has had from the publisher, in the series of that number.
+  std::uint64_t& highest(const Listener& listener, Bytes publisher, std::uint64_t number) {
+    dedup_table_.widen(columns_);
+    const std::size_t cell = dedup_table_.first_cell_of(publisher, number) + listener.column;
+    return dedup_table_.cells()[cell];
+  }
   std::size_t dedup_table_bytes() const { return dedup_table_.bytes(); }
   void prefetch_for_turn() const {
     if (columns_ > 0) prefetch(&listeners_.front(), sizeof(Listener));
@@ -36,9 +41,8 @@ class Inbox {
  private:
   struct Batch;
 
-  bool read(const Link& link, Reader& in, Batch& batch) const;
-  void look_up(Link& link, Batch& batch);
-  bool dispatch(const Link& link, Batch& batch);
+  bool read(Link& link, Reader& in, Batch& batch);
+  void dispatch(Batch& batch);
 
   std::uint32_t columns_ = 0;
   DedupTable dedup_table_;

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <deque>
 #include <list>
 #include <optional>
 
 #include "base/buffer.h"
+#include "client/small_queue.h"
 #include "weir/client_options.h"
 
 namespace weir::client {
@@ -15,6 +15,7 @@ struct Request {
   std::int64_t id = 0;  ///< A change's subscription, or an event's sequence number.
   std::uint32_t bytes = 0;
   ChangeOp op = ChangeOp::subscribe;
+  ChangeOptions options;
 };
 
 /// One channel's unanswered requests, numbered from 1, and how many of them have been sent. The Channel owns it. A
@@ -72,7 +73,7 @@ class Outbox {
   void clear();
 
  private:
-  std::deque<Request> requests_;
+  SmallQueue<Request, 3> requests_;
   std::list<Refusal> refusals_;
   Buffer bodies_;
   std::size_t kept_bytes_;

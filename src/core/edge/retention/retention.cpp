@@ -196,7 +196,7 @@ void Retention::end_round(SessionGroup& group, GroupState& state, const OffsetVe
 /// also erases its record.
 bool Retention::has_outlived_its_entitlement(const SessionTable::Session& record) const {
   const Account* account = context_.tenants.accounts.owner_of(record.name);
-  return account && record.entitlement < account->tenant.entitlement_version && !sessions_.is_temporary(record.name);
+  return account && account->tenant.has_narrowed_since(record.entitlement) && !sessions_.is_temporary(record.name);
 }
 
 bool Retention::has_outlived_its_owner(const SessionTable::Session& record, SessionState& session_state) {
@@ -316,7 +316,7 @@ void Retention::report_low_watermark(SessionGroup& group, GroupState& state, con
   }
   const Offsets& saved = group.saved_low_watermark();
   for (flow::Stream stream = 0; stream < saved.size(); ++stream)
-    upstream_.add_low_watermark({group.id(), stream, saved[stream]});
+    upstream_.add_low_watermark({group.id(), stream, saved[stream], group.log().saved()});
   group.save_low_watermark(std::move(low_watermark));
 }
 

@@ -13,7 +13,8 @@ constexpr std::size_t kMostUnreadBytes = 128 << 10;
 std::size_t SessionTable::Session::bytes_held() const {
   std::size_t bytes = sizeof *this + selectors.bytes_held() + outcomes.refusals.capacity() * sizeof(Refusal);
   for (const Refusal& refusal : outcomes.refusals) bytes += refusal.message.capacity();
-  return bytes + bookmark.size();
+  constexpr std::size_t kBytesOfANode = 48;
+  return bytes + bookmark.size() + wanting_leaves.size() * kBytesOfANode;
 }
 
 const SessionTable::Session* SessionTable::find(std::string_view name) const {
@@ -22,14 +23,13 @@ const SessionTable::Session* SessionTable::find(std::string_view name) const {
 }
 
 void SessionTable::apply(const SessionOpened& note) {
-  auto [found, is_new] = sessions_.try_emplace(note.session, Session{.number = note.session,
-                                                                     .name = std::string(note.name),
-                                                                     .binding = note.binding,
-                                                                     .entitlement = note.entitlement});
+  auto [found, is_new] = sessions_.try_emplace(
+      note.session, Session{.number = note.session, .name = std::string(note.name), .binding = note.binding});
   Session& session = found->second;
   if (is_new) by_name_.emplace(session.name, by_number_[note.session] = &session);
   ++turnover_;
   session.is_stopped_at_gap = false;
+  session.entitlement = note.entitlement;
   session.claim = note.claim;
   session.rank = note.rank;
   session.log_start = note.log_start;
@@ -45,6 +45,10 @@ void SessionTable::apply(const AboutOne& note) {
 void SessionTable::apply(Session& session, const OffsetsReached& note) {
   session.cursor = at_;
   if (!note.bookmark.empty()) std::string(note.bookmark).swap(session.bookmark);  // A longer one's room is freed.
+}
+
+void SessionTable::apply(Session& session, const FilterRun& note) {
+  if (!session.selectors.put_run(note.records)) throw UnreadableRecord("a run of filters in a session group's log");
 }
 
 void SessionTable::apply(Session& session, const RequestsTaken& note) {
@@ -66,6 +70,7 @@ void SessionTable::apply(Session& session, const Ended& note) {
   session.cursor = nullptr;
   session.outcomes = {};
   session.selectors = {};
+  session.wanting_leaves.clear();
   std::string().swap(session.bookmark);
   session.cost = {};
 }
@@ -145,7 +150,9 @@ void SessionTable::read_snapshot(Bytes parts) {
 }
 
 bool SessionTable::can_read(Bytes entry) const {
-  return Notes::can_read(entry, [](const auto&) {});
+  bool has_run = false;  // Only snapshots have those.
+  return Notes::can_read(entry, [&]<class Kind>(const Kind&) { has_run |= std::is_same_v<Kind, FilterRun>; }) &&
+         !has_run;
 }
 
 bool SessionTable::adds_a_name(Bytes entry) const {
@@ -205,13 +212,10 @@ void SessionTable::restate(Buffer& out, const Session& session) {
 /// written yet.
 std::optional<wire::SubscriptionId> SessionTable::restate_filters(Buffer& out, const Session& session,
                                                                   wire::SubscriptionId first) {
-  constexpr std::size_t kBytes = 256 << 10;
-  const std::size_t end = out.size() + kBytes;
-  return session.selectors.visit_from(first, [&](const Selectors::Item& item) {
-    if (out.size() > end) return false;
-    wire::write(out, FilterPut{session.number, item.id, item.selector});
-    return true;
-  });
+  constexpr std::size_t kBytes = 64 << 10;
+  const Selectors::Run run = session.selectors.run_from(first, kBytes);
+  if (!run.records.empty()) wire::write(out, FilterRun{session.number, run.records});
+  return run.next;
 }
 
 bool SessionTable::write_snapshot_part(Buffer& out, Cursor& cursor) const {
@@ -222,8 +226,11 @@ bool SessionTable::write_snapshot_part(Buffer& out, Cursor& cursor) const {
     cursor.number = next->first;
     if (count++ == kSessions || out.size() > end) return false;
     if (!cursor.item) restate(out, next->second);
-    cursor.item =
-        restate_filters(out, next->second, cursor.item.value_or(std::numeric_limits<wire::SubscriptionId>::min()));
+    const wire::SubscriptionId first = cursor.item.value_or(std::numeric_limits<wire::SubscriptionId>::min());
+    cursor.item = restate_filters(out, next->second, first);
+    const auto& leaves = next->second.wanting_leaves;
+    for (auto id = leaves.lower_bound(first); id != leaves.end() && (!cursor.item || *id < *cursor.item); ++id)
+      wire::write(out, LeavesWanted{next->first, *id});
     if (cursor.item) return false;
   }
   return true;

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "core/cluster/settings.h"
+#include "core/flow/batch_frames.h"
 #include "core/flow/metrics.h"
 #include "core/transit/relay/settings.h"
 
@@ -100,10 +101,19 @@ void Relay::balance_load() {
   }
 }
 
+/// A replay costs more than the live events that it stands for, so skipping a child during a burst prolongs the
+/// overload. Where memory allows, the children may therefore fall much further behind first.
+std::uint64_t Relay::most_backlog() const {
+  constexpr std::uint64_t kShareOfMemory = 32, kMostFactor = 16;
+  const std::uint64_t least = context_.settings[setting::link_backlog_bytes];
+  const std::uint64_t share = context_.settings[setting::memory_limit] / kShareOfMemory / downstream_.children().size();
+  return std::clamp(share, least, kMostFactor * least);
+}
+
 /// A child stays congested until its link has half drained. Every gap costs the child a round trip, so one long gap is
 /// better than many short ones.
 bool Relay::is_congested(RelayChild& child) const {
-  const std::uint64_t limit = context_.settings[setting::link_backlog_bytes];
+  const std::uint64_t limit = most_backlog();
   const bool is_over = peers_.backlog(child.link) > (child.is_skipped ? limit / 2 : limit);
   if (is_over && !child.is_skipped)
     context_.telemetry.notice("child_skipped", context_.cluster.name_of(child.link.peer));
@@ -209,7 +219,7 @@ void Relay::forward(std::span<const flow::Batch> batches) {
 
 std::size_t Relay::forward(RelayChild& child, const flow::Batch& batch, std::size_t place) {
   Progress& progress = child.streams[batch.stream];
-  Bytes events;
+  SharedBytes events;
   std::uint32_t count = 0;
   bool lost = false;
   if (progress.from != 0) {
@@ -221,7 +231,7 @@ std::size_t Relay::forward(RelayChild& child, const flow::Batch& batch, std::siz
       lost = batch.from < batch.to;
     } else {
       const bool is_whole = downstream_.take(child, batch, place, progress.withheld);
-      events = is_whole ? batch.events : child.events.view();
+      events = is_whole ? batch.events : SharedBytes(child.events.view());
       count = is_whole ? batch.count : child.events.count();
     }
   }
@@ -236,14 +246,15 @@ std::size_t Relay::forward(RelayChild& child, const flow::Batch& batch, std::siz
   return events.size();
 }
 
-void Relay::send(RelayChild& child, flow::Stream stream, Bytes events, std::uint32_t count, bool lost) {
+void Relay::send(RelayChild& child, flow::Stream stream, const SharedBytes& events, std::uint32_t count, bool lost) {
   Progress& progress = child.streams[stream];
   const Offset to = forwarded_to_[stream];
   // We send only a range that we have received, and only to a child whose first fence has passed.
   WEIR_CHECK(progress.from != 0 && progress.from <= to);
   WEIR_CHECK(child.streams[stream].is_wanted);
-  peers_.send(child.link, flow::Batch{child.flow, stream, progress.from, to, progress.marker, lost, events, count,
-                                      std::exchange(progress.withheld, 0)});
+  flow::send(peers_, child.link,
+             {child.flow, stream, progress.from, to, progress.marker, lost, events, count,
+              std::exchange(progress.withheld, 0)});
   child.events.clear();
   progress.from = to;
   progress.has_unsent_progress = false;
