@@ -12,3 +12,34 @@ at the median, and 15 at worst. Counting visits and checks, and reading the plan
 2. A row in such a tree cost about a microsecond to add and remove, so the planner could not afford to copy a term under several keys.
 3. A check interpreted the filter's remainder, and found the attributes of an expression by name. Lists of long strings were searched as `Literal`s.
 4. Identifiers beyond 2^53 shared keys, and the bounds of loosened arithmetic were far wider than narrow bands.
+
+## The floor
+
+On the benchmark machine a cache line from memory costs about 8 ns, even when it is prefetched far ahead. Six edges of 333,000 filters fit in no cache, so an event's time is mostly
+its lines: one for a bucket, one for four rows, two or three for a check. With 3.3 true matches and four tables that is about 25 lines, or 200 ns, before any computing.
+
+## What was built
+
+- **A cell of a grid is a key**, like the value of a set, and up to eight are joined. A band is copied into each cell that it touches.
+- **A bucket is a flat array** of 16-byte rows. Adding one is a store, and removing one leaves a hole. So a term can afford a dozen copies.
+- **A row names its own four columns**, and a byte shuffle fetches the event's values. Forms share a table without sharing attributes, so layouts are gone.
+  The earlier entry rejected this for needing gathers beyond 16 attributes. Each table has its own 32 columns instead.
+- **Bytes are enough**, though that entry rejected them too: on an attribute that the table is cut by, the byte is the event's place within its cell.
+- **A check is compiled**, with instructions for arithmetic, lists of strings and patterns. A filter has one, whatever its terms, and it leaves out what keys, tests or the remainder decide.
+- **The planner** adds the cut that saves most, adjusts the others, and at the end drops tables that save less than their lookups cost.
+
+## A wrong guess: that no tree was needed
+
+The first version had no R-tree (commit `bd1cd6a0`). Thresholds went in tables by how tight they were, and an event skipped the tables that it could not pass. Visits and checks for each event:
+
+| Load | R-trees alone | Flat buckets alone | Both |
+|---|--:|--:|--:|
+| Tidewater | 1.6, 0 | 22.9, 5.1 | 2.0, 0.6 |
+| `gauges` | 10.6, 0 | 1,758, 391 | 7.0, 1.4 |
+| Seed 329, mostly thresholds | 12.7, 39 | 370, 182 | 63, 4.8 |
+| Seed 4, many bands | 502, 26 | 80, 10 | 79, 6.3 |
+
+A visit was up to 13 lines in the first column, and is 2 to 5 in the others. `low <= x AND high >= x` passes almost nothing, though each half passes half of all events, and only boxes see that.
+Also nothing in the filters says how selective a threshold is, so a plan made before any event was 50 times too slow on seed 329. Trees need no statistics. They stayed, cut down to four bounds, with no masks and no exact bounds.
+
+Highway went with the wide trees. The one shuffle kernel is written for AVX2, and the trees' loops with the compiler's vectors.

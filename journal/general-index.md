@@ -1,6 +1,6 @@
 # The general index
 
-**Status: stands.** One structure holds every term, and a plan made from samples says how. It replaces the special cases of
+**Status: mostly replaced by [flat-index.md](flat-index.md).** One structure holds every term, and a plan made from samples says how. It replaces the special cases of
 [shapes.md](shapes.md). [src/matching/index/README.md](../src/matching/index/README.md) describes it.
 
 ## The problem
