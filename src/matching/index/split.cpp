@@ -15,13 +15,13 @@ using Order = std::array<std::uint8_t, kRows>;
 using Costs = std::array<double, kRows>;
 
 /// Counts ranks, which for so few rows is quicker than sorting, having no branch to mispredict.
-Order order_by(const Overflow& rows, std::size_t column) {
+Order order_by(const Overflow& rows, std::size_t side) {
   std::array<Word, kRows> words;
-  for (std::size_t i = 0; i < kRows; ++i) words[i] = rows[i].row.words[column];
+  for (std::size_t i = 0; i < kRows; ++i) words[i] = rows[i].box[side];
   Order order;
-  for (Word i = 0; i < Word{kRows}; ++i) {
+  for (int i = 0; i < int{kRows}; ++i) {
     unsigned rank = words.back() < words[i];
-    for (Word other = 0; other < Word{kFanout}; ++other)
+    for (int other = 0; other < int{kFanout}; ++other)
       rank += (words[other] < words[i]) | ((words[other] == words[i]) & (other < i));
     order[rank] = i;
   }
@@ -32,11 +32,9 @@ Order order_by(const Overflow& rows, std::size_t column) {
 template <class Iterator>
 Costs part_costs(const Overflow& rows, Iterator next, const Selectivity& selectivity) {
   Costs costs;
-  Row hull = rows[*next].row.words;
+  Box hull = rows[*next].box;
   for (std::size_t size = 2; size <= kRows - kSmallestPart; ++size) {
-    const Row& row = rows[*++next].row.words;
-    for (std::size_t c = 0; c < selectivity.geometry.columns; ++c)
-      hull[c] = selectivity.geometry.unite(c, hull[c], row[c]);
+    hull = united(hull, rows[*++next].box);
     if (size >= kSmallestPart) costs[size] = selectivity.of(hull) * size;
   }
   return costs;
@@ -49,8 +47,8 @@ unsigned choose_split(const Overflow& rows, const Selectivity& selectivity) {
   std::iota(best_order.begin(), best_order.end(), 0);
   std::size_t best_size = kRows / 2;
   double best_cost = INFINITY;
-  for (std::size_t column = 0; column < selectivity.geometry.columns; ++column) {
-    const Order order = order_by(rows, column);
+  for (std::size_t side = 0; side < selectivity.sides; ++side) {
+    const Order order = order_by(rows, side);
     const Costs front = part_costs(rows, order.begin(), selectivity),
                 back = part_costs(rows, order.rbegin(), selectivity);
     for (const std::size_t size : kSizes)
