@@ -85,7 +85,7 @@ class Sample {
   std::vector<Point> invent_points(const Dimension& dimension, std::uint64_t seed);
   void choose_axis(Dimension& dimension, std::span<const Point> points, Axis* before);
   static void rank(Dimension& dimension, std::span<const Point> points);
-  static Sliced try_conditions(Dimension& dimension, std::span<const Point> points);
+  Sliced try_conditions(Dimension& dimension, std::span<const Point> points);
 
   Catalog& catalog_;
   Holder<Attribute> attributes_;
