@@ -13,6 +13,9 @@ namespace {
 using Phase = FilterTable::Phase;
 using State = Session::State;
 
+/// The cost of an opening, for its Linger. Changes may wait longer than events, so it is counted dearly. The limit
+/// keeps the wait below that of a client that has changes and no checkpoint (journal/pace-of-changes.md).
+constexpr std::size_t kWritesForAClient = 24, kMostWritesOfAnOpening = 1024;
 /// Opening so many changes takes about a millisecond.
 constexpr int kMostOpenedAtOnce = 4096;
 /// A session that is behind must then be summarised again for its replay.
@@ -63,7 +66,8 @@ ChangeCommitter::ChangeCommitter(Context& context, Network& network, Upstream& u
       catch_up_(catch_up),
       quotas_(quotas),
       pool_(pool),
-      admitter_(admitter) {}
+      admitter_(admitter),
+      linger_(context.settings[setting::linger]) {}
 
 void ChangeCommitter::start(Session& session, std::uint64_t client_has) {
   Session::Changes& changes = changes_of(session);
@@ -94,11 +98,30 @@ void ChangeCommitter::mark_queues(const SessionRef& marker) {
 // ---- Step 3: open a batch ----
 
 void ChangeCommitter::open_batches() {
-  constexpr std::size_t kSessionsTogether = 256;
   sweeper_.collect();
-  if (admitter_.admitted().empty() && to_open_.empty()) return;
+  if (admitter_.admitted().empty() && lingering_.empty() && to_open_.empty()) return;
   passed_ = offsets_.passed();
-  take_fenced();
+  opened_ = 0;
+  const bool has_lingered = take_lingering();
+  advance_queued();
+  const std::size_t clients = std::min(opened_, sessions_.connections().size());
+  if (has_lingered) linger_.on_batch(context_.clock.now, std::min(kWritesForAClient * clients, kMostWritesOfAnOpening));
+}
+
+bool ChangeCommitter::take_lingering() {
+  auto& admitted = admitter_.admitted();
+  const auto has_fenced = [&] { return !admitted.empty() && admitted.front().fence <= passed_; };
+  if ((lingering_.empty() && !has_fenced()) || !context_.clock.due(linger_.next())) return false;
+  std::ranges::move(lingering_, std::back_inserter(to_open_));
+  lingering_.clear();
+  for (; has_fenced() && filters_.is_indexed(admitted.front().ticket); admitted.pop_front())
+    std::ranges::move(admitted.front().sessions, std::back_inserter(to_open_));
+  if (has_fenced() && !filters_.has_update_under_way()) context_.clock.wake_at(context_.clock.now);
+  return !to_open_.empty();
+}
+
+void ChangeCommitter::advance_queued() {
+  constexpr std::size_t kSessionsTogether = 256;
   for (int budget = kMostOpenedAtOnce; !to_open_.empty() && budget > 0;) {
     std::size_t done = 0;
     boost::container::static_vector<Session*, kSessionsTogether> next;
@@ -123,17 +146,6 @@ void ChangeCommitter::open_batches() {
           ++done;
         });
     to_open_.erase(to_open_.begin(), to_open_.begin() + done);
-  }
-}
-
-void ChangeCommitter::take_fenced() {
-  for (auto& admitted = admitter_.admitted(); !admitted.empty() && admitted.front().fence <= passed_;
-       admitted.pop_front()) {
-    if (!filters_.is_indexed(admitted.front().ticket)) {
-      if (!filters_.has_update_under_way()) context_.clock.wake_at(context_.clock.now);
-      return;
-    }
-    std::ranges::move(admitted.front().sessions, std::back_inserter(to_open_));
   }
 }
 
@@ -309,7 +321,10 @@ void ChangeCommitter::acknowledge(Session& session) {
   if (changes.pending.capacity() > kFewChanges + 4 * changes.pending.size()) changes.pending.shrink_to_fit();
   writer_.release(session);
   admitter_.queue(session);
-  queue(session);
+  if (session.state == State::live && changes.admitted > 0 && changes.admitted < kMostChangesInABatch)
+    lingering_.push_back(&session);
+  else
+    queue(session);
 }
 
 /// A session may stop after any of its admitted changes, and keeps the subscriptions that it has then. So it is charged

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/linger.h"
 #include "core/edge/catch_up/catch_up.h"
 #include "core/edge/changes/change_admitter.h"
 #include "core/edge/changes/change_pool.h"
@@ -10,6 +11,10 @@ namespace weir {
 /// Steps 3, 5 and 6 of the ChangePipeline, which owns it. It takes a session's admitted changes into force, one batch
 /// at a time: it opens the batch, logs it and acknowledges it. Between two batches it also stops a session that is
 /// closing or has met a gap.
+///
+/// Opening sets the pace of the whole pipeline. Each opening costs a packet from each client, which also brings its
+/// next changes, and then an entry in each group's log. So a busy edge opens all its batches together, a few
+/// milliseconds apart.
 class ChangeCommitter : ChangeStep {
  public:
   ChangeCommitter(Context& context, Network& network, Upstream& upstream, SessionRegistry& sessions,
@@ -38,7 +43,9 @@ class ChangeCommitter : ChangeStep {
     return session.state != Session::State::live && session.progress().has_gap;
   }
 
-  void take_fenced();
+  /// Returns false if it is too early, or no session was ready.
+  bool take_lingering();
+  void advance_queued();
   void advance(Session& session, int& budget);
   void open_batch_behind(Session& session, int& budget);
   /// Opens a batch of the changes whose fence is at most `passed`. The session has been sent all it is owed up to `at`.
@@ -64,6 +71,9 @@ class ChangeCommitter : ChangeStep {
   ChangeAdmitter& admitter_;
 
   flow::FenceNumber passed_ = 0;  ///< LiveOffsets::passed(), during open_batches().
+  Linger linger_;
+  std::size_t opened_ = 0;             ///< The batches that open_batches() has opened so far.
+  std::vector<SessionRef> lingering_;  ///< Live sessions whose next batch waits for `linger_`.
   std::deque<SessionRef> to_open_;
   std::vector<SessionRef> to_acknowledge_;
 };
