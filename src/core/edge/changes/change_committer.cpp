@@ -202,6 +202,7 @@ void ChangeCommitter::open_batch(Session& session, flow::FenceNumber passed, con
   if (batch_size == 0) return;
   context_.telemetry.timings[metric::change_opened].record(context_.clock.now - changes.pending.front()->arrived,
                                                            batch_size);
+  ++opened_;
   budget -= batch_size * (session.state == State::live ? 1 : kWeightOfAChangeBehind);
   if (!session.logged()) changes.first_batch_at = at;
   catch_up_.note_sent(session, at);
