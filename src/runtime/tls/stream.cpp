@@ -16,8 +16,6 @@ constexpr std::size_t kRecordBytes = 16 << 10;
 constexpr std::size_t kBatchBytes = 256 << 10;
 /// What padding and the tag may add to the use of a key by a short record.
 constexpr std::size_t kBlocksAddedBytes = 32;
-/// An empty buffer keeps no more memory than this.
-constexpr std::size_t kKeptBytes = 32 << 10;
 
 /// A record starts with its type, of which only alerts and handshakes can come first, and then the major version.
 bool could_be_tls(Bytes first) { return (first[0] == 21 || first[0] == 22) && (first.size() < 2 || first[1] == 3); }
@@ -98,7 +96,8 @@ bool Stream::decrypt(Bytes encrypted, Buffer& plain) {
     over_ = peer_is_plain_ = true;
     failure_ = "the other side does not speak TLS";
   }
-  ERR_clear_error();  // An error that the application left on this thread must not be taken for ours.
+  // An error that the application left on this thread must not be taken for ours.
+  if (ERR_peek_error()) ERR_clear_error();
   unfinished_bytes_ += encrypted.size();
   // OpenSSL reads one record at a time, and there is room for a whole one, so it never keeps plaintext back.
   for (incoming_ = encrypted; !over_ && !incoming_.empty();) {
@@ -150,7 +149,24 @@ ssize_t Stream::receive(int socket, Buffer& plain, std::size_t most) {
   return plain.size() > before ? count : 0;
 }
 
+/// The socket nearly always takes everything, so records are built in the thread's buffer, which is in the cache, and
+/// the stream needs memory only for what is left over.
 ssize_t Stream::send(int socket, Buffer& plain) {
+  if (!outgoing_.empty()) {
+    const ssize_t sent = send_all(socket, plain);
+    if (outgoing_.empty()) outgoing_.release();
+    return sent;
+  }
+  thread_local Buffer borrowed;
+  outgoing_.swap(borrowed);
+  const ssize_t sent = send_all(socket, plain);
+  outgoing_.swap(borrowed);
+  outgoing_.append(borrowed.view());
+  borrowed.clear();
+  return sent;
+}
+
+ssize_t Stream::send_all(int socket, Buffer& plain) {
   ssize_t sent = 0;
   while (has_to_send(plain)) {
     if (outgoing_.size() < kRecordBytes) encrypt(plain, kBatchBytes);
@@ -161,7 +177,6 @@ ssize_t Stream::send(int socket, Buffer& plain) {
     outgoing_.consume(count);
     if (!outgoing_.empty()) return sent;
   }
-  if (outgoing_.capacity() > kKeptBytes) outgoing_.release();
   return sent;
 }
 

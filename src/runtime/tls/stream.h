@@ -64,6 +64,7 @@ class Stream {
   static bio_st* make_bio(Stream& stream);
   int read_incoming(char* into, int most);
   void on_ssl_error(int result);
+  ssize_t send_all(int socket, Buffer& plain);
 
   ssl_st* ssl_;
   std::shared_ptr<SessionCache> sessions_;  ///< Null unless it is waiting for a session to keep.
