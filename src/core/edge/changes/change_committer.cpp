@@ -21,6 +21,8 @@ constexpr int kMostOpenedAtOnce = 4096;
 /// A session that is behind must then be summarised again for its replay.
 constexpr int kWeightOfAChangeBehind = 7;
 constexpr std::size_t kMostChangesInABatch = 256;
+/// Each change of a later batch is compared with all that are open already.
+constexpr std::size_t kMostChangesOverlapped = 32;
 /// A batch is logged in one entry, which has to fit in a frame.
 constexpr std::size_t kMostBytesInABatch = 1 << 20;
 /// A record keeps each refusal until the client has heard it. A batch adds about this many bytes of them at most, and
@@ -31,6 +33,25 @@ std::size_t refusal_bytes(const std::string& message) { return sizeof(Refusal) +
 
 bool must_prove_refusals_heard(const Session& session) {
   return session.changes().unheard_refusal_bytes >= kMostRefusalBytes;
+}
+
+/// The open batch that begins with that pending change.
+std::span<const ChangePtr> batch_from(const Session& session, std::size_t first) {
+  WEIR_CHECK(first < session.batch_size() && session.batch_size() <= session.changes().admitted);
+  const ChangePtr* const begin = session.changes().pending.data() + first;
+  std::size_t count = 1;
+  while (!begin[count - 1]->ends_batch) ++count;
+  return {begin, count};
+}
+
+bool may_open_another(const Session& session) {
+  return session.state == State::live && !session.is_holding() && session.logged() &&
+         session.batch_size() <= kMostChangesOverlapped && session.changes().unheard_refusal_bytes == 0;
+}
+
+/// The count of unheard refusals must not change while a batch is open, so none opens behind a refusal.
+bool may_overlap(std::span<const ChangePtr> open, const Change& next) {
+  return std::ranges::none_of(open, [&](const ChangePtr& change) { return change->id == next.id || change->refusal; });
 }
 
 /// Opening a session says which answers the client has, so one that is slow to confirm is asked to open it again.
@@ -99,21 +120,19 @@ void ChangeCommitter::mark_queues(const SessionRef& marker) {
 
 void ChangeCommitter::open_batches() {
   sweeper_.collect();
-  if (admitter_.admitted().empty() && lingering_.empty() && to_open_.empty()) return;
+  if (admitter_.admitted().empty() && to_open_.empty()) return;
   passed_ = offsets_.passed();
   opened_ = 0;
-  const bool has_lingered = take_lingering();
+  const bool has_lingered = take_fenced();
   advance_queued();
   const std::size_t clients = std::min(opened_, sessions_.connections().size());
   if (has_lingered) linger_.on_batch(context_.clock.now, std::min(kWritesForAClient * clients, kMostWritesOfAnOpening));
 }
 
-bool ChangeCommitter::take_lingering() {
+bool ChangeCommitter::take_fenced() {
   auto& admitted = admitter_.admitted();
   const auto has_fenced = [&] { return !admitted.empty() && admitted.front().fence <= passed_; };
-  if ((lingering_.empty() && !has_fenced()) || !context_.clock.due(linger_.next())) return false;
-  std::ranges::move(lingering_, std::back_inserter(to_open_));
-  lingering_.clear();
+  if (!has_fenced() || !context_.clock.due(linger_.next())) return false;
   for (; has_fenced() && filters_.is_indexed(admitted.front().ticket); admitted.pop_front())
     std::ranges::move(admitted.front().sessions, std::back_inserter(to_open_));
   if (has_fenced() && !filters_.has_update_under_way()) context_.clock.wake_at(context_.clock.now);
@@ -128,14 +147,19 @@ void ChangeCommitter::advance_queued() {
     for (std::size_t at = 0; at < std::min(to_open_.size(), kSessionsTogether); ++at)
       next.push_back(to_open_[at].get());
     for_each_pipelined(
-        next, [](const Session* session) { session->prefetch(); },
+        next,
+        [](const Session* session) {
+          session->prefetch();
+          prefetch(&session->progress().sent);
+        },
         [](const Session* session) { session->prefetch_pending(); },
-        [](const Session* session) { session->prefetch_changes(); },
+        [](const Session* session) { session->prefetch_changes(session->batch_size()); },
         [this](const Session* session) {
-          if (!session->is_active() || session->batch_size()) return;
+          if (!session->is_active()) return;
           Checkpoints::prefetch_for_adding(*session->connection);
-          const std::size_t count = std::min<std::size_t>(session->changes().admitted, Session::kChangesPrefetched);
-          for (const ChangePtr& change : first_pending(*session, count)) {
+          const std::size_t end =
+              std::min<std::size_t>(session->changes().admitted, session->batch_size() + Session::kChangesPrefetched);
+          for (const ChangePtr& change : first_pending(*session, end).subspan(session->batch_size())) {
             filters_.prefetch_phase(change->adds);
             filters_.prefetch_phase(change->replaces);
           }
@@ -149,9 +173,10 @@ void ChangeCommitter::advance_queued() {
   }
 }
 
-/// A session that has a batch open, or is within a batch of events, is queued again when that ends.
+/// A session that must wait for an open batch, or is within a batch of events, is queued again when that ends.
 void ChangeCommitter::advance(Session& session, int& budget) {
-  if (!session.is_active() || session.state == State::opening || session.batch_size()) return;
+  if (!session.is_active() || session.state == State::opening) return;
+  if (session.batch_size() && !may_open_another(session)) return;
   if (session.state != State::live && session.progress().is_within_batch) return;
   if (has_met_a_gap(session)) {
     if (session.is_behind()) end_after_gap(session);
@@ -178,13 +203,15 @@ void ChangeCommitter::open_batch_behind(Session& session, int& budget) {
 void ChangeCommitter::open_batch(Session& session, flow::FenceNumber passed, const OffsetVector& at, int& budget) {
   Session::Changes& changes = changes_of(session);
   std::uint16_t& batch_size = batch_size_of(session);
-  WEIR_CHECK(batch_size == 0 && changes.admitted <= changes.pending.size());
+  const std::size_t open_before = batch_size;
+  WEIR_CHECK(open_before <= changes.admitted && changes.admitted <= changes.pending.size());
   WEIR_CHECK(session.state == State::live || session.is_behind());
   const std::size_t most = std::min<std::size_t>(changes.admitted, kMostChangesInABatch);
   std::size_t bytes = 0, refused_bytes = 0;
   while (batch_size < most && bytes < kMostBytesInABatch && refused_bytes < kMostRefusalBytes) {
     Change& change = *changes.pending[batch_size];
     if (change.fence > passed || !filters_.is_indexed(change.index_ticket)) break;
+    if (!may_overlap(first_pending(session, open_before), change)) break;
     ++batch_size;
     bytes += change.bytes_to_log();
     if (change.refusal) refused_bytes += refusal_bytes(change.refusal->message);
@@ -199,11 +226,13 @@ void ChangeCommitter::open_batch(Session& session, flow::FenceNumber passed, con
       filters_.set_phase(change.replaces, Phase::leaving);
     }
   }
-  if (batch_size == 0) return;
-  context_.telemetry.timings[metric::change_opened].record(context_.clock.now - changes.pending.front()->arrived,
-                                                           batch_size);
+  const std::size_t count = batch_size - open_before;
+  if (count == 0) return;
+  changes.pending[batch_size - 1]->ends_batch = true;
+  context_.telemetry.timings[metric::change_opened].record(context_.clock.now - changes.pending[open_before]->arrived,
+                                                           count);
   ++opened_;
-  budget -= batch_size * (session.state == State::live ? 1 : kWeightOfAChangeBehind);
+  budget -= count * (session.state == State::live ? 1 : kWeightOfAChangeBehind);
   if (!session.logged()) changes.first_batch_at = at;
   catch_up_.note_sent(session, at);
   checkpoints_.add(session, CheckpointItem::Kind::change_batch, at);
@@ -237,16 +266,17 @@ void ChangeCommitter::end_after_gap(Session& session) {
 // ---- Step 5: log the batch ----
 
 void ChangeCommitter::log_batch(Session& session, const OffsetVector& offsets) {
-  const Session::Changes& changes = session.changes();
-  WEIR_CHECK(session.batch_size() > 0 && session.batch_size() <= changes.admitted);
+  Session::Changes& changes = changes_of(session);
+  const std::span<const ChangePtr> batch = batch_from(session, changes.logged);
   SessionGroup& group = *session.group;
   const SessionTable::Number number = session.number();
   group.write_offsets(session, offsets);
-  context_.telemetry.timings[metric::change_confirmed].record(context_.clock.now - changes.pending.front()->arrived,
-                                                              session.batch_size());
-  std::uint64_t request = changes.answered;
+  context_.telemetry.timings[metric::change_confirmed].record(context_.clock.now - batch.front()->arrived,
+                                                              batch.size());
+  std::uint64_t request = changes.answered + changes.logged;
+  changes.logged += batch.size();
   Cost cost = session.logged_cost();
-  for (const ChangePtr& logged : first_pending(session, session.batch_size())) {
+  for (const ChangePtr& logged : batch) {
     const Change& change = *logged;
     ++request;
     cost += change.cost_growth;
@@ -294,9 +324,10 @@ void ChangeCommitter::acknowledge() {
 void ChangeCommitter::acknowledge(Session& session) {
   if (!session.is_active()) return;
   Session::Changes& changes = changes_of(session);
-  const std::size_t count = session.batch_size();
-  WEIR_CHECK(count > 0 && count <= changes.admitted && session.logged());
-  batch_size_of(session) = 0;
+  const std::size_t count = batch_from(session, 0).size();
+  WEIR_CHECK(count <= changes.logged && session.logged());
+  batch_size_of(session) -= count;
+  changes.logged -= count;
   changes.admitted -= count;
   const std::uint64_t answered_before = changes.answered;
   Outcomes outcomes;
@@ -320,12 +351,9 @@ void ChangeCommitter::acknowledge(Session& session) {
   // A tenant is charged for the changes that it has, so the room of those that it had is given back.
   constexpr std::size_t kFewChanges = 16;
   if (changes.pending.capacity() > kFewChanges + 4 * changes.pending.size()) changes.pending.shrink_to_fit();
-  writer_.release(session);
+  if (session.batch_size() == 0) writer_.release(session);
   admitter_.queue(session);
-  if (session.state == State::live && changes.admitted > 0 && changes.admitted < kMostChangesInABatch)
-    lingering_.push_back(&session);
-  else
-    queue(session);
+  queue(session);
 }
 
 /// A session may stop after any of its admitted changes, and keeps the subscriptions that it has then. So it is charged

@@ -8,9 +8,13 @@
 
 namespace weir {
 
-/// Steps 3, 5 and 6 of the ChangePipeline, which owns it. It takes a session's admitted changes into force, one batch
-/// at a time: it opens the batch, logs it and acknowledges it. Between two batches it also stops a session that is
-/// closing or has met a gap.
+/// Steps 3, 5 and 6 of the ChangePipeline, which owns it. It takes a session's admitted changes into force in batches:
+/// it opens each, logs it and acknowledges it. While none is open it also stops a session that is closing or has met a
+/// gap.
+///
+/// A session may have several batches open, if they change different subscriptions. An event on which its filters agree
+/// before all of them and after all is then judged alike in between too. No batch opens while events are held, and
+/// those are released after the last answer. tests/model/overlap.pml checks this.
 ///
 /// Opening sets the pace of the whole pipeline. Each opening costs a packet from each client, which also brings its
 /// next changes, and then an entry in each group's log. So a busy edge opens all its batches together, a few
@@ -44,7 +48,7 @@ class ChangeCommitter : ChangeStep {
   }
 
   /// Returns false if it is too early, or no session was ready.
-  bool take_lingering();
+  bool take_fenced();
   void advance_queued();
   void advance(Session& session, int& budget);
   void open_batch_behind(Session& session, int& budget);
@@ -72,8 +76,7 @@ class ChangeCommitter : ChangeStep {
 
   flow::FenceNumber passed_ = 0;  ///< LiveOffsets::passed(), during open_batches().
   Linger linger_;
-  std::size_t opened_ = 0;             ///< The batches that open_batches() has opened so far.
-  std::vector<SessionRef> lingering_;  ///< Live sessions whose next batch waits for `linger_`.
+  std::size_t opened_ = 0;  ///< The batches that open_batches() has opened so far.
   std::deque<SessionRef> to_open_;
   std::vector<SessionRef> to_acknowledge_;
 };

@@ -1,25 +1,17 @@
 #include "core/edge/changes/change_intake.h"
 
 #include "base/pipelined.h"
-#include "core/cluster/settings.h"
 
 namespace weir {
 namespace {
 
 constexpr std::size_t kMostArrivals = 256;
-/// No change gets further before the next fence leaves, so admissions are spaced nearly as far as those.
-constexpr std::size_t kWritesOfAnAdmission = 64;
 
 }  // namespace
 
 ChangeIntake::ChangeIntake(Context& context, SessionRegistry& sessions, QuotaKeeper& quotas, ChangePool& pool,
                            ChangeAdmitter& admitter)
-    : clock_(context.clock),
-      sessions_(sessions),
-      quotas_(quotas),
-      pool_(pool),
-      admitter_(admitter),
-      linger_(context.settings[setting::linger]) {}
+    : clock_(context.clock), sessions_(sessions), quotas_(quotas), pool_(pool), admitter_(admitter) {}
 
 void ChangeIntake::receive(ChannelKey channel_key, const wire::Change& request) {
   ChangePtr change = pool_.make();
@@ -32,12 +24,6 @@ void ChangeIntake::receive(ChannelKey channel_key, const wire::Change& request) 
   const bool is_long = CompileJobs::is_long(*change);
   arrivals_.push_back({channel_key, request.number, request.answered, std::move(change)});
   if (arrivals_.size() == kMostArrivals || is_long) take_arrivals();
-}
-
-void ChangeIntake::take_arrivals_if_due() {
-  if (arrivals_.empty() || !clock_.due(linger_.next())) return;
-  linger_.on_batch(clock_.now, kWritesOfAnAdmission);
-  take_arrivals();
 }
 
 void ChangeIntake::take_arrivals() {

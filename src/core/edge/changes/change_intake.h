@@ -1,6 +1,5 @@
 #pragma once
 
-#include "base/linger.h"
 #include "core/edge/changes/change_admitter.h"
 #include "core/edge/changes/change_pool.h"
 
@@ -16,8 +15,7 @@ class ChangeIntake : ChangeStep {
   void receive(ChannelKey channel_key, const wire::Change& request);
   /// Hands the gathered requests to their sessions.
   void take_arrivals();
-  /// Does so if they have lingered.
-  void take_arrivals_if_due();
+  bool has_arrivals() const { return !arrivals_.empty(); }
 
  private:
   struct Arrival {
@@ -34,7 +32,6 @@ class ChangeIntake : ChangeStep {
   QuotaKeeper& quotas_;
   ChangePool& pool_;
   ChangeAdmitter& admitter_;
-  Linger linger_;
   std::vector<Arrival> arrivals_;
 };
 

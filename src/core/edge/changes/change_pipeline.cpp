@@ -1,12 +1,17 @@
 #include "core/edge/changes/change_pipeline.h"
 
+#include "core/cluster/settings.h"
+
 namespace weir {
 
 ChangePipeline::ChangePipeline(Context& context, Network& network, Upstream& upstream, SessionRegistry& sessions,
                                Dispatcher& dispatcher, LiveOffsets& offsets, Checkpoints& checkpoints,
                                CatchUp& catch_up, QuotaKeeper& quotas, LoadPacer& load_pacer)
     : clock_(context.clock),
+      sessions_(sessions),
       dispatcher_(dispatcher),
+      checkpoints_(checkpoints),
+      linger_(context.settings[setting::linger], /*saved_up=*/20),
       admitter_(context, upstream, dispatcher.filters(), quotas, load_pacer),
       intake_(context, sessions, quotas, pool_, admitter_),
       committer_(context, network, upstream, sessions, dispatcher, offsets, checkpoints, catch_up, quotas, pool_,
@@ -34,7 +39,7 @@ void ChangePipeline::on_stopping(Session& session) {
   changes.versions.clear();
   pool_.drop(changes.pending);
   if (pool_.has_dropped()) clock_.wake_at(clock_.now);
-  changes.admitted = 0;
+  changes.admitted = changes.logged = 0;
   changes.record_growth = changes.admitted_bytes = 0;
   batch_size_of(session) = 0;
 }
@@ -44,8 +49,19 @@ void ChangePipeline::free_dropped() {
   if (pool_.has_dropped()) clock_.wake_at(clock_.now);
 }
 
+void ChangePipeline::take_requests() {
+  checkpoints_.take_confirmations(*this);
+  intake_.take_arrivals();
+}
+
 void ChangePipeline::admit(int& budget) {
-  intake_.take_arrivals_if_due();
+  // This is the cost of a fence, so that the one which an admission asks for need not linger again.
+  constexpr std::size_t kWritesOfAnAdmission = 100;
+  if ((intake_.has_arrivals() || checkpoints_.has_confirmations()) && clock_.due(linger_.next())) {
+    linger_.on_batch(clock_.now, kWritesOfAnAdmission);
+    take_requests();
+    sessions_.flush_groups();
+  }
   admitter_.work(budget);
 }
 

@@ -19,7 +19,7 @@ namespace weir {
 ///     6. acknowledge()         The entry is saved. The old filter is retired, and the answer is sent, followed by the
 ///                              held events.
 ///
-/// From step 3 on, a session's changes move in batches, and a session has at most one batch open. A refused change
+/// From step 3 on, a session's changes move in batches, which keep their order. A refused change
 /// takes the same steps, so that answers stay in order and survive a failover. A graceful close waits for all pending
 /// changes.
 ///
@@ -51,9 +51,10 @@ class ChangePipeline final : public Checkpoints::Listener, ChangeStep {
 
   /// Step 1.
   void receive(ChannelKey channel_key, const wire::Change& change) { intake_.receive(channel_key, change); }
-  /// Hands the gathered requests to their sessions. Call it before anything that must not overtake them.
-  void take_arrivals() { intake_.take_arrivals(); }
-  /// Step 2. It takes the gathered requests too, if they have lingered.
+  /// Acts on the changes and confirmations that have been gathered. Call it before anything that must not overtake
+  /// them.
+  void take_requests();
+  /// Step 2. If gathered requests have lingered, it takes them first, and appends what they log.
   void admit(int& budget);
   /// Step 3. Every live batch so far must have been delivered.
   void open_batches();
@@ -80,7 +81,10 @@ class ChangePipeline final : public Checkpoints::Listener, ChangeStep {
 
  private:
   TurnClock& clock_;
+  SessionRegistry& sessions_;
   Dispatcher& dispatcher_;
+  Checkpoints& checkpoints_;
+  Linger linger_;
   ChangePool pool_;
   ChangeAdmitter admitter_;
   ChangeIntake intake_;

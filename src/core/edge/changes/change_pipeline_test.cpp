@@ -21,7 +21,7 @@ struct ChangePipelineTest : ChangesFixture {
     int budget = 100;
     changes.acknowledge();
     changes.open_batches();
-    changes.take_arrivals();
+    changes.take_requests();
     changes.admit(budget);
     checkpoints.send(changes);
     sessions.flush_groups();
@@ -100,6 +100,68 @@ TEST_F(ChangePipelineTest, AChangeWaitsForItsFenceThenForTheClientThenForTheLog)
   work();
   EXPECT_THAT(clients.read(kClient), ElementsAre("answered 2", "event 104 to 1:7"));
   EXPECT_EQ(dispatcher.filters().size(), 1u);
+}
+
+/// The first of a session's two subscriptions is being modified, in a batch that its client has yet to confirm.
+struct WithABatchOpen : ChangePipelineTest {
+  WithABatchOpen() {
+    subscribe(7, "x IN (1, 9)");
+    subscribe(8, "x = 3");
+    open(Op::modify, 7, "x IN (2, 9)");
+  }
+
+  void open(Op op, wire::SubscriptionId id, std::string_view selector = {}) {
+    deliver(9);
+    request(op, id, selector);
+    work();
+    pass_fences();
+    work();
+    clients.read(kClient);
+  }
+  void finish(std::uint64_t checkpoint) {
+    confirm(checkpoint, changes);
+    save();
+    work();
+  }
+};
+
+TEST_F(WithABatchOpen, AnotherOpensForAnotherSubscriptionAndEventsAreHeldUntilTheLastAnswer) {
+  open(Op::modify, 8, "x = 4");
+  for (const int x : {9, 1, 2, 3, 4}) deliver(x);
+  EXPECT_THAT(clients.read(kClient), ElementsAre("event 103 to 1:7"));
+  finish(1);
+  EXPECT_THAT(clients.read(kClient), ElementsAre("answered 3"));
+  EXPECT_EQ(session->record().selectors.find(8), "x = 3");
+  EXPECT_THAT(*session->record().cursor, ElementsAre(101));
+  finish(2);
+  EXPECT_THAT(clients.read(kClient), ElementsAre("answered 4", "event 105 to 1:7", "event 107 to 1:8"));
+  EXPECT_THAT(*session->record().cursor, ElementsAre(102));
+}
+
+TEST_F(WithABatchOpen, OneConfirmationMayLogBoth) {
+  open(Op::unsubscribe, 8);
+  finish(2);
+  EXPECT_THAT(clients.read(kClient), ElementsAre("answered 3", "answered 4"));
+  EXPECT_EQ(session->record().outcomes.taken, 4u);
+}
+
+TEST_F(WithABatchOpen, NoneOpensForTheSameSubscription) {
+  open(Op::unsubscribe, 7);
+  EXPECT_EQ(session->batch_size(), 1);
+  finish(1);
+  EXPECT_THAT(clients.read(kClient), ElementsAre("answered 3", "checkpoint 2"));
+}
+
+TEST_F(WithABatchOpen, NoneOpensWhileEventsAreHeld) {
+  deliver(2);
+  open(Op::unsubscribe, 8);
+  EXPECT_EQ(session->batch_size(), 1);
+}
+
+TEST_F(WithABatchOpen, NoneOpensBehindARefusal) {
+  open(Op::unsubscribe, 99);
+  open(Op::unsubscribe, 8);
+  EXPECT_EQ(session->batch_size(), 2);
 }
 
 TEST_F(ChangePipelineTest, RefusalsAreLoggedAndAnsweredInOrder) {
@@ -516,7 +578,7 @@ TEST_F(ChangePipelineTest, ThePendingChangesOfManySessionsAreFreedOverSeveralTur
     for (std::uint64_t number = 1; number <= 4000; ++number)
       changes.receive({kOtherClient, channel}, {.channel = channel, .number = number, .op = Op::unsubscribe});
   }
-  changes.take_arrivals();
+  changes.take_requests();
   const std::uint64_t& pending = context.tenants.accounts.pending_bytes;
   const std::uint64_t all = pending;
   sessions.disconnect(*sessions.find(kOtherClient));

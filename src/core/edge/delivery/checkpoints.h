@@ -50,6 +50,7 @@ class Checkpoints {
   void confirm(ConnectionId connection, std::uint64_t checkpoint, Listener& listener);
   /// Acts on the gathered confirmations, as send() does first. Call it before anything that must not overtake them.
   void take_confirmations(Listener& listener);
+  bool has_confirmations() const { return !confirmations_.empty(); }
 
  private:
   struct Confirmation {

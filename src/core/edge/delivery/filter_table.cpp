@@ -28,8 +28,7 @@ Version FilterTable::create(Session& session, wire::SubscriptionId id, const Com
 
 Version FilterTable::add(Session& session, wire::SubscriptionId id, CompiledFilter& compiled, Version replaces) {
   const Version version = create(session, id, compiled, replaces);
-  updater_.add({std::exchange(compiled.filter, {}), version, replaces, &session,
-                FormCounts::work_to_load(session.account, compiled.cost)});
+  updater_.add({std::exchange(compiled.filter, {}), version, replaces, &session, compiled.cost.work_to_load()});
   return version;
 }
 
@@ -58,8 +57,9 @@ void FilterTable::prefetch_counts(const CompiledFilter& compiled, Version replac
 Work FilterTable::collect_index_updates() {
   return updater_.collect(
       [this](IndexUpdater::Addition& added) {
-        if (added.measured > added.estimated && added.session->account)
-          overruns_.push_back({std::move(added.session), added.measured - added.estimated});
+        if (added.measured <= added.estimated || !added.session->account) return;
+        const Work charged = added.estimated * FormCounts::surcharge(added.session->account);
+        if (added.measured > charged) overruns_.push_back({std::move(added.session), added.measured - charged});
       },
       [this](const IndexUpdater::Removal& removed) {
         if (removed.is_retired) to_clear_.push_back(removed.version);
@@ -83,7 +83,7 @@ void FilterTable::retire(Version version) {
     entry.session->summary_share.edit() -= charge.counted.share;
     keys_.remove(*charge.account, charge.counted);
   }
-  updater_.remove({version, /*is_retired=*/true, FormCounts::work_to_load(entry.session->account, cost(version))});
+  updater_.remove({version, /*is_retired=*/true, cost(version).work_to_load()});
 }
 
 void FilterTable::remove_from_summary(Version version) {

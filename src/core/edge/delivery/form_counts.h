@@ -27,9 +27,10 @@ class FormCounts {
   bool has_room_for_expressions(const Account& account, Form form, const Filter& filter) const;
 
   /// Putting a filter into the index, or taking it out, may mean going through the trees of all its tenant's forms.
-  static Work work_to_load(const Account* account, Cost cost) {
+  /// So the tenant is charged this many times the estimate. Slices go by the clock, since it seldom takes that long.
+  static Work surcharge(const Account* account) {
     constexpr std::size_t kTermsThatDoubleTheWork = 128;
-    return cost.work_to_load() * (1 + (account ? account->form_terms / kTermsThatDoubleTheWork : 0));
+    return 1 + (account ? account->form_terms / kTermsThatDoubleTheWork : 0);
   }
 
   void add(Account& account, Form form, const Filter& filter);

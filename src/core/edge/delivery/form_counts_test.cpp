@@ -22,7 +22,7 @@ TEST_F(FormCountsTest, AFormCountsUntilItsLastFilterHasGone) {
   for (std::uint32_t number = 0; number <= kMost; ++number) forms.add(heavy, form(heavy, number % kMost), Filter());
   EXPECT_TRUE(forms.has_room(heavy, form(heavy, 5)));
   EXPECT_TRUE(forms.has_room(light, form(light, kMost)));
-  EXPECT_GT(forms.work_to_load(&heavy, {1000}), 50 * forms.work_to_load(&light, {1000}));
+  EXPECT_GT(forms.surcharge(&heavy), 50 * forms.surcharge(&light));
   forms.remove(heavy, form(heavy, 0));
   EXPECT_FALSE(forms.has_room(heavy, form(heavy, kMost)));
   forms.remove(heavy, form(heavy, 0));

@@ -227,10 +227,10 @@ void QuotaKeeper::refund_version(const Session& session, Version version) {
 
 int QuotaKeeper::charge_for_loading(const Session& session, Cost cost, Work measured) {
   bytes_loaded_ += cost.bytes;
-  const Work work = std::max(FormCounts::work_to_load(session.account, cost), measured);
+  const Work work = std::max(cost.work_to_load() * FormCounts::surcharge(session.account), measured);
   Accounts& accounts = context_.tenants.accounts;
   if (accounts.has_several_in_use) load_pacer_.charge(session, work, accounts.shared_time, context_.clock.now);
-  return share_of_turn(work);
+  return share_of_turn(std::max(cost.work_to_load(), measured));
 }
 
 /// The stored cost is that of the filters plus the session's share of summary entries. KeyCounts has now charged for

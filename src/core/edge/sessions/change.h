@@ -15,6 +15,7 @@ inline constexpr Version kNoVersion = ~0u;
 /// finds it out of the cache, so it is kept to two lines.
 struct alignas(64) Change {
   wire::Op op = wire::Op::unsubscribe;
+  bool ends_batch = false;          ///< It is the last change of an open batch.
   std::uint32_t record_growth = 0;  ///< How many bytes it will add to its session's record.
   wire::SubscriptionId id = 0;
   Instant arrived;

@@ -52,6 +52,7 @@ struct alignas(64) Session {
     /// The unanswered changes, in the order of their numbers.
     Pending pending;
     std::uint32_t admitted = 0;  ///< How many of the first `pending` have been admitted.
+    std::uint16_t logged = 0;    ///< How many of those have been written to its group's log.
     bool wants_to_close = false;
     bool is_on_its_way = false;  ///< It waits to have changes compiled or admitted, or a worker has them.
     /// Its subscriptions as they will be when all admitted changes have taken effect.
@@ -65,7 +66,7 @@ struct alignas(64) Session {
     /// The size of the refusals in its record that the client has not shown that it has heard.
     std::uint32_t unheard_refusal_bytes = 0;
     std::uint64_t last_fence = 0;  ///< Once it has a gap, it is served up to this fence and then stopped.
-    OffsetVector first_batch_at;   ///< Until `logged` is set, this is where its open change batch takes effect.
+    OffsetVector first_batch_at;   ///< Until `logged` is set, this is where its only open batch takes effect.
   };
   /// A fence that has passed, and the edge's offsets at that time. A session that is behind cannot have been sent any
   /// event beyond those offsets, except by its replay.
@@ -94,7 +95,7 @@ struct alignas(64) Session {
   SessionGroup* group = nullptr;
   Account* account = nullptr;         ///< Null in a cluster without security.
   std::uint32_t connection_slot = 0;  ///< A copy of that of `connection`.
-  /// Live events go to `held` until the open change batch is acknowledged.
+  /// Live events go to `held` until all open change batches are acknowledged.
   OwnedBy<DeliveryWriter, bool> is_holding;
   /// An event for it was dropped, so it is about to fall behind.
   OwnedBy<Overflows, bool> has_overflowed;
@@ -113,7 +114,7 @@ struct alignas(64) Session {
   alignas(64) mutable std::uint32_t references = 0;  ///< Those of SessionRefs, which stay on the broker's thread.
   /// Its record may be keeping refusals of changes that the client has already heard.
   OwnedBy<Checkpoints, bool> was_refused;
-  /// How many of the first pending changes are in the open change batch. Zero if none is open.
+  /// How many of the first pending changes are in open change batches. Zero if none is open.
   OwnedBy<ChangeStep, std::uint16_t> batch_size;
   /// The last offsets written to the group's log. If it opened with no filters, they are null until its first change.
   OwnedBy<SessionGroup, OffsetVector> logged;
