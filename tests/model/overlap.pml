@@ -39,6 +39,12 @@ bool has_restarted;
 /* The observer. An event must be judged at a level from the one in force when it was published to the last one sent. */
 byte least_level[EVENTS + 1], most_level[EVENTS + 1], received;
 
+#ifdef OPEN_WHILE_HOLDING
+#define may_open true
+#else
+#define may_open (!is_holding)
+#endif
+
 inline resume_from_log() {
   do :: down ? _, _, _ :: empty(down) -> break od;
   do :: confirmations ? _ :: empty(confirmations) -> break od;
@@ -83,11 +89,8 @@ end:
        :: else -> if :: accepting(cursor, opened) != 0 -> down ! event, cursor, accepting(cursor, opened) :: else fi
        fi }
   :: d_step { fenced < sent -> fenced++; marker[fenced] = published }
-  :: d_step { nfull(down) && !is_releasing && opened < fenced && cursor >= marker[opened + 1]
-#ifndef OPEN_WHILE_HOLDING
-       && !is_holding
-#endif
-       -> opened++; cut[opened] = cursor; marker[opened] = 0; down ! checkpoint, opened, 0 }
+  :: d_step { nfull(down) && !is_releasing && opened < fenced && cursor >= marker[opened + 1] && may_open ->
+       opened++; cut[opened] = cursor; marker[opened] = 0; down ! checkpoint, opened, 0 }
   :: confirmations ? confirmed
   :: d_step { saved < confirmed -> saved++; saved_cut = cut[saved]; cut[saved] = 0 }
   :: d_step { nfull(down) && !is_releasing && answered < saved ->
