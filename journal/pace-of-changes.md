@@ -1,0 +1,52 @@
+# The pace of changes
+
+**Status: stands.**
+
+**Decision.** A busy edge opens all its change batches together, about every 8 ms. A session may have several batches open. Nothing limits a stage
+to fewer changes than arrive in a round.
+
+## The problem
+
+On nine brokers, taking Tidewater's changes away took the events' p99 from 56 ms to 15, and saved about 2 cores in the brokers and 1.5 in the load generator.
+A change's own p99 was 160 ms there, and seconds on `listings`.
+
+**The first guess was wrong.** It was that events wait behind changes, since they are held while one is logged. Of 96 million deliveries 61,000 were held,
+which is 0.06%. Changes delay events by the processor time that they take, and much of that is packets: clients sent 122,000 a second, and 47,000 without changes.
+A packet costs its two ends about 35 µs. [The cost of each change](cost-of-a-change.md) has the rest.
+
+## Fewer packets
+
+A confirmation takes a client's waiting changes with it, and those bring the next checkpoint. Several such chains ran side by side on each connection.
+
+Nine brokers on 32 virtual cores, with TLS. Each figure is one run of 6 s, and times are in ms. The host withheld up to one core.
+Reads include about 85,000 from publishers and peers.
+
+| What waits | Reads a second | Cores, brokers + generator | Worst second | Change p50 | Change p99 |
+|---|--:|--:|--:|--:|--:|
+| Nothing | 143,000; 145,000 | 16.7 + 6.8; 16.5 + 6.6 | 104; 78 | 31; 31 | 143; 109 |
+| **The edge opens batches every 8 ms** (the second run also has fences 5 ms apart) | 113,000; 119,000 | 16.0 + 6.4; 16.3 + 6.5 | 61; 62 | 38; 36 | 104; 102 |
+| Every 12 ms (the second run also has fences 6 ms apart) | 108,000; 97,000 | 16.3 + 6.3; 15.9 + 6.2 | 70; 84 | 39; 42 | 113; 123 |
+| The client spaces its packets by up to 10 ms | 97,000 | 15.8 + 6.2 | 86 | 42 | 117 |
+| Both edge and client | 118,000 | 16.5 + 6.3 | 62 | 38 | 106 |
+
+Fences alone do not set the pace. On a shared machine, spacing them by 6 or 10 ms in place of 2.5 left 121,000 and 115,000 packets from clients.
+A session's next batch still opened whenever its last was answered, and a client still sent after 10 ms.
+
+Pacing the opening synchronises every step. Confirmations and new changes then arrive together, so they share log entries, compile jobs and fences.
+
+## Several batches at once
+
+A fifth of the sessions make 20 changes a second each, and a batch is open for 10 to 14 ms. By arithmetic, a sixth of all changes then found their session's last
+batch still open, and waited for its answer. In a burst most did.
+
+A later batch may now open if the session is live, holds no events, and the batch changes other subscriptions. Matching needed no change, since it compares the
+filters before all open batches with those after all. `tests/model/overlap.pml` holds in 4.1 million states, and breaks without any one of its three rules. With the rule about held
+events removed from the broker, 5 of 100 simulator seeds failed.
+
+Logging a change while its confirmation travels would save a step too. It was not built: after a crash the next edge would have to change filters in the middle of a replay, so it would need a history of versions.
+
+## Limits that throttled changes
+
+- **A compile job held 128 changes**, a broker with three threads ran one job at a time, and in a burst that waited for the round to end. On three brokers the p99 from arrival to admission was 98 ms. With 512 it is 5.
+- **Slices of index updates went by an estimate that grows with the number of a tenant's forms.** `listings` has thousands, so its changes queued for 1 to 5 s while the workers had time.
+  The tenant is still charged by that estimate, but slices go by the plain one and by the clock.
