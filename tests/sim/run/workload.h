@@ -17,7 +17,7 @@ class Workload {
     bool was_idle = false;  ///< The application had no connection when this round began.
   };
 
-  explicit Workload(Cluster& cluster);
+  explicit Workload(Cluster& cluster, bool uses_keys = false);
 
   void set_running(bool running) { running_ = running; }
   std::deque<ClientHost>& client_hosts() { return client_hosts_; }
@@ -42,6 +42,8 @@ class Workload {
   void usurp_one();
   /// Starts another process under that name. The present one leaves, or is fenced out.
   void hand_over(const std::string& name);
+  /// If the streams keep events, a new session begins at an earlier time. Every application must be alive.
+  void add_replaying_session();
   /// One session is deleted, and a new one begun.
   void erase_one();
   /// For a while, one application is sent more than it can read, so that its sessions fall behind.
@@ -57,6 +59,8 @@ class Workload {
     std::string name;
     ClientHost* client_host;
     Publisher* publisher = nullptr;
+    bool is_keyed = false;
+    std::optional<std::int64_t> last_sequence;  ///< If it numbers its events.
   };
   /// A session, and its current subscriber.
   struct Session {
@@ -73,6 +77,8 @@ class Workload {
   void add_session();
   void open(PublisherSlot& slot);
   void open(Session& session);
+  void mark_a_start();
+  EventContent content_for(PublisherSlot& slot, EventContent content);
   Session* free_session();
   /// Keeps each session's `time_at_fault` up to date from now on.
   void watch_for_faults();
@@ -90,10 +96,12 @@ class Workload {
   std::pair<Predicate, EventContent> private_pair();
 
   Cluster& cluster_;
+  const bool uses_keys_;
   bool running_ = false;
   std::int64_t bulk_filters_ = 0;
   unsigned advertising_percent_;
   std::int64_t next_private_ = 100;
+  std::vector<std::pair<LogicalTime, Time>> starts_;
   std::deque<ClientHost> client_hosts_;
   std::deque<PublisherSlot> publishers_;
   std::deque<Session> sessions_;

@@ -45,6 +45,7 @@ std::span<const ChangePtr> batch_from(const Session& session, std::size_t first)
 }
 
 bool may_open_another(const Session& session) {
+  if (session.is_diverted() || session.changes().may_need_queries) return false;
   return session.state == State::live && !session.is_holding() && session.logged() &&
          session.batch_size() <= kMostChangesOverlapped && session.changes().unheard_refusal_bytes == 0;
 }
@@ -88,6 +89,8 @@ ChangeCommitter::ChangeCommitter(Context& context, Network& network, Upstream& u
       quotas_(quotas),
       pool_(pool),
       admitter_(admitter),
+      queries_(upstream.flows(), network, sessions, dispatcher, checkpoints,
+               std::bind_front(&ChangeCommitter::queue, this)),
       linger_(context.settings[setting::linger]) {}
 
 void ChangeCommitter::start(Session& session, std::uint64_t client_has) {
@@ -100,6 +103,10 @@ void ChangeCommitter::start(Session& session, std::uint64_t client_has) {
     if (refusal.last > client_has) changes.unheard_refusal_bytes += refusal_bytes(refusal.message);
   changes.answered = outcomes.taken;
   changes.client_has = std::min(client_has, outcomes.taken);
+  changes.may_need_queries = StreamQueries::starts_replay(session, changes.answered);
+  if (session.options.conflate > 0s) writer_.divert(session);
+  if (session.options.takes_leaves)
+    for (const wire::SubscriptionId id : session.record().wanting_leaves) writer_.divert(session).set_leaves(id, true);
 }
 
 /// No event tells us when a replay passes a session's barrier, so the sessions that are behind are polled.
@@ -120,6 +127,7 @@ void ChangeCommitter::mark_queues(const SessionRef& marker) {
 
 void ChangeCommitter::open_batches() {
   sweeper_.collect();
+  queries_.work();
   if (admitter_.admitted().empty() && to_open_.empty()) return;
   passed_ = offsets_.passed();
   opened_ = 0;
@@ -195,9 +203,10 @@ void ChangeCommitter::open_batch_behind(Session& session, int& budget) {
   const Session::Changes& changes = session.changes();
   const OffsetVector at = catch_up_.check_barrier(session, changes.admitted ? changes.pending.front()->fence : 0);
   if (!at || !changes.admitted || !filters_.is_indexed(changes.pending.front()->index_ticket)) return;
+  if (changes.pending.front()->wants_snapshot) return;  // It waits until the session is live.
   catch_up_.prepare_for_change(session);
-  open_batch(session, session.progress().barrier.fence, at, budget);
   context_.telemetry.notice("change_applied_in_catch_up", session.record().name);
+  open_batch(session, session.progress().barrier.fence, at, budget);
 }
 
 void ChangeCommitter::open_batch(Session& session, flow::FenceNumber passed, const OffsetVector& at, int& budget) {
@@ -206,7 +215,8 @@ void ChangeCommitter::open_batch(Session& session, flow::FenceNumber passed, con
   const std::size_t open_before = batch_size;
   WEIR_CHECK(open_before <= changes.admitted && changes.admitted <= changes.pending.size());
   WEIR_CHECK(session.state == State::live || session.is_behind());
-  const std::size_t most = std::min<std::size_t>(changes.admitted, kMostChangesInABatch);
+  std::size_t most = std::min<std::size_t>(changes.admitted, kMostChangesInABatch);
+  if (changes.may_need_queries) most = queries_.openable(session, most, passed);
   std::size_t bytes = 0, refused_bytes = 0;
   while (batch_size < most && bytes < kMostBytesInABatch && refused_bytes < kMostRefusalBytes) {
     Change& change = *changes.pending[batch_size];
@@ -235,6 +245,7 @@ void ChangeCommitter::open_batch(Session& session, flow::FenceNumber passed, con
   budget -= count * (session.state == State::live ? 1 : kWeightOfAChangeBehind);
   if (!session.logged()) changes.first_batch_at = at;
   catch_up_.note_sent(session, at);
+  if (changes.may_need_queries && queries_.begin(session, at, changes.snapshot_filters)) return;
   checkpoints_.add(session, CheckpointItem::Kind::change_batch, at);
   if (must_prove_refusals_heard(session)) checkpoints_.insist(*session.connection);
 }
@@ -286,6 +297,7 @@ void ChangeCommitter::log_batch(Session& session, const OffsetVector& offsets) {
       group.write(SessionTable::FilterRemoved{number, change.id});
     else
       group.write(SessionTable::FilterPut{number, change.id, change.selector});
+    if (change.wants_leaves && !change.refusal) group.write(SessionTable::LeavesWanted{number, change.id});
   }
   group.write_cost(session, cost);
   const std::uint64_t heard = must_prove_refusals_heard(session) ? changes.answered : changes.client_has;
@@ -340,6 +352,7 @@ void ChangeCommitter::acknowledge(Session& session) {
     context_.telemetry.timings[metric::change].record(context_.clock.now - change.arrived);
     if (change.replaces != kNoVersion) retire(session, change.replaces);
     if (change.adds != kNoVersion) filters_.set_phase(change.adds, Phase::steady);
+    if (session.is_diverted() && !change.refusal) session.diversion()->set_leaves(change.id, change.wants_leaves);
     pool_.recycle(std::move(changes.pending[index]));
   }
   if (must_prove_refusals_heard(session)) changes.unheard_refusal_bytes = 0;
@@ -351,6 +364,9 @@ void ChangeCommitter::acknowledge(Session& session) {
   // A tenant is charged for the changes that it has, so the room of those that it had is given back.
   constexpr std::size_t kFewChanges = 16;
   if (changes.pending.capacity() > kFewChanges + 4 * changes.pending.size()) changes.pending.shrink_to_fit();
+  // Its events from the present were held, and must not come before those from the past.
+  if (changes.may_need_queries && StreamQueries::starts_replay(session, answered_before))
+    return sessions_.redirect(session);
   if (session.batch_size() == 0) writer_.release(session);
   admitter_.queue(session);
   queue(session);

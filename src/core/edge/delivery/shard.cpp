@@ -3,6 +3,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "protocol/client_messages.h"
+#include "protocol/source.h"
 
 namespace weir {
 namespace {
@@ -27,6 +28,11 @@ void for_each_recipient(Bytes recipients, Visit visit) {
     for (std::uint64_t ids = in.varint(); ids > 0; --ids) in.varint();
     visit(channel, rest.substr(0, rest.size() - in.rest().size()));
   }
+}
+
+[[gnu::always_inline]] inline wire::SplitPublication as_sent(wire::SplitPublication event, bool wants_sources) {
+  if (!wants_sources) event.publisher = wire::Source(event.publisher).name();
+  return event;
 }
 
 }  // namespace
@@ -74,6 +80,7 @@ void ShardEncoder::measure_outputs() {
       if (output_of_[slot] == 0) {
         outputs_.push_back({.session = list.items[index].session, .slot = slot});
         output_of_[slot] = outputs_.size();
+        prefetch(list.items[index].session);
       }
       outputs_[output_of_[slot] - 1].most_bytes += most_bytes_of(list, index);
     }
@@ -131,6 +138,7 @@ void ShardEncoder::place_outputs() {
   shard_->frames->commit(total);
   for (Output& output : outputs_) {
     prefetch_to_write(next);
+    output.wants_sources = output.session->wants_sources;
     output.start = output.frame = output.end = next;
     next += output.most_bytes + DeliveryList::kReadableBytes;
   }
@@ -201,7 +209,7 @@ void ShardEncoder::end_frame(Output& output) {
       to[wire::kLengthBytes] = static_cast<char>(wire::ClientType::deliveries);
       to += kFrameHeadBytes;
     }
-    to = output.encoder.write(to, event);
+    to = output.encoder.write(to, as_sent(event, output.wants_sources));
   }
   if (recipients.size() <= DeliveryList::kReadableBytes) [[likely]]
     std::memcpy(to, recipients.data(), DeliveryList::kReadableBytes);
@@ -250,7 +258,7 @@ void ShardEncoder::send_or_withhold(Output& output, const DeliveryList& list, st
   const wire::SplitPublication& event = list.events[item.event];
   if (item.sessions == 0) {
     // If it was holding already, the slices have marked all its items.
-    if (!item.session->is_holding()) withhold(*item.session, /*is_dropped=*/false);
+    if (!item.session->is_holding() && !item.session->is_diverted()) withhold(*item.session, /*is_dropped=*/false);
     const auto withheld = withheld_.find({output.slot, item.session->channel});
     if (withheld == withheld_.end() || !withheld->second.is_dropped)
       hold(*item.session, event, list.recipients_of(index));
@@ -270,8 +278,8 @@ void ShardEncoder::hold(Session& session, const wire::SplitPublication& event, B
   const std::size_t start = out.size();
   if (!recipient.empty()) {
     wire::begin_frame(out, wire::ClientType::deliveries);
-    out.commit_to(
-        wire::ExactDeltaEncoder().write(out.room(event.size() + wire::SplitPublication::kMostExtraBytes), event));
+    out.commit_to(wire::ExactDeltaEncoder().write(out.room(event.size() + wire::SplitPublication::kMostExtraBytes),
+                                                  as_sent(event, session.wants_sources)));
     out.append(recipient);
     out.append_varint(0);
     wire::end_frame(out, start, wire::ClientType::deliveries);

@@ -50,6 +50,7 @@ class alignas(64) ShardEncoder {
     wire::ExactDeltaEncoder encoder;
     std::uint32_t slot = 0, deliveries = 0;
     bool withholds_some = false;
+    bool wants_sources = false;
   };
   /// A session whose items must not be sent, though the slice that listed them could not know that.
   struct Withheld {
