@@ -80,9 +80,15 @@ MarkWriter::Offsets Logs::saved_offsets_of_led() const {
 void Logs::keep_warm_backups() {
   for (const auto& [log, replica] : replicas_) {
     if (services_.context.cluster.membership.is_stream(log) || replica->is_leading()) continue;
-    const bool is_taking_over = replica->learner() != kNoBroker;
+    using enum WarmBackup::Need;
+    WarmBackup::Situation situation{replica->expects_handover() ? after_a_handover : some_day,
+                                    replica->placement().primary, services_.peers.incarnation()};
+    if (replica->learner() != kNoBroker) {
+      situation.need = at_once;
+      situation.partner = replica->learner();
+    }
     if (replica->is_trusted())
-      edge_.warm_backups().keep(log, static_cast<SessionTable&>(replica->state_machine()), is_taking_over);
+      edge_.warm_backups().keep(log, static_cast<SessionTable&>(replica->state_machine()), situation);
     else
       edge_.warm_backups().drop(log);
   }

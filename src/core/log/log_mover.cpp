@@ -38,7 +38,10 @@ void LogMover::rebalance() {
       context_.clock.now < change_.next_invite())
     return;
   const MovePlanner::Step step = planner_.next_step(state_.backup()->progress().intent);
-  if (step.kind == Kind::stay) return;
+  if (step.kind == Kind::stay) {
+    last_content_ = context_.clock.now;
+    return;
+  }
   // One slow answer must not prolong the wait, so the round trip is measured again meanwhile.
   if (planner_.must_wait(state_.changed_at)) {
     if (context_.clock.now - placements_.read_at(storage_.id()) > 2 * context_.settings[setting::heartbeat_timeout])
@@ -46,7 +49,8 @@ void LogMover::rebalance() {
     return;
   }
   if (step.kind == Kind::add_learner) return change_.add_learner(step.learner);
-  const Instant patience_ends = state_.changed_at + 3 * context_.settings[setting::failback_delay];
+  const Instant patience_ends =
+      std::max(state_.changed_at, last_content_) + 3 * context_.settings[setting::failback_delay];
   if (state_.backup()->progress().is_warming && context_.clock.now < patience_ends) return;
   if (!planner_.is_backup_ready_to_lead() || !change_.directory_is_answering()) return;
   state_.leading().handover.emplace();

@@ -38,6 +38,7 @@ class LogMover {
   LocalLog& local_log_;
   Context& context_;
   Placements& placements_;
+  Instant last_content_;  ///< When the log was last found to be where it should.
 };
 
 }  // namespace weir

@@ -101,6 +101,10 @@ class Replica {
   Status status() const;
   /// The broker that we are preparing to become a holder, if any.
   BrokerId learner() const { return change_.learner(); }
+  /// Whether we are the backup, and ought to lead.
+  bool expects_handover() const {
+    return state_.follower() && state_.follower()->intent() != replication::Intent::none;
+  }
   /// If we lead, and a copy ought to move but no broker that we can reach has room for it, returns the bytes that it
   /// needs.
   std::optional<std::uint64_t> bytes_of_blocked_move() { return mover_.bytes_of_blocked_move(); }

@@ -1,16 +1,25 @@
 #include "core/edge/backup/backup_index.h"
 
+#include <boost/container/static_vector.hpp>
+
 namespace weir {
 namespace {
-constexpr Work kWorkOfANote = 50, kWorkOfARemoval = 1000;
+constexpr Work kWorkOfANote = 100, kWorkOfARemoval = 1000;
+/// Indexing so much takes less time than a takeover's snapshot (journal/deferred-backup-index.md).
+constexpr Work kMostDeferredWork = 30'000'000;
+constexpr std::size_t kMostDeferredBytes = 4 << 20;
+/// The cache misses of so many updates of the index overlap.
+constexpr std::size_t kUpdatedTogether = 16;
+using Handles = boost::container::static_vector<Index::Handle, kUpdatedTogether>;
 }  // namespace
 
-void BackupIndex::follow(Number session, std::shared_ptr<const Restriction> entitlement) {
-  sessions_.emplace(session, Followed{std::move(entitlement), {}});
+void BackupIndex::follow(Number session, std::string name, std::shared_ptr<const Restriction> entitlement) {
+  sessions_.emplace(session, Followed{std::move(name), std::move(entitlement), {}});
 }
 
 void BackupIndex::forget(Number session) {
-  for (const auto& [id, place] : take(session)) leftovers_.push_back(place);
+  for (const auto& [id, place] : take(session))
+    if (place.tag != kNotIndexed) leftovers_.push_back(place);
 }
 
 BackupIndex::Filters BackupIndex::take(Number session) {
@@ -18,63 +27,129 @@ BackupIndex::Filters BackupIndex::take(Number session) {
   if (found == sessions_.end()) return {};
   Filters filters = std::move(found->second.filters);
   sessions_.erase(found);
+  if (wanted_ > 0)
+    for (auto& [id, place] : filters) drop_deferred(place);
   return filters;
 }
 
-std::size_t BackupIndex::read(Bytes notes, Work most) {
-  Work work = 0;
-  for (; !leftovers_.empty() && work < most / 2; leftovers_.pop_back()) work += remove(leftovers_.back());
-  Bytes rest = notes;
-  for (Bytes note; work < most && wire::split_frame(rest, note, rest.size()) == wire::Split::frame;) {
-    work += kWorkOfANote;
-    using Table = SessionTable;
-    wire::dispatch<Table::FilterPut, Table::FilterRemoved, Table::FilterRun>(
-        note, [&](const auto& change) { work += apply(change); });
-    wire::dispatch<Table::Ended, Table::Erased>(note, [&](const auto& end) { forget(end.session); });
+std::size_t BackupIndex::read(Bytes notes, Work most, Blame blame) {
+  Bytes rest = notes, note;
+  for (Work work = 0; work < most;) {
+    // A few notes are read between two rounds of updates, so that each has enough to prefetch.
+    for (std::size_t count = 0; count < 16 * kUpdatedTogether; ++count, work += kWorkOfANote) {
+      if ((count == 0 && has_work()) || wire::split_frame(rest, note, rest.size()) != wire::Split::frame) break;
+      using Table = SessionTable;
+      wire::dispatch<Table::FilterPut, Table::FilterRemoved, Table::FilterRun>(note,
+                                                                               [&](const auto& one) { apply(one); });
+      wire::dispatch<Table::Ended, Table::Erased>(note, [&](const auto& end) { forget(end.session); });
+    }
+    work += index_oldest(blame) + remove_leftovers();
+    if (rest.empty() && !has_work()) break;
   }
+  if (deferred_.empty()) selectors_.release();
   return notes.size() - rest.size();
 }
 
-Work BackupIndex::apply(const SessionTable::FilterPut& note) {
+void BackupIndex::apply(const SessionTable::FilterPut& note) {
   const auto session = sessions_.find(note.session);
-  if (session == sessions_.end()) return 0;
-  const SessionTable::FilterRemoved removal{note.session, note.id};
-  if (note.selector.size() > kLongestSelector) return apply(removal);
-  auto& [entitlement, filters] = session->second;
-  const Result<Filter> filter = entitlement ? entitlement->confine(note.selector, SelectorOrigin::stored)
-                                            : Filter::parse(note.selector, SelectorOrigin::stored);
-  if (!filter) return cost_of_text(note.selector.size()).work_to_load() + apply(removal);
-  if (const auto found = filters.find(note.id); found != filters.end()) {
-    index_.replace(found->second.handle, *filter);
-  } else {
-    const Tag tag = unused_tag();
-    filters.emplace(note.id, Place{tag, index_.add(*filter, tag)});
-  }
-  return filter->footprint().cost(note.selector.size()).work_to_load();
+  if (session == sessions_.end()) return;
+  if (note.selector.size() > kLongestSelector) return apply(SessionTable::FilterRemoved{note.session, note.id});
+  Place& place = session->second.filters[note.id];
+  drop_deferred(place);
+  deferred_.push_back({note.session, static_cast<std::uint32_t>(note.selector.size()), note.id});
+  selectors_.append(note.selector);
+  place.deferred = last_deferred();
+  ++wanted_;
 }
 
-Work BackupIndex::apply(const SessionTable::FilterRun& note) {
-  Work work = 0;
+/// Restated filters are no more likely to change than any others, so they are due at once.
+void BackupIndex::apply(const SessionTable::FilterRun& note) {
   for (Selectors::Iterator next(note.records); next != std::default_sentinel; ++next)
-    work += apply(SessionTable::FilterPut{note.session, next->id, next->selector});
+    apply(SessionTable::FilterPut{note.session, next->id, next->selector});
+  restated_through_ = last_deferred();
+}
+
+void BackupIndex::apply(const SessionTable::FilterRemoved& note) {
+  const auto session = sessions_.find(note.session);
+  if (session == sessions_.end()) return;
+  Filters& filters = session->second.filters;
+  const auto found = filters.find(note.id);
+  if (found == filters.end()) return;
+  drop_deferred(found->second);
+  if (found->second.tag != kNotIndexed) leftovers_.push_back(found->second);
+  filters.erase(found);
+}
+
+void BackupIndex::drop_deferred(Place& place) {
+  if (place.deferred == 0) return;
+  deferred_[std::exchange(place.deferred, 0) - first_deferred_].session = 0;
+  --wanted_;
+}
+
+bool BackupIndex::is_oldest_due() const {
+  return !deferred_.empty() &&
+         (first_deferred_ <= std::max(due_through_, restated_through_) || deferred_work() > kMostDeferredWork ||
+          selectors_.size() + deferred_.size() * sizeof(Deferred) > kMostDeferredBytes);
+}
+
+Work BackupIndex::index_oldest(Blame& blame) {
+  if (!is_oldest_due()) return 0;
+  Handles handles;
+  std::size_t count = 0;
+  for (std::size_t wanted = 0, bytes = 0;
+       count < deferred_.size() && wanted < kUpdatedTogether && bytes < kLongestSelector; ++count) {
+    const Deferred& deferred = deferred_[count];
+    if (deferred.session == 0) continue;
+    const Place& place = sessions_.at(deferred.session).filters.at(deferred.id);
+    if (place.tag != kNotIndexed) handles.push_back(place.handle);
+    bytes += deferred.bytes;
+    ++wanted;
+  }
+  index_.prefetch({handles.data(), handles.size()});
+  Work work = count;
+  for (; count > 0; --count) {
+    const Deferred deferred = deferred_.front();
+    if (deferred.session != 0) work += index(deferred, selectors_.view().substr(0, deferred.bytes), blame);
+    selectors_.consume(deferred.bytes);
+    deferred_.pop_front();
+    ++first_deferred_;
+  }
   return work;
 }
 
-Work BackupIndex::apply(const SessionTable::FilterRemoved& note) {
-  const auto session = sessions_.find(note.session);
-  if (session == sessions_.end()) return 0;
-  Filters& filters = session->second.filters;
-  const auto found = filters.find(note.id);
-  if (found == filters.end()) return 0;
-  const Place place = found->second;
-  filters.erase(found);
-  return remove(place);
+Work BackupIndex::index(const Deferred& deferred, Bytes selector, Blame& blame) {
+  auto& [name, entitlement, filters] = sessions_.at(deferred.session);
+  blame.suspect.report.session = name;
+  const StepMarker<const Suspect*>::Step step(blame.marker, &blame.suspect);
+  const Result<Filter> filter = entitlement ? entitlement->confine(selector, SelectorOrigin::stored)
+                                            : Filter::parse(selector, SelectorOrigin::stored);
+  if (!filter) {
+    apply(SessionTable::FilterRemoved{deferred.session, deferred.id});
+    return cost_of_text(selector.size()).work_to_load();
+  }
+  Place& place = filters.at(deferred.id);
+  drop_deferred(place);
+  if (place.tag != kNotIndexed) {
+    index_.replace(place.handle, *filter);
+  } else {
+    place.tag = unused_tag();
+    place.handle = index_.add(*filter, place.tag);
+  }
+  const Work work = filter->footprint().cost(selector.size()).work_to_load();
+  work_of_a_filter_ = (63 * work_of_a_filter_ + work) / 64;
+  return work;
 }
 
-Work BackupIndex::remove(Place place) {
-  index_.remove(place.handle);
-  free_tags_.push_back(place.tag);
-  return kWorkOfARemoval;
+Work BackupIndex::remove_leftovers() {
+  Handles handles;
+  for (; !leftovers_.empty() && handles.size() < kUpdatedTogether; leftovers_.pop_back()) {
+    handles.push_back(leftovers_.back().handle);
+    free_tags_.push_back(leftovers_.back().tag);
+  }
+  if (handles.empty()) return 0;
+  index_.prefetch({handles.data(), handles.size()});
+  for (const Index::Handle handle : handles) index_.remove(handle);
+  return handles.size() * kWorkOfARemoval;
 }
 
 BackupIndex::Tag BackupIndex::unused_tag() {

@@ -7,6 +7,10 @@ namespace weir {
 namespace {
 
 constexpr Work kWorkOfAJob = 300'000;
+/// The loop's turns are long during a takeover, and the next job would have to wait for one.
+constexpr Work kWorkOfAnUrgentJob = 32 * kWorkOfAJob;
+/// A selector is deferred for at most so many reviews, so that a group whose changes have stopped has none.
+constexpr std::size_t kReviewsToDeferFor = 20;
 /// This is about 200 ordinary changes.
 constexpr std::size_t kBytesWorthAJob = 32 << 10;
 /// A new primary reads so much on its own thread, which takes a few milliseconds.
@@ -16,23 +20,33 @@ constexpr std::size_t kMostBytesBehind = 16 << 20;
 constexpr int kMostIdleReviews = 64;
 /// One group's index may take this fraction of `memory_limit`.
 constexpr std::uint64_t kShareOfMemory = 16;
+constexpr BackupIndex::Serial kEverySerial = std::numeric_limits<BackupIndex::Serial>::max();
 
 }  // namespace
 
-WarmBackup::WarmBackup(Context& context, SessionTable& table) : context_(context) { table.set_tap(tap_); }
+WarmBackup::WarmBackup(Context& context, Markers& markers, SessionTable& table)
+    : context_(context), markers_(markers), deferred_by_review_(kReviewsToDeferFor) {
+  table.set_tap(tap_);
+}
 
 bool WarmBackup::is_overwhelmed() const { return copied_.size() > kMostBytesBehind; }
 
-void WarmBackup::work(const SessionTable& table, bool is_urgent) {
+void WarmBackup::work(const SessionTable& table, const Situation& situation) {
+  situation_ = situation;
+  const bool is_urgent = is_needed_at_once();
   if (job_ && !job_->is_done()) return;
   job_.reset();
   if (context_.clock.now >= next_review_ && !is_urgent) {
     next_review_ = context_.clock.now + 5 * context_.settings[setting::checkpoint];
     note_activity(table);
     choose_sessions(table);
+    deferred_by_review_.push_back(index_->last_deferred());
+    deferred_by_review_.pop_front();
   }
-  tap_->is_warming =
-      awaits_activity_ || !to_restate_.empty() || reading_.size() + copied_.size() > kMostBytesToFinish / 2;
+  index_->set_due(situation.need == Need::some_day ? deferred_by_review_.front() : kEverySerial);
+  tap_->is_warming = awaits_activity_ || !to_restate_.empty() ||
+                     reading_.size() + copied_.size() > kMostBytesToFinish / 2 ||
+                     index_->deferred_work() > kWorkOfAnUrgentJob / 4;
   if (index_->sessions() == 0) {
     reading_.release();
     copied_.clear();
@@ -41,12 +55,21 @@ void WarmBackup::work(const SessionTable& table, bool is_urgent) {
     if (!is_urgent) restate_some(table);
     if (copied_.size() >= kBytesWorthAJob || is_urgent || context_.clock.housekeeping) reading_.swap(copied_);
   }
-  if (reading_.empty() && !index_->has_leftovers()) return;
-  job_ = context_.workers.start(Workers::Priority::background, 1, [this](std::size_t, Worker) {
-    reading_.consume(index_->read(reading_.view(), kWorkOfAJob));
-  });
-  if (job_->is_done() && (!reading_.empty() || !to_restate_.empty() || index_->has_leftovers()))
+  if (reading_.empty() && !index_->has_work()) return;
+  start_job(is_urgent && context_.workers.count() > 1 ? kWorkOfAnUrgentJob : kWorkOfAJob);
+  if (job_->is_done() && (!reading_.empty() || !to_restate_.empty() || index_->has_work()))
     context_.clock.wake_at(context_.clock.now);
+}
+
+void WarmBackup::start_job(Work most) {
+  const Membership& membership = context_.cluster.membership;
+  const CrashReport report{
+      .cluster = membership.identity, .from = context_.cluster.self, .incarnation = situation_.incarnation};
+  std::string address = membership.has(situation_.partner) ? membership[situation_.partner].peer_address : "";
+  job_ = context_.workers.start(
+      Workers::Priority::background, 1, [=, this, address = std::move(address)](std::size_t, Worker worker) {
+        reading_.consume(index_->read(reading_.view(), most, {markers_[worker.index], {report, address}}));
+      });
 }
 
 void WarmBackup::note_activity(const SessionTable& table) {
@@ -108,7 +131,7 @@ bool WarmBackup::follow(const SessionTable::Session& record) {
     if (!entitlement) entitlement = std::make_shared<const Restriction>(account->entitlement);
     shared = entitlement;
   }
-  index_->follow(record.number, std::move(entitlement));
+  index_->follow(record.number, record.name, std::move(entitlement));
   return true;
 }
 
@@ -130,11 +153,13 @@ std::unique_ptr<BackupIndex> WarmBackup::finish() {
   job_.reset();
   if (index_->sessions() == 0 || reading_.size() + copied_.size() > kMostBytesToFinish) return nullptr;
   reading_.append(copied_.view());
-  const bool has_read_all = index_->read(reading_.view(), 32 * kWorkOfAJob) == reading_.size();
-  return has_read_all ? std::move(index_) : nullptr;
+  index_->set_due(kEverySerial);
+  start_job(5 * kWorkOfAnUrgentJob);
+  job_->wait();
+  return reading_.empty() && index_->deferred_work() == 0 ? std::move(index_) : nullptr;
 }
 
-void WarmBackups::keep(LogId group, SessionTable& table, bool is_taking_over) {
+void WarmBackups::keep(LogId group, SessionTable& table, const WarmBackup::Situation& situation) {
   const auto [used, limit] = context_.tenants.shedder.reading();
   auto found = warm_backups_.find(group);
   if (found != warm_backups_.end()) {
@@ -142,9 +167,18 @@ void WarmBackups::keep(LogId group, SessionTable& table, bool is_taking_over) {
     if (is_memory_short || !found->second.is_for(table) || found->second.is_overwhelmed()) return drop(group);
   } else {
     if (limit != 0 && used > limit / 10 * 4) return;
-    found = warm_backups_.try_emplace(group, context_, table).first;
+    found = warm_backups_.try_emplace(group, context_, markers_, table).first;
   }
-  found->second.work(table, is_taking_over);
+  found->second.work(table, situation);
+}
+
+bool WarmBackups::is_taking_over() const {
+  return std::ranges::any_of(warm_backups_, [](const auto& entry) { return entry.second.is_needed_at_once(); });
+}
+
+std::optional<Suspect> WarmBackups::suspect(std::size_t worker) const {
+  const std::optional<const Suspect*> suspect = markers_[worker].subject();
+  return suspect ? std::optional(**suspect) : std::nullopt;
 }
 
 std::unique_ptr<BackupIndex> WarmBackups::take(LogId group, const SessionTable& table) {

@@ -15,12 +15,21 @@ namespace weir {
 /// filters, and a session that is away takes no more memory than its record.
 class WarmBackup {
  public:
-  WarmBackup(Context& context, SessionTable& table);
+  using Markers = std::vector<StepMarker<const Suspect*>>;  ///< By worker.
+  /// When this broker expects to lead the group.
+  enum class Need { some_day, after_a_handover, at_once };
+  struct Situation {
+    Need need = Need::some_day;
+    BrokerId partner = kNoBroker;   ///< It is told if a filter crashes this broker.
+    std::uint64_t incarnation = 0;  ///< This broker's.
+  };
+
+  WarmBackup(Context& context, Markers& markers, SessionTable& table);
 
   /// False once the replica has another table, as it does after a snapshot. Every other call needs the same table.
   bool is_for(const SessionTable& table) const { return table.has_tap(*tap_); }
-  /// With `is_urgent`, it does not wait until there is enough for a job of the usual size.
-  void work(const SessionTable& table, bool is_urgent);
+  void work(const SessionTable& table, const Situation& situation);
+  bool is_needed_at_once() const { return situation_.need == Need::at_once; }
   /// Whether it has fallen so far behind the log that it is better to start again.
   bool is_overwhelmed() const;
   /// Returns the index as of the table's last entry, or null if it is empty or would take long to bring up to date.
@@ -38,6 +47,7 @@ class WarmBackup {
     wire::SubscriptionId next = std::numeric_limits<wire::SubscriptionId>::min();
   };
 
+  void start_job(Work most);
   void note_activity(const SessionTable& table);
   void choose_sessions(const SessionTable& table);
   /// Returns false if it may not be followed.
@@ -45,6 +55,9 @@ class WarmBackup {
   void restate_some(const SessionTable& table);
 
   Context& context_;
+  Markers& markers_;
+  Situation situation_;
+  std::deque<BackupIndex::Serial> deferred_by_review_;  ///< The index's last_deferred() at each of the latest reviews.
   const std::shared_ptr<SessionTable::Tap> tap_ = std::make_shared<SessionTable::Tap>();
   Buffer& copied_ = tap_->entries;  ///< The notes that come after `reading_`.
   boost::unordered_flat_map<Number, Activity> activity_;
@@ -68,13 +81,20 @@ class WarmBackups {
   explicit WarmBackups(Context& context) : context_(context) {}
 
   /// Call one of these two in every turn, for each group that this broker has a copy of and does not lead.
-  void keep(LogId group, SessionTable& table, bool is_taking_over);
+  void keep(LogId group, SessionTable& table, const WarmBackup::Situation& situation);
   void drop(LogId group) { warm_backups_.erase(group); }
   /// This broker has begun to lead the group. Returns null if it has no index for it.
   std::unique_ptr<BackupIndex> take(LogId group, const SessionTable& table);
+  /// Whether this broker is about to lead one of the groups.
+  bool is_taking_over() const;
+
+  /// A signal handler on that worker's thread may call these two.
+  std::optional<Suspect> suspect(std::size_t worker) const;
+  std::uint64_t progress(std::size_t worker) const { return markers_[worker].progress(); }
 
  private:
   Context& context_;
+  WarmBackup::Markers markers_{context_.workers.count()};
   std::map<LogId, WarmBackup> warm_backups_;
 };
 

@@ -30,10 +30,10 @@ struct WarmBackupTest : testing::Test {
   void serve(SessionTable::Number session) {
     append(SessionTable::CurrentOffsets{{head}}, SessionTable::OffsetsReached{session});
   }
-  void review() {
+  void review(WarmBackup::Need need = WarmBackup::Need::some_day) {
     context.clock.now += 1s;
     context.clock.housekeeping = true;
-    for (int turn = 0; turn < 3; ++turn) backups.keep(kGroup, table, /*is_taking_over=*/false);
+    for (int turn = 0; turn < 3; ++turn) backups.keep(kGroup, table, {need});
   }
   /// The subscriptions whose filters accept an event with that `x`.
   static std::set<wire::SubscriptionId> accepting(const BackupIndex& index, const BackupIndex::Filters& filters,
@@ -109,6 +109,38 @@ TEST_F(TwoStoredSessions, OnlyOneThatItsPrimaryServesIsIndexed) {
   review();
   EXPECT_FALSE(table.is_warming());
   EXPECT_EQ(backups.take(kGroup, table)->index().size(), 1u);
+}
+
+TEST_F(TwoStoredSessions, AFilterThatKeepsChangingIsCompiledOnlyOnceItSettlesOrIsNeeded) {
+  const auto compiled = [this] { return backups.progress(0) / 2; };
+  serve(1);
+  review();
+  ASSERT_EQ(compiled(), 1u);
+  for (int bound = 1; bound <= 100; ++bound) {
+    put(1, 7, fmt::format("x > {}", bound));
+    review();
+  }
+  EXPECT_EQ(compiled(), 1u);
+  for (int round = 0; round < 30; ++round) review();
+  EXPECT_EQ(compiled(), 2u);
+
+  put(1, 7, "x > 200");
+  review(WarmBackup::Need::after_a_handover);
+  EXPECT_EQ(compiled(), 3u);
+}
+
+TEST_F(TwoStoredSessions, OnlySoManySelectorsAreDeferredAndAHandoverWaitsForThem) {
+  serve(1);
+  review();
+  for (int id = 100; id < 100'100; ++id) {
+    put(1, id, fmt::format("x = {}", id));
+    backups.keep(kGroup, table, {});
+  }
+  EXPECT_GT(backups.progress(0) / 2, 50'000u);
+  EXPECT_TRUE(table.is_warming());
+  for (int turn = 0; turn < 200; ++turn) backups.keep(kGroup, table, {WarmBackup::Need::after_a_handover});
+  EXPECT_FALSE(table.is_warming());
+  EXPECT_EQ(backups.take(kGroup, table)->index().size(), 100'001u);
 }
 
 TEST_F(TwoStoredSessions, OneThatHasLongBeenAwayIsForgotten) {

@@ -298,6 +298,7 @@ ReplayGroup& CatchUp::form_group(std::vector<SessionRef> members, bool far, bool
                                       dispatcher_.filters().load_marker()};
   if (replay_group.feed.emplace(services, replay_group, reads_before_fence).note_fenced_streams())
     skip_ahead(replay_group);
+  replay_group.origin = replay_group.cursor;
   find_barrier(replay_group);
   flows_.context.telemetry.notice("catch_up_started", std::to_string(replay_group.members.size()) + " sessions");
   flows_.context.clock.wake_at(flows_.context.clock.now);

@@ -1,5 +1,7 @@
 // How CatchUp advances its replay groups, and what it does when their members cannot keep together.
 
+#include <queue>
+
 #include "base/check.h"
 #include "core/cluster/settings.h"
 #include "core/edge/catch_up/catch_up.h"
@@ -168,20 +170,25 @@ bool CatchUp::read_batch(ReplayGroup& replay_group, flow::Stream stream, std::pt
   return true;
 }
 
-/// The streams take turns, a batch at a time, so that the oldest events of all come before the newest of any.
+/// Streams differ in their rates. The one with the largest share of its range left is read first, so that the oldest
+/// events of all come before the newest of any.
 void CatchUp::read_streams(ReplayGroup& replay_group) {
   // The group reads far more than has just arrived, so that it gains however long the edge's turns are.
   constexpr std::size_t kForEachLiveByte = 4, kMostWorkers = 4;
   const Context& context = flows_.context;
   const std::size_t chunks = 2 * std::min(context.workers.count(), kMostWorkers) - 1;
   std::ptrdiff_t budget = chunks * context.settings[setting::chunk_bytes] + kForEachLiveByte * newly_buffered_bytes_;
-  const flow::Stream streams = replay_group.cursor.size();
-  for (flow::Stream stream = replay_group.first_stream, without_a_batch = 0;
-       without_a_batch < streams && !replay_group.is_within_batch; stream = (stream + 1) % streams) {
-    ++without_a_batch;
-    if (!read_batch(replay_group, stream, budget)) continue;
-    without_a_batch = 0;
-    replay_group.first_stream = (stream + 1) % streams;
+  const auto share_left = [&](flow::Stream stream) {
+    const double end = count_of(offsets_.cursor(stream));
+    return (end - count_of(replay_group.cursor[stream])) / std::max(end - count_of(replay_group.origin[stream]), 1.0);
+  };
+  std::priority_queue<std::pair<double, flow::Stream>> streams;
+  for (flow::Stream stream = 0; stream < replay_group.cursor.size(); ++stream)
+    streams.emplace(share_left(stream), stream);
+  while (!streams.empty() && !replay_group.is_within_batch) {
+    const flow::Stream stream = streams.top().second;
+    streams.pop();
+    if (read_batch(replay_group, stream, budget)) streams.emplace(share_left(stream), stream);
   }
 }
 
@@ -191,7 +198,7 @@ void CatchUp::skip_ahead(ReplayGroup& replay_group) {
     if (replay_group.has(member)) lower(needed, *member->progress().sent);
   for (flow::Stream stream = 0; stream < needed.size(); ++stream) {
     if (needed[stream] <= replay_group.cursor[stream]) continue;
-    replay_group.cursor[stream] = needed[stream];
+    replay_group.cursor[stream] = replay_group.origin[stream] = needed[stream];
     replay_group.feed->on_skipped(stream);
   }
 }

@@ -11,6 +11,7 @@ struct ReplayGroup : ReplayMembers {
   std::optional<ReplayFeed> feed;  ///< It is set as soon as the members have joined.
   bool is_far = false;             ///< See ReplayAdmission.
   Instant began;
+  Offsets origin;  ///< Where the cursor began.
   /// The first barrier that a member's change or close is waiting for. No stream goes beyond it until all are there,
   /// or else the streams that are quickest to read could keep a slow client's connection full for ever.
   OffsetVector barrier;
@@ -32,7 +33,6 @@ struct ReplayGroup : ReplayMembers {
     std::size_t next = 0;
     LongSearchResults long_searches;
   } batch;
-  flow::Stream first_stream = 0;  ///< The stream that it reads first in a turn.
   bool is_within_batch = false;
 
   bool waits_on(flow::Stream stream) const { return barrier && cursor[stream] >= (*barrier)[stream]; }

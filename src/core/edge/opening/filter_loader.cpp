@@ -8,8 +8,8 @@ namespace {
 
 using State = Session::State;
 
-/// Borrowing so many takes a millisecond or two.
-constexpr std::ptrdiff_t kMostBorrowedInATurn = 32'768;
+/// Borrowing so many takes a few milliseconds.
+constexpr std::ptrdiff_t kMostBorrowedInATurn = 131'072;
 /// Loading pauses while the index has this much work waiting, so that changes never wait long behind it.
 constexpr Work kMostBacklogOfIndex = 2'000'000;
 
@@ -91,10 +91,10 @@ void FilterLoader::try_to_borrow() {
     if (!catch_up_.join_early(session)) awaiting_fence_.push_back(&session);
     const Duration heartbeat = context_.settings[setting::heartbeat];
     borrowers_.push_back({&session, context_.clock.now + context_.settings[setting::heartbeat_timeout]});
-    borrowers_start_at_ = std::min(borrowers_start_at_, context_.clock.now + heartbeat / 16);
+    borrowers_start_at_ = std::min(borrowers_start_at_, context_.clock.now + heartbeat / 2);
   }
   if (borrowers_start_at_ == kNever || !started_.empty()) return;
-  if (borrowed_.expects_more() && !context_.clock.due(borrowers_start_at_)) return;
+  if ((expects_group_ || borrowed_.expects_more()) && !context_.clock.due(borrowers_start_at_)) return;
   borrowers_start_at_ = kNever;
   catch_up_.start_replay_for_borrowers();
 }

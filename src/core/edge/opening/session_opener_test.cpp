@@ -83,15 +83,18 @@ struct AWarmTakeover : OpeningTest {
   SessionRef resume(const std::vector<std::string>& indexed) {
     store({"x = 1", "x = 2"});
     auto index = std::make_unique<BackupIndex>();
-    index->follow(1, nullptr);
+    index->follow(1, "s", nullptr);
     Buffer notes;
     for (wire::SubscriptionId id = 0; id < std::ssize(indexed); ++id)
       wire::write(notes, SessionTable::FilterPut{1, id, indexed[id]});
-    index->read(notes.view(), /*most=*/1'000'000);
+    StepMarker<const Suspect*> marker;
+    index->set_due(indexed.size());
+    index->read(notes.view(), /*most=*/1'000'000, {marker});
     loader.on_leading(group->id(), std::move(index));
     const SessionRef session = open(kClient, {.instance = 1, .resuming = true, .answered = 2});
     save();
     load(/*budget=*/0);
+    state_before_fence = session->state;
     pass_fences();
     deliver_live();
     load(/*budget=*/0);
@@ -100,7 +103,14 @@ struct AWarmTakeover : OpeningTest {
     clients.read(kClient);
     return session;
   }
+
+  State state_before_fence = State::opening;
 };
+
+TEST_F(AWarmTakeover, BeginsTheReplayBeforeTheFenceHasPassedAnywhere) {
+  resume({"x = 1", "x = 2"});
+  EXPECT_EQ(state_before_fence, State::catching_up);
+}
 
 TEST_F(AWarmTakeover, DeliversEachEventOnceBeforeWhileAndAfterTheFiltersAreLoaded) {
   const SessionRef session = resume({"x = 1", "x = 2"});

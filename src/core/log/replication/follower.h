@@ -46,6 +46,7 @@ class Follower {
 
   /// Sets the intent that the next Progress message carries.
   void set_intent(replication::Intent intent) { intent_ = intent; }
+  replication::Intent intent() const { return intent_; }
   void set_lacks_room(bool lacks_room) { lacks_room_ = lacks_room; }
   void work();
 

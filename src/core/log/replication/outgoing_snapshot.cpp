@@ -7,12 +7,13 @@ namespace weir {
 
 bool OutgoingSnapshot::work() {
   Context& context = storage_.services().context;
+  Buffer slice;
   for (std::uint64_t slices = 0; sent_ - acknowledged_ < kMostUnacknowledged; ++slices) {
     if (slices == kSlicesInATurn) {
       context.clock.wake_at(context.clock.now);
       break;
     }
-    Buffer slice;
+    slice.clear();
     bool is_last = false;
     while (!is_last && slice.size() < context.settings[setting::chunk_bytes])
       is_last = storage_.state_machine().write_snapshot_part(slice, cursor_);
