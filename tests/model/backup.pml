@@ -97,6 +97,10 @@ inline bring_into_step(b) {
 
 inline enlist(b) { me.learner = b; bring_into_step(b); me.learner_has = me.copy }
 
+#define third (3 - primary[me.knows] - my_backup)
+#define has_no_token(b) (!broker[b].proposal_token[0] && !broker[b].proposal_token[1] && !broker[b].proposal_token[2])
+#define may_keep_third_copy(b) (accepts(b) && broker[b].source == NOBODY && has_no_token(b))
+
 /* ---- Committing ---- */
 
 #ifdef COMMIT_WITHOUT_LEARNER
@@ -135,6 +139,13 @@ end:
        me.learner = NOBODY; me.learner_has = 0;
 #endif
        me.paired = true; bring_into_step(my_backup); me.backup_has = me.copy }
+
+  /* A backup passes its copy on to the third broker, at any moment. That one gets no token and no trust. */
+  :: d_step { me.trusted && my_backup == _pid && may_keep_third_copy(third) -> broker[third].copy = me.copy;
+#ifdef TRUST_A_THIRD_COPY
+       broker[third].trusted = true;
+#endif
+       check() }
 
   :: d_step { may_enlist(0) -> enlist(0) }
   :: d_step { may_enlist(1) -> enlist(1) }

@@ -119,7 +119,8 @@ void Primary::keep_backup() {
       change_.drop_learner();
     const ReplicationId proposal_token =
         change_.proposal() && change_.proposal()->names(link.peer) ? change_.proposal()->replication_id : 0;
-    state_.leading().backup = std::make_unique<Replicator>(storage_, link, placement_, false, proposal_token);
+    state_.leading().backup =
+        std::make_unique<Replicator>(storage_, link, placement_, Replicator::Purpose::holder, proposal_token);
   } else if (!change_.has_learner() && !change_.proposal() &&
              !peers_.detector().is_being_redialled(placement_.backup)) {
     placements_.refresh(storage_.id());  // The backup may have taken over from us.

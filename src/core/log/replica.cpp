@@ -33,6 +33,7 @@ void Replica::work() {
   } else {
     standby_.stand_by();
   }
+  third_copy_.work();
   change_.watch_learner();
   recovery_.skip_lost_entries();
   if (change_.has_learner() && !change_.proposal()) change_.advance_learner();
@@ -143,7 +144,7 @@ void Replica::step_back(bool trusted) {
 }
 
 Replicator* Replica::replicator(Link link, ReplicationId replication_id) {
-  for (Replicator* candidate : {state_.backup(), change_.learners_replicator()})
+  for (Replicator* candidate : {state_.backup(), change_.learners_replicator(), third_copy_.replicator()})
     if (candidate && candidate->is(link, replication_id)) return candidate;
   return nullptr;
 }
@@ -172,6 +173,12 @@ void Replica::on(Link from, const Progress& progress) {
   paired->on(progress);
 }
 
+void Replica::on(Link from, const Append& append) {
+  const Offset head = local_log().head();
+  standby_.on(from, append);
+  if (local_log().head() != head) third_copy_.on_appended(append);
+}
+
 void Replica::on(Link from, const SnapshotAck& ack) {
   if (Replicator* paired = replicator(from, ack.replication_id)) return paired->on(ack);
   peers_.send(from, Unpair{id(), ack.replication_id, placement_});
@@ -192,7 +199,8 @@ void Replica::on(Link from, const PlacementUpdate& update) {
 Replica::Status Replica::status() const {
   const BrokerId self = context_.cluster.self;
   Status status{"spare", "keeping a copy", kNoBroker, local_log().is_complete() && state_.is_trusted(), false};
-  if (state_.follower()) status.state = "catching up as a learner";
+  if (state_.follower())
+    status.state = state_.follower()->is_third_copy() ? "keeping a third copy" : "catching up as a learner";
   if (recovery_.is_salvaging() && backfill_.lacks_room()) status.state = "no room for the history";
   if (!placement_.names(self)) return status;
   status.role = placement_.primary == self ? "primary" : "backup";

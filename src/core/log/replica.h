@@ -6,6 +6,7 @@
 #include "core/log/placement/recovery.h"
 #include "core/log/primary.h"
 #include "core/log/standby.h"
+#include "core/log/third_copy.h"
 
 namespace weir {
 
@@ -139,6 +140,7 @@ class Replica {
   void on(Link from, const replication::PlacementUpdate& update);
   void on(Link from, const replication::Fetch& fetch) { backfill_.on(from, fetch); }
   void on(Link from, const replication::Fetched& fetched) { backfill_.on(from, fetched); }
+  void on(Link from, const replication::Append& append);
   /// All other messages are from a source to its follower.
   template <class Message>
   void on(Link from, const Message& message) {
@@ -164,6 +166,7 @@ class Replica {
   Recovery recovery_{storage_, state_, backfill_, copy_, change_};
   CopyComparison comparison_{storage_, state_, backfill_, copy_, recovery_};
   Standby standby_{storage_, state_, backfill_, selector_, planner_, copy_, change_, recovery_, comparison_};
+  ThirdCopy third_copy_{storage_, state_, selector_};
 };
 
 }  // namespace weir

@@ -64,6 +64,10 @@ void Standby::on_source_lost() {
 /// The source invites us again, and is followed once the rebuild has ended.
 void Standby::refuse_unlisted_names() {
   refused_generation_ = state_.follower()->next_generation();
+  leave_source();
+}
+
+void Standby::leave_source() {
   peers_.send(state_.follower()->link(), Unpair{storage_.id(), state_.follower()->replication_id(), placement_});
   on_source_lost();
 }
@@ -76,6 +80,11 @@ void Standby::follow(Following& following) {
   }
   follower.set_lacks_room(backfill_.lacks_room());
   follower.work();
+  if (follower.is_third_copy()) {
+    has_third_copy_ = follower.is_in_sync();
+    if (context_.clock.housekeeping && !may_keep_third_copy(/*most_percent_of_memory=*/70)) leave_source();
+    return;
+  }
   if (!follower.is_in_sync()) return;
   state_.proposal_tokens[follower.link().peer] = follower.proposal_token();
   // A holder that is in sync with its partner holds every committed entry. An order may yet be cancelled.
@@ -144,11 +153,22 @@ void Standby::found_log() {
 }
 
 bool Standby::follows_another_than(BrokerId source) const {
-  return state_.follower() && !state_.follower()->is_gone() && state_.follower()->link().peer != source;
+  const Follower* follower = state_.follower();
+  return follower && !follower->is_gone() && !follower->is_third_copy() && follower->link().peer != source;
+}
+
+/// A broker that has a token may have been proposed as a holder, and its copy would then be relied on.
+bool Standby::may_keep_third_copy(std::uint64_t most_percent_of_memory) const {
+  const auto [used, limit] = context_.tenants.shedder.reading();
+  return !placement_.names(context_.cluster.self) && state_.proposal_tokens.empty() &&
+         !placement_.recovery.is_pending && !recovery_.has_orders() &&
+         (limit == 0 || used <= limit / 100 * most_percent_of_memory);
 }
 
 bool Standby::may_accept(Link from, const Invite& invite) const {
   if (invite.placement.revision < placement_.revision || state_.is_leading() || change_.proposal()) return false;
+  if (invite.is_for_third_copy && !(state_.is<Waiting>() && may_keep_third_copy(/*most_percent_of_memory=*/40)))
+    return false;
   // It would only send the same again.
   if (refused_generation_ == invite.next_generation) return false;
   const bool has_read_directory = placements_.read_at(storage_.id()) != Instant{};
@@ -188,14 +208,16 @@ void Standby::on(Link from, const Invite& invite) {
   const bool trusted = state_.is_trusted() && !state_.forced_reset_count();
   // A source drops a learner that lacks room at once, before it could find out that room has been made.
   if (!placement_.names(context_.cluster.self)) backfill_.forget_old_lack_of_room();
-  state_.enter<Following>(Cause::invited, storage_, from, invite, state_.is_same_process, trusted);
+  state_.enter<Following>(Cause::invited, storage_, from, invite, state_.is_same_process,
+                          std::exchange(has_third_copy_, false), trusted);
 }
 
 void Standby::on(Link from, const Begin& begin) {
   if (!state_.follower() || !state_.follower()->is(from, begin.replication_id)) return;
   if (!state_.follower()->expects(begin)) return peers_.disconnect(from, "it began a pairing out of turn");
   if (!state_.follower()->may_take(begin)) return refuse_unlisted_names();
-  if (begin.from_snapshot && begin.head > kFirstEntry) state_.notice("snapshot_installed");
+  if (begin.from_snapshot && begin.head > kFirstEntry)
+    state_.notice(state_.follower()->is_third_copy() ? "third_copy_installed" : "snapshot_installed");
   state_.follower()->on(begin);
   if (!begin.from_snapshot || state_.follower()->is_in_sync()) return;
   // The source did not send the whole tail with its snapshot, so we may lack committed entries until we fetch it.

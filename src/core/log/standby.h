@@ -36,11 +36,13 @@ class Standby {
 
  private:
   void on_source_lost();
+  void leave_source();
   void refuse_unlisted_names();
   void follow(replica_state::Following& following);
   void take_over(const replica_state::TakingOver& taking_over);
   void found_log();
   bool follows_another_than(BrokerId source) const;
+  bool may_keep_third_copy(std::uint64_t most_percent_of_memory) const;
   bool may_accept(Link from, const replication::Invite& invite) const;
 
   ReplicaState& state_;
@@ -59,6 +61,7 @@ class Standby {
   Placements& placements_;
 
   SourceLock source_lock_;
+  bool has_third_copy_ = false;                      ///< Our copy was last brought into sync as one.
   std::optional<std::uint64_t> refused_generation_;  ///< The `next_generation` of the last whose names we refused.
   Instant known_new_at_ = kNever;                    ///< When the directory first said that the log has no placement.
 };

@@ -71,6 +71,7 @@ Settings draw_settings(World& world) {
   shrink("replay_cache_bytes", settings[setting::replay_cache_bytes], 256);
   if (random("session_imbalance").percent(25)) settings[setting::session_imbalance] = 1;
   if (random("warm_backup_bytes").percent(60)) settings[setting::warm_backup_bytes] = 0;
+  if (random("third_copy_bytes").percent(50)) settings[setting::third_copy_bytes] = 0;
   settings[setting::memory_limit] = 1 << 30;
   // A match counts as 30 ns and checks are sampled every 20 us, so turns run out of time at all sorts of places.
   if (random("matching_per_turn").percent(30))

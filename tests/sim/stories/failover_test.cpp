@@ -85,6 +85,47 @@ TEST_F(Failover, AWarmBackupTakesOverAndSoDoesTheBrokerThatGetsTheGroupBack) {
   until_received(sub, pub.publish({"topic78"}));
 }
 
+struct AGroupWithAThirdCopy : Failover {
+  void SetUp() override {
+    Failover::SetUp();
+    plan.settings[setting::warm_backup_bytes] = plan.settings[setting::third_copy_bytes] = 100 << 10;
+    begin();
+    pub = &publisher();
+    sub = &large_subscriber("b5");
+    acknowledged(sub->unsubscribe(100));  // keep_busy() uses that id.
+    keep_busy(*pub, *sub);
+    until([&] { return count_at(broker("b2"), "third_copy_installed") == 1; }, "the third copy");
+    pass(1s);
+  }
+  void expect_no_snapshot_after_losing(Machine& holder) {
+    kill_for_good(holder);
+    acknowledged(sub->subscribe(5000, topic_is("green")));
+    until_received(*sub, pub->publish({"topic77"}));
+    const std::string report = cluster->ask(broker("b2"), R"({"op":"report"})");
+    EXPECT_EQ(cluster->report().find("sessions-b5-0", "backup")->broker, "b2");
+    const std::size_t mention = report.find("sessions-b5-0 at epoch");
+    ASSERT_NE(mention, report.npos);
+    EXPECT_EQ(report.rfind("sessions-b5-0 at epoch"), mention) << "only the third copy should have been installed";
+
+    until_replicated();
+    kill_for_good(broker(cluster->report().find("sessions-b5-0", "primary")->broker));
+    until_received(*sub, pub->publish({"topic78"}));
+    until_received(*sub, pub->publish({"green"}));
+  }
+
+  Publisher* pub = nullptr;
+  Subscriber* sub = nullptr;
+};
+
+TEST_F(AGroupWithAThirdCopy, NeedsNoSnapshotToReplaceItsPrimary) { expect_no_snapshot_after_losing(edge()); }
+
+TEST_F(AGroupWithAThirdCopy, NeedsNoSnapshotToReplaceABackupThatHadNotPassedEverythingOn) {
+  hold(broker("b1").host(), broker("b2").host());
+  acknowledged(sub->subscribe(4000, topic_is("pink")));
+  expect_no_snapshot_after_losing(broker("b1"));
+  until_received(*sub, pub->publish({"pink"}));
+}
+
 TEST_F(Failover, ALinkReturnsWithinASecondOrSoHoweverLongTheCut) {
   begin();
   Publisher& pub = publisher();

@@ -92,7 +92,14 @@ bool BackupIndex::is_oldest_due() const {
           selectors_.size() + deferred_.size() * sizeof(Deferred) > kMostDeferredBytes);
 }
 
+void BackupIndex::pop_oldest() {
+  selectors_.consume(deferred_.front().bytes);
+  deferred_.pop_front();
+  ++first_deferred_;
+}
+
 Work BackupIndex::index_oldest(Blame& blame) {
+  while (!deferred_.empty() && deferred_.front().session == 0) pop_oldest();
   if (!is_oldest_due()) return 0;
   Handles handles;
   std::size_t count = 0;
@@ -110,9 +117,7 @@ Work BackupIndex::index_oldest(Blame& blame) {
   for (; count > 0; --count) {
     const Deferred deferred = deferred_.front();
     if (deferred.session != 0) work += index(deferred, selectors_.view().substr(0, deferred.bytes), blame);
-    selectors_.consume(deferred.bytes);
-    deferred_.pop_front();
-    ++first_deferred_;
+    pop_oldest();
   }
   return work;
 }

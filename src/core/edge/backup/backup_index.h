@@ -83,6 +83,7 @@ class BackupIndex {
   void apply(const SessionTable::FilterRemoved& note);
   void drop_deferred(Place& place);
   bool is_oldest_due() const;
+  void pop_oldest();
   // These return the estimated work.
   Work index_oldest(Blame& blame);
   Work index(const Deferred& deferred, Bytes selector, Blame& blame);

@@ -112,6 +112,7 @@ void WarmBackup::choose_sessions(const SessionTable& table) {
     }
   }
   const bool is_worth_it = bytes >= settings[setting::warm_backup_bytes] / (index_->sessions() > 0 ? 2 : 1);
+  tap_->wants_third_copy = bytes > settings[setting::third_copy_bytes] / (tap_->wants_third_copy ? 2 : 1);
   for (const SessionTable::Session* record : wanted) {
     if (!is_worth_it)
       index_->forget(record->number);
@@ -149,12 +150,25 @@ void WarmBackup::restate_some(const SessionTable& table) {
   }
 }
 
+bool WarmBackup::is_of_no_use() const {
+  return index_->sessions() == 0 || reading_.size() + copied_.size() > kMostBytesToFinish;
+}
+
+bool WarmBackup::hurry(const SessionTable& table) {
+  const auto is_nearly_finished = [this] {
+    return (!job_ || job_->is_done()) && (is_of_no_use() || index_->deferred_work() <= kWorkOfAJob);
+  };
+  situation_.need = Need::at_once;
+  if (!is_nearly_finished()) work(table, situation_);
+  return is_nearly_finished();
+}
+
 std::unique_ptr<BackupIndex> WarmBackup::finish() {
   job_.reset();
-  if (index_->sessions() == 0 || reading_.size() + copied_.size() > kMostBytesToFinish) return nullptr;
+  if (is_of_no_use()) return nullptr;
   reading_.append(copied_.view());
   index_->set_due(kEverySerial);
-  start_job(5 * kWorkOfAnUrgentJob);
+  start_job(2 * kWorkOfAnUrgentJob);
   job_->wait();
   return reading_.empty() && index_->deferred_work() == 0 ? std::move(index_) : nullptr;
 }
@@ -170,6 +184,11 @@ void WarmBackups::keep(LogId group, SessionTable& table, const WarmBackup::Situa
     found = warm_backups_.try_emplace(group, context_, markers_, table).first;
   }
   found->second.work(table, situation);
+}
+
+bool WarmBackups::hurry(LogId group, const SessionTable& table) {
+  WarmBackup& backup = warm_backups_.at(group);
+  return !backup.is_for(table) || backup.hurry(table);
 }
 
 bool WarmBackups::is_taking_over() const {

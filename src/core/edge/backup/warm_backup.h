@@ -32,6 +32,8 @@ class WarmBackup {
   bool is_needed_at_once() const { return situation_.need == Need::at_once; }
   /// Whether it has fallen so far behind the log that it is better to start again.
   bool is_overwhelmed() const;
+  /// Takes the place of work() once the broker leads the group. Returns true when finish() would be quick.
+  bool hurry(const SessionTable& table);
   /// Returns the index as of the table's last entry, or null if it is empty or would take long to bring up to date.
   std::unique_ptr<BackupIndex> finish();
 
@@ -47,6 +49,7 @@ class WarmBackup {
     wire::SubscriptionId next = std::numeric_limits<wire::SubscriptionId>::min();
   };
 
+  bool is_of_no_use() const;
   void start_job(Work most);
   void note_activity(const SessionTable& table);
   void choose_sessions(const SessionTable& table);
@@ -83,9 +86,12 @@ class WarmBackups {
   /// Call one of these two in every turn, for each group that this broker has a copy of and does not lead.
   void keep(LogId group, SessionTable& table, const WarmBackup::Situation& situation);
   void drop(LogId group) { warm_backups_.erase(group); }
-  /// This broker has begun to lead the group. Returns null if it has no index for it.
+  bool has(LogId group) const { return warm_backups_.contains(group); }
+  /// Once this broker leads a group that it has, call hurry() in every turn until it returns true, and then take().
+  /// That returns null if there is no index.
+  bool hurry(LogId group, const SessionTable& table);
   std::unique_ptr<BackupIndex> take(LogId group, const SessionTable& table);
-  /// Whether this broker is about to lead one of the groups.
+  /// Whether this broker leads one of the groups, or is about to.
   bool is_taking_over() const;
 
   /// A signal handler on that worker's thread may call these two.

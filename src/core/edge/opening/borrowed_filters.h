@@ -18,7 +18,7 @@ class BorrowedFilters {
   BorrowedFilters(Context& context, FilterTable& filters, Summary& summary)
       : context_(context), filters_(filters), summary_(summary) {}
 
-  /// Call it whenever this broker begins to lead a group. The index may be null.
+  /// Call it whenever this broker begins to lead a group. The index may be null, and may follow in another call.
   void on_leading(LogId group, std::unique_ptr<BackupIndex> index);
 
   /// Whether some session that could borrow has yet to be opened.

@@ -62,13 +62,14 @@ bool FilterLoader::is_borrower_due() const {
 
 /// The end of an update to the index brings a turn too.
 bool FilterLoader::has_filters_to_load() const {
-  if (!started_.empty() || (!indexing_.empty() && filters_.is_indexed(indexing_.front().ticket))) return true;
+  if ((!started_.empty() && !awaits_index_) || (!indexing_.empty() && filters_.is_indexed(indexing_.front().ticket)))
+    return true;
   return has_room_in_index() && (!to_load_.empty() || is_borrower_due());
 }
 
 void FilterLoader::work(int& budget) {
   for (const SessionRef& session : borrowed_.work()) sessions_.redirect(*session);
-  try_to_borrow();
+  if (!awaits_index_) try_to_borrow();
   while (!to_load_.empty() && advance(*to_load_.front(), budget)) to_load_.pop_front();
   while (to_load_.empty() && is_borrower_due() && advance(*borrowers_.front().session, budget)) borrowers_.pop_front();
   finish_indexing();

@@ -20,8 +20,12 @@ class FilterLoader {
 
   /// See BorrowedFilters::on_leading().
   void on_leading(LogId group, std::unique_ptr<BackupIndex> index) { borrowed_.on_leading(group, std::move(index)); }
-  /// Whether this broker is taking over a further group, whose sessions could share a replay with the borrowers here.
-  void set_expects_group(bool expects) { expects_group_ = expects; }
+  /// Says whether this broker is taking over a further group, whose sessions could share a replay with the borrowers
+  /// here, and whether it leads one whose index has yet to be passed to on_leading().
+  void note_takeovers(bool expects_group, bool awaits_index) {
+    expects_group_ = expects_group;
+    awaits_index_ = awaits_index;
+  }
   /// The log has saved that the session is open here. The last two arguments are from the client's request.
   void start(Session& session, std::uint64_t client_has, bool is_resuming);
   /// Takes back a session that the LoadPacer held.
@@ -80,7 +84,7 @@ class FilterLoader {
   std::deque<SessionRef> started_, to_load_, awaiting_fence_;
   std::deque<Borrower> borrowers_;
   Instant borrowers_start_at_ = kNever;  ///< When the replay of the latest borrowers starts without any more of them.
-  bool expects_group_ = false;
+  bool expects_group_ = false, awaits_index_ = false;
   std::deque<Indexing> indexing_;
   std::vector<SessionRef> indexed_;
   std::optional<JoinBatch> join_batch_;

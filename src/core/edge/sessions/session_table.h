@@ -182,11 +182,13 @@ class SessionTable : public StateMachine {
   struct Tap {
     Buffer entries;           ///< The table appends each entry that it applies.
     bool is_warming = false;  ///< The WarmBackup will soon be better prepared for a handover.
+    bool wants_third_copy = false;
   };
   /// It lasts for as long as the caller keeps it, or until the next call.
   void set_tap(const std::shared_ptr<Tap>& tap) { tap_ = tap; }
   bool has_tap(const Tap& tap) const { return tap_.lock().get() == &tap; }
   bool is_warming() const override { return !tap_.expired() && tap_.lock()->is_warming; }
+  bool wants_third_copy() const override { return !tap_.expired() && tap_.lock()->wants_third_copy; }
 
   std::unique_ptr<StateMachine> make_empty() const override { return std::make_unique<SessionTable>(); }
   bool can_read(Bytes entry) const override;

@@ -31,7 +31,9 @@ void PlacementChange::add_learner(Link link) {
   WEIR_CHECK(!learner_ && !proposal_);
   if (!link || !selector_.may_pair_with(link.peer)) return;
   placements_.expect_change();
-  learner_ = Learner{std::make_unique<Replicator>(storage_, link, placement_, state_.forced_reset_count().has_value())};
+  using enum Replicator::Purpose;
+  learner_ = Learner{
+      std::make_unique<Replicator>(storage_, link, placement_, state_.forced_reset_count() ? forced_holder : holder)};
   // Only the first attempt is timed. A proposal needs a read of the directory that began after this time, and two
   // brokers that keep taking one learner from each other would otherwise never have one.
   if (learner_added_at_ < state_.changed_at) learner_added_at_ = context_.clock.now;
@@ -242,8 +244,8 @@ void PlacementChange::keep_proposed_learner() {
   if (!link || peers_.incarnation_of(link.peer) != proposal_->partners_incarnation || !context_.clock.due(next_invite_))
     return;
   next_invite_ = context_.clock.now + context_.settings[setting::heartbeat] / 4;
-  learner_->replicator =
-      std::make_unique<Replicator>(storage_, link, placement_, false, proposal_->placement.replication_id);
+  learner_->replicator = std::make_unique<Replicator>(storage_, link, placement_, Replicator::Purpose::holder,
+                                                      proposal_->placement.replication_id);
   state_.notice("learner_invited_again", context_.cluster.name_of(link.peer));
 }
 

@@ -7,14 +7,15 @@ namespace weir {
 
 using namespace replication;
 
-Follower::Follower(ReplicaStorage& storage, Link link, const Invite& invite, bool is_same_process)
+Follower::Follower(ReplicaStorage& storage, Link link, const Invite& invite, bool is_same_process, bool has_third_copy)
     : storage_(storage),
       link_(link),
       replication_id_(invite.replication_id),
       proposal_token_(invite.proposal_token),
+      is_third_copy_(invite.is_for_third_copy),
       next_generation_(invite.next_generation) {
-  storage_.services().peers.send(link_,
-                                 Accept{storage_.id(), replication_id_, storage_.local_log().head(), is_same_process});
+  storage_.services().peers.send(
+      link_, Accept{storage_.id(), replication_id_, storage_.local_log().head(), is_same_process, has_third_copy});
 }
 
 bool Follower::may_have_unlisted_names() const {
@@ -98,7 +99,7 @@ bool Follower::is_in_sync() const {
 
 void Follower::work() {
   if (!begin_) acknowledge_snapshot();
-  if (!is_in_sync()) return;
+  if (!is_in_sync() || is_third_copy_) return;
   const LogServices& services = storage_.services();
   if (!in_sync_at_) in_sync_at_ = services.journal.written();
 

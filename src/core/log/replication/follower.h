@@ -11,7 +11,8 @@ namespace weir {
 /// never go back.
 class Follower {
  public:
-  Follower(ReplicaStorage& storage, Link link, const replication::Invite& invite, bool is_same_process);
+  Follower(ReplicaStorage& storage, Link link, const replication::Invite& invite, bool is_same_process,
+           bool has_third_copy);
   Follower(const Follower&) = delete;
   ~Follower() { storage_.abandon_incoming_snapshot(); }
 
@@ -22,6 +23,8 @@ class Follower {
   bool is(Link link, replication::ReplicationId replication_id) const {
     return link == link_ && replication_id == replication_id_;
   }
+  /// Such a follower reports no progress, and is never proposed.
+  bool is_third_copy() const { return is_third_copy_; }
   bool is_gone() const { return unpaired_ || !storage_.services().peers.is_alive(link_); }
   /// Whether that message is valid at this point. Check this before calling on() with it.
   bool expects(const replication::Begin& begin) const;
@@ -58,6 +61,7 @@ class Follower {
   ReplicaStorage& storage_;
   const Link link_;
   const replication::ReplicationId replication_id_, proposal_token_;
+  const bool is_third_copy_;
   std::uint64_t next_generation_;                  ///< What the source last said.
   std::string partial_;                            ///< Bytes of the snapshot that do not yet make up whole parts.
   std::vector<replication::Fetched::Entry> tail_;  ///< The unsaved entries that came with the snapshot.

@@ -19,7 +19,7 @@ using ReplicationId = std::uint64_t;
 
 struct Invite {
   static constexpr auto kType = PeerType::invite;
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7};
   LogId log;
   ReplicationId replication_id;
   /// The `replication_id` that a placement proposed for this pairing carries. It is this pairing's own id, unless this
@@ -29,15 +29,17 @@ struct Invite {
   bool forced;  ///< An operator has declared the source's copy to be the log.
   /// One more than the newest generation of the directory that the source knows is complete.
   std::uint64_t next_generation = 0;
+  bool is_for_third_copy = false;  ///< See ThirdCopy.
 };
 
 struct Accept {
   static constexpr auto kType = PeerType::accept;
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
   LogId log;
   ReplicationId replication_id;
   Offset head;
-  bool is_same_process;  ///< The placement was made for this process, and not for an earlier one.
+  bool is_same_process;         ///< The placement was made for this process, and not for an earlier one.
+  bool has_third_copy = false;  ///< So it probably lacks only the last few entries, though those may have been saved.
 };
 
 /// Carries either some of the state, or one of the entries (saved, head]. Those come last, oldest first, so that the

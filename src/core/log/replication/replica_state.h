@@ -51,8 +51,8 @@ struct TakingOver {
 /// A source replicates to us, as its backup or as its learner.
 struct Following {
   Following(ReplicaStorage& storage, Link link, const replication::Invite& invite, bool is_same_process,
-            bool is_trusted)
-      : follower(storage, link, invite, is_same_process), is_trusted(is_trusted) {}
+            bool has_third_copy, bool is_trusted)
+      : follower(storage, link, invite, is_same_process, has_third_copy), is_trusted(is_trusted) {}
 
   Follower follower;
   bool is_trusted;

@@ -15,7 +15,7 @@ static SnapshotOrder::Urgency urgency_of(const ReplicaStorage& storage, const Pl
   return placement.primary == cluster.self ? new_backup : takeover;
 }
 
-Replicator::Replicator(ReplicaStorage& storage, Link link, const Placement& placement, bool forced,
+Replicator::Replicator(ReplicaStorage& storage, Link link, const Placement& placement, Purpose purpose,
                        ReplicationId proposal_token)
     : storage_(storage),
       link_(link),
@@ -25,24 +25,37 @@ Replicator::Replicator(ReplicaStorage& storage, Link link, const Placement& plac
       generation_sent_(storage.services().peers.gossip().known_write().generation),
       invited_at_(storage.services().context.clock.now) {
   WEIR_CHECK(link && link.peer != storage.services().context.cluster.self);  // Two copies must be on two brokers.
-  place_.emplace(storage.services().snapshot_order, urgency_of(storage, placement));
+  if (purpose != Purpose::third_copy) place_.emplace(storage.services().snapshot_order, urgency_of(storage, placement));
   storage_.services().peers.send(
-      link_, Invite{storage_.id(), replication_id_, proposal_token_, placement, forced, generation_sent_ + 1});
+      link_, Invite{storage_.id(), replication_id_, proposal_token_, placement, purpose == Purpose::forced_holder,
+                    generation_sent_ + 1, purpose == Purpose::third_copy});
+}
+
+/// A follower that lacks only the unsaved tail is sent that tail, so its copy stays complete. A third copy may lack a
+/// little more. Any other is sent a snapshot, which brings it into sync quickly however far behind it is. An empty
+/// follower gets a snapshot too, because its journal may still hold a copy that it discarded, and only a snapshot makes
+/// a restart ignore that.
+bool Replicator::can_send_entries_after(const Accept& accept) const {
+  LocalLog& local_log = storage_.local_log();
+  if (accept.head == 0 || accept.head < local_log.start() || !local_log.passes_through(accept.head)) return false;
+  if (accept.head >= local_log.saved()) return true;
+  if (!accept.has_third_copy) return false;
+  std::size_t bytes = 0;
+  for (auto entry = local_log.after(accept.head); entry != local_log.after(local_log.saved()); ++entry) {
+    bytes += entry->location.length;
+    if (bytes > storage_.cache_bytes() || !local_log.fetch(*entry) || !local_log.try_body(*entry)) return false;
+  }
+  return true;
 }
 
 void Replicator::on(const Accept& accept) {
   if (begun_ || snapshot_) return;
   LocalLog& local_log = storage_.local_log();
-  // A follower that lacks only the unsaved tail is sent that tail, so its copy stays complete. Any other is sent a
-  // snapshot, which brings it into sync quickly however far behind it is. An empty follower gets a snapshot too,
-  // because its journal may still hold a copy that it discarded, and only a snapshot makes a restart ignore that.
-  const Offset saved = std::max(local_log.saved(), local_log.start());
-  const bool is_close = accept.head != 0 && accept.head >= saved && local_log.passes_through(accept.head);
-  if (!is_close) {
+  if (!can_send_entries_after(accept)) {
     snapshot_.emplace(storage_, link_, replication_id_);
     return;
   }
-  begin(/*from_snapshot=*/false);
+  begin(/*from_snapshot=*/false, accept.head);
   for (auto entry = local_log.after(accept.head); entry != local_log.end(); ++entry)
     send(entry->previous, entry->offset, local_log.body(*entry));
 }
@@ -78,16 +91,16 @@ void Replicator::work() {
   if (!snapshot_ || is_gone() || gives_way() || !snapshot_->work()) return;
   snapshot_->send_tail();
   snapshot_.reset();
-  begin(/*from_snapshot=*/true);
+  begin(/*from_snapshot=*/true, storage_.local_log().head());
 }
 
-void Replicator::begin(bool from_snapshot) {
+void Replicator::begin(bool from_snapshot, Offset from) {
   const LocalLog& local_log = storage_.local_log();
   WEIR_CHECK(!begun_);
   begun_ = true;
-  const Offset saved = std::max(local_log.saved(), local_log.start());
-  storage_.services().peers.send(
-      link_, Begin{storage_.id(), replication_id_, from_snapshot, local_log.trimmed(), saved, local_log.head()});
+  const Offset saved = std::min(std::max(local_log.saved(), local_log.start()), from);
+  storage_.services().peers.send(link_, Begin{storage_.id(), replication_id_, from_snapshot,
+                                              std::min(local_log.trimmed(), from), saved, local_log.head()});
 }
 
 void Replicator::send(Offset previous, Offset offset, Bytes body) {
@@ -96,8 +109,8 @@ void Replicator::send(Offset previous, Offset offset, Bytes body) {
   queued_bytes_ = is_link_backed_up() ? queued_bytes_ + body.size() : 0;
   if (snapshot_) snapshot_->add_entry(offset, body);
   if (begun_)
-    storage_.services().peers.send(
-        link_, Append{storage_.id(), replication_id_, previous, offset, storage_.local_log().saved(), body});
+    storage_.services().peers.send(link_, Append{storage_.id(), replication_id_, previous, offset,
+                                                 std::min(storage_.local_log().saved(), offset), body});
 }
 
 void Replicator::probe(std::uint64_t round) {

@@ -11,8 +11,14 @@ namespace weir {
 /// never resumed.
 class Replicator {
  public:
+  enum class Purpose {
+    holder,
+    forced_holder,  ///< An operator has declared our copy to be the log.
+    third_copy,
+  };
+
   /// `proposal_token` is zero unless this pairing takes the place of one that has been proposed.
-  Replicator(ReplicaStorage& storage, Link link, const Placement& placement, bool forced,
+  Replicator(ReplicaStorage& storage, Link link, const Placement& placement, Purpose purpose,
              replication::ReplicationId proposal_token = 0);
 
   Link link() const { return link_; }
@@ -49,7 +55,9 @@ class Replicator {
   void unpair(const Placement& placement);
 
  private:
-  void begin(bool from_snapshot);
+  /// The follower has, or has been sent, everything up to `from`.
+  void begin(bool from_snapshot, Offset from);
+  bool can_send_entries_after(const replication::Accept& accept) const;
   bool is_link_backed_up() const;
   bool gives_way() const;
 

@@ -125,8 +125,7 @@ void ReplicaStorage::work() {
     if (is_idle && !services_.journal.is_exhausted()) local_log_->write_saved();
   }
   // A partner that reconnects is sent the unsaved entries at once, and that must not have to wait for the disk.
-  local_log_->evict(context.cluster.membership.is_stream(id_) ? context.settings[setting::cache_bytes] : 0,
-                    2 * context.settings[setting::unsaved_bytes]);
+  local_log_->evict(cache_bytes(), 2 * context.settings[setting::unsaved_bytes]);
   if (context.cluster.membership.is_stream(id_)) assess_shortage();
   if (incoming_) return;
   // A draft's first part must be written in the turn that begins it, before any entry joins it.
@@ -138,6 +137,12 @@ void ReplicaStorage::work() {
   repairer_.work();
   cleaner_.work();
   state_machine_->work(context.workers);
+}
+
+std::size_t ReplicaStorage::cache_bytes() const {
+  constexpr std::uint64_t kShareForAGroup = 16;
+  const std::uint64_t of_a_stream = services_.context.settings[setting::cache_bytes];
+  return services_.context.cluster.membership.is_stream(id_) ? of_a_stream : of_a_stream / kShareForAGroup;
 }
 
 bool ReplicaStorage::wants_snapshot() {

@@ -58,6 +58,8 @@ class ReplicaStorage {
   bool is_repairing() const { return repairer_.is_repairing(); }
   /// Whether that repair needs an entry which no other copy has supplied.
   bool is_repair_stuck() const { return repairer_.is_stuck(); }
+  /// How much of the newest entries stays in memory. A session group keeps some for the sake of its third copy.
+  std::size_t cache_bytes() const;
   /// The newest entry that is on this disk.
   Offset flushed() const { return flushed_; }
   /// Whether a restart would find no hole below the head.
