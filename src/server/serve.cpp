@@ -274,9 +274,12 @@ class BrokerProcess final : public loop::Protocol {
     pool_.wait_for_stuck_parts(now);
     thread_loads_.on_turn(now);
     broker_.begin_turn(now);
-    if (const auto token = disk_.take_flushed()) broker_.on_flushed(*token);
   }
-  Instant end_turn() override { return broker_.end_turn(); }
+  Instant end_turn() override {
+    // Asked for after the input has been read, since a flush often ends meanwhile and only the work needs to know.
+    if (const auto token = disk_.take_flushed()) broker_.on_flushed(*token);
+    return broker_.end_turn();
+  }
   void on_accepted(ConnectionId connection, Port port) override { broker_.on_accepted(connection, port); }
   void on_frame(ConnectionId connection, Bytes frame) override { broker_.on_frame(connection, frame); }
   void on_closed(ConnectionId connection) override { broker_.on_closed(connection); }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "runtime/disk/blank_file.h"
 #include "runtime/disk/held_space.h"
 #include "runtime/disk/recent_pages.h"
 #include "runtime/os/descriptor.h"
@@ -21,7 +22,8 @@ std::vector<std::uint64_t> segments_among(const std::vector<std::string>& names)
 /// its worker thread. Any error other than a full disk ends the process.
 ///
 /// A flush is quickest when it changes none of the file system's own records (journal/disk.md), so a removed segment's
-/// file is kept for a later segment to overwrite, and a new file is allocated ahead of its contents.
+/// file is kept for a later segment to overwrite, and while there is none, a blank one is prepared. Failing that, a new
+/// file is allocated ahead of its contents.
 class SegmentWriter {
  public:
   /// The allocated part of the open segment, which AIO may write without going through this class. The file is opened
@@ -48,6 +50,8 @@ class SegmentWriter {
   /// `outcome` is a count of bytes or a negated errno. If this returns false, the write must be made again.
   static bool is_complete(const Write& write, std::int64_t outcome);
   void remove(std::uint64_t segment);
+  /// Writes another piece of a blank spare file, if there is no spare and room is ample.
+  void prepare_spare();
 
   /// Keeps about so much of the free space from other processes, but leaves them half of the reserve. Call it again
   /// whenever more may be free.
@@ -75,6 +79,7 @@ class SegmentWriter {
   std::uint64_t room_for_events(std::uint64_t free) const {
     return free - std::min(free, reserve_bytes_ + bytes_to_hold_);
   }
+  bool has_room_for_blank(std::uint64_t free) const;
   void sync_folder();
   void delete_oldest_spare();
 
@@ -82,6 +87,7 @@ class SegmentWriter {
   const std::uint64_t segment_bytes_, reserve_bytes_;
   std::vector<std::uint64_t> found_;
   std::deque<Spare> spares_;
+  BlankFile blank_;
   /// An unlinked file that reserves some space. A trimmed segment goes only once a snapshot has replaced it, so a disk
   /// that other files have filled can give it up only if a little more can still be written.
   os::Descriptor ballast_;

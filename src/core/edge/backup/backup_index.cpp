@@ -17,6 +17,11 @@ void BackupIndex::follow(Number session, std::string name, std::shared_ptr<const
   sessions_.emplace(session, Followed{std::move(name), std::move(entitlement), {}});
 }
 
+bool BackupIndex::is_outdated(Number session, const Restriction& entitlement) const {
+  const auto found = sessions_.find(session);
+  return found != sessions_.end() && found->second.entitlement && *found->second.entitlement != entitlement;
+}
+
 void BackupIndex::forget(Number session) {
   for (const auto& [id, place] : take(session))
     if (place.tag != kNotIndexed) leftovers_.push_back(place);
