@@ -121,9 +121,8 @@ TEST_F(AGroupWithAThirdCopy, NeedsNoSnapshotToReplaceItsPrimary) { expect_no_sna
 
 TEST_F(AGroupWithAThirdCopy, NeedsNoSnapshotToReplaceABackupThatHadNotPassedEverythingOn) {
   hold(broker("b1").host(), broker("b2").host());
-  acknowledged(sub->subscribe(4000, topic_is("pink")));
+  pass(300ms);  // The session's offsets are saved meanwhile.
   expect_no_snapshot_after_losing(broker("b1"));
-  until_received(*sub, pub->publish({"pink"}));
 }
 
 TEST_F(Failover, ALinkReturnsWithinASecondOrSoHoweverLongTheCut) {

@@ -91,7 +91,7 @@ void Replicator::work() {
   if (!snapshot_ || is_gone() || gives_way() || !snapshot_->work()) return;
   snapshot_->send_tail();
   snapshot_.reset();
-  begin(/*from_snapshot=*/true, storage_.local_log().head());
+  begin(/*from_snapshot=*/true);
 }
 
 void Replicator::begin(bool from_snapshot, Offset from) {

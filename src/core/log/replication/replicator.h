@@ -55,8 +55,8 @@ class Replicator {
   void unpair(const Placement& placement);
 
  private:
-  /// The follower has, or has been sent, everything up to `from`.
-  void begin(bool from_snapshot, Offset from);
+  /// Nothing beyond `from` is said to be saved or trimmed, since the follower does not have it yet.
+  void begin(bool from_snapshot, Offset from = std::numeric_limits<Offset>::max());
   bool can_send_entries_after(const replication::Accept& accept) const;
   bool is_link_backed_up() const;
   bool gives_way() const;
