@@ -7,6 +7,7 @@ import resource
 import signal
 import subprocess
 import threading
+import time
 import unittest
 from pathlib import Path
 from unittest import mock
@@ -115,6 +116,24 @@ class Bugs(Cluster):
         self.assert_kept_out(self.session(self.acme, "fatal", via=self.home), set())
         self.assertEqual(weir("session", "delete", "acme/fatal", "--server", self.server).returncode, 0)
         self.await_health()
+
+    def test_an_abort_while_a_backup_indexes_the_filter(self) -> None:
+        self.up_with_bug("--set", "warm_backup_bytes=0")
+        fatal, innocent = self.neighbours()
+        events = [{"s": "abc"}]
+        # The backup compiles a new selector only once it has lasted for a while.
+        self.assertEqual(fatal.change("subscribe", 1, "s = 'none'")["type"], "ack")
+        time.sleep(1)
+        self.assertEqual(fatal.change("modify", 1, "s LIKE '%fatal:load:abort%'")["type"], "ack")
+        self.switch.touch()
+        self.assertEqual(self.await_notices("crashed_in_session"), ["acme/fatal"])
+        wait_until(self.dead, "the backup to die")
+        (backup,) = self.dead()
+        self.assertNotEqual(backup, self.home)
+        self.assert_kept_out(fatal, {backup})
+        self.publish(self.home, events)
+        self.assertEqual(innocent.events(1), events)
+        self.assertEqual(self.dead(), {backup})
 
     def test_a_filter_that_was_only_slow_is_let_back_in_and_has_lost_nothing(self):
         self.up_with_bug()
