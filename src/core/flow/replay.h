@@ -52,6 +52,8 @@ class Replay : public ChildEnd {
   /// Keeps it going as those two do, but takes nothing. Returns has_batch().
   bool poll();
   bool has_batch() const { return !arrived_.empty(); }
+  /// The next batch without its events. It must have one.
+  const flow::Batch& peek() const { return arrived_.front().head; }
   bool is_done() const { return received_ >= until_ && arrived_.empty(); }
   Offset until() const { return until_; }
   flow::Stream stream() const { return stream_; }

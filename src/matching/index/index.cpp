@@ -37,7 +37,7 @@ struct Index::Parts {
   void store(Handle handle, auto place) {
     const std::size_t unplanned = placer.plan().unplanned();
     place();
-    adapter.on_added(records[handle].leaves.all().size(), placer.plan().unplanned() > unplanned);
+    adapter.on_added(records[handle].rows.size(), placer.plan().unplanned() > unplanned);
   }
 
   void remove(Handle handle, SparseLeaf sparse) {
@@ -111,7 +111,7 @@ void Index::absorb(Scratch& scratch) {
   Scratch::State* state = scratch.state_.get();
   if (!state || state->index_serial != parts_->serial) return;
   const auto work_of = [](const MatchCounts& counts) {
-    return kWorkOfAVisit * (4 * counts.events + counts.lookups + counts.visits + counts.checks);
+    return kWorkOfAVisit * (8 * counts.events + 2 * counts.lookups + counts.visits + 2 * counts.checks);
   };
   const MatchCounts now = state->lookup.counts(), before = std::exchange(state->absorbed, now);
   parts_->adapter.on_matched(state->events, now.events - before.events, work_of(now) - work_of(before));

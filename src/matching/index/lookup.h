@@ -10,43 +10,67 @@
 
 namespace weir::match {
 
-/// Matches events for the Index::Scratch that owns it. A group of events goes through each stage together: the hash
-/// tables, the trees' boxes, the trees level by level, ties between floats, and last the checks. Each stage prefetches
-/// for the next, so that cache misses overlap. It writes to nothing but itself.
+/// Matches events for the Index::Scratch that owns it. A group of events goes through each stage together: the tables'
+/// keys, their buckets, the rows, and last the checks. Each stage prefetches for the next, so that cache misses
+/// overlap. It writes to nothing but itself.
 class Lookup {
  public:
   Lookup(const Pool& pool, const Catalog& catalog, const Records& records, const Kernels& kernels)
-      : pool_(pool), catalog_(catalog), records_(records), kernels_(kernels), reader_(catalog, kernels) {}
+      : pool_(pool), catalog_(catalog), records_(records), kernels_(kernels), reader_(catalog) {}
 
   void match(std::span<const Bytes> events, Matches& matches, CheckObserver* observer);
   const MatchCounts& counts() const { return counts_; }
 
  private:
-  /// A lookup of one event's key in a KeyTable.
-  struct KeyLookup {
-    KeyTable::Cursor cursor;
+  /// The events that are still to be looked up in a table, with the hashes of their values on the cuts so far.
+  struct Open {
+    EventReader::Events list() const { return {events.data(), count}; }
+
+    std::size_t count;
+    std::array<std::uint8_t, kGroupSize> events;
+    std::array<std::uint64_t, kGroupSize> hashes;
+  };
+  /// The lookups in one table, side by side.
+  struct KeyLookups {
+    const KeyTable::Cursor* cursors;
+    EventReader::Events events;
+
+    std::size_t size() const { return events.size(); }
+  };
+  /// A table, and where its part of `cursors_` ends.
+  struct Entered {
+    const Table* table;
+    std::size_t end;
+  };
+  /// A candidate about which more must be done, in the order of the events.
+  struct Finding {
+    Link link;
+    std::uint32_t work_to_report;
     std::uint8_t event;
+    bool has_run;
+    Check::Outcome outcome;
   };
 
-  /// Finds the hits of the events. Returns false if that is too much work to do at once.
+  /// Finds the candidates of the events. Returns false if that is too much work to do at once.
   bool walk(std::span<const Bytes> events);
   void clear();
   void enter(const Table& table);
-  EventSet events_within(const Layout& layout, const Row& box);
-  void probe_unkeyed(const Table& table);
-  void start_key_lookups(const Table& table, const EventSet& events);
-  void start_infix_lookups(const Table& table, const EventSet& events);
-  void finish_key_lookups();
-  void probe(const Tree& tree, std::size_t event);
-  void break_ties();
-  unsigned slots_failing(const Hit& hit);
-  void collect(Matches& matches);
+  void apply(const Screen& screen, Open& open);
+  void apply(const Cut& cut, const Axis& axis, Open& open);
+  void start_key_lookups(const Table& table, const Open& open);
+  void start_gate_lookups(const Table& table, const Open& open);
+  void start_infix_lookups(const Table& table, const Open& open);
+  void list_visits(const Table& table, KeyLookups lookups);
+  void list_probes(const Table& table, KeyLookups lookups);
+  void write_signatures(const Table& table, KeyLookups lookups);
 
-  void check_candidates(Matches& matches);
+  void run_checks();
+  void run_check(const Check& check, Finding& finding);
+  void collect(Matches& matches);
   /// These return accept, reject or stop.
-  CheckObserver::Verdict decide(const Check& check, std::size_t event);
+  CheckObserver::Verdict settle(Finding& finding);
   CheckObserver::Verdict run_filter(const Check& check, bool is_remainder_enough, std::size_t event);
-  bool may_check(std::uint32_t tag, Work work, std::size_t event);
+  Work work_to_report(Work work);
 
   const Pool& pool_;
   const Catalog& catalog_;
@@ -61,12 +85,14 @@ class Lookup {
 
   // Working memory, kept to spare allocations.
   std::size_t count_ = 0;
+  WorkList<Entered> entered_;
+  WorkList<KeyTable::Cursor> cursors_;
+  WorkList<std::uint8_t> events_of_cursors_;
+  WorkList<std::uint64_t> infixes_;
+  WorkList<Signature> signatures_;  ///< One for each lookup.
   Search search_;
-  WorkList<KeyLookup> key_lookups_;
-  WorkList<Key> infixes_;
-  WorkList<Bucket*> buckets_;
-  WorkList<Hit*> hits_;
-  WorkList<Link> candidates_;
+  Candidates candidates_;
+  WorkList<Finding> findings_;
   std::vector<bool> is_decided_;  ///< By handle, for the event being matched.
   WorkList<std::uint32_t> decided_;
 };

@@ -36,6 +36,15 @@ struct ReplayGroup : ReplayMembers {
   bool is_within_batch = false;
 
   bool waits_on(flow::Stream stream) const { return barrier && cursor[stream] >= (*barrier)[stream]; }
+  /// The most urgent stream is read first, so that the oldest events of all come before the newest of any. That is the
+  /// one with the largest share of its range left, except that events are older than they seem in one that has failed
+  /// over.
+  double urgency_of(flow::Stream stream, Offset live) const {
+    const double end = count_of(live);
+    const bool has_failed_over = epoch_of(origin[stream]) != epoch_of(live);
+    return (end - count_of(cursor[stream])) / std::max(end - count_of(origin[stream]), 1.0) +
+           (has_failed_over ? 0.75 : 0);
+  }
   bool is_starved() const { return !is_paused && feed->is_starved(); }
   /// Those that wait for a client or a stream do not count as running, so that they cannot keep others from starting.
   bool holds_a_place(bool far) const { return is_far == far && !is_paused && !is_starved(); }

@@ -1,30 +1,24 @@
 #include "core/edge/changes/change_intake.h"
 
 #include "base/pipelined.h"
-#include "core/cluster/settings.h"
 
 namespace weir {
 namespace {
 
 constexpr std::size_t kMostArrivals = 256;
-/// No change gets further before the next fence leaves, so admissions are spaced nearly as far as those.
-constexpr std::size_t kWritesOfAnAdmission = 64;
 
 }  // namespace
 
 ChangeIntake::ChangeIntake(Context& context, SessionRegistry& sessions, QuotaKeeper& quotas, ChangePool& pool,
                            ChangeAdmitter& admitter)
-    : clock_(context.clock),
-      sessions_(sessions),
-      quotas_(quotas),
-      pool_(pool),
-      admitter_(admitter),
-      linger_(context.settings[setting::linger]) {}
+    : clock_(context.clock), sessions_(sessions), quotas_(quotas), pool_(pool), admitter_(admitter) {}
 
 void ChangeIntake::receive(ChannelKey channel_key, const wire::Change& request) {
   ChangePtr change = pool_.make();
   change->op = request.op;
   change->id = request.id;
+  change->wants_snapshot = request.wants_snapshot && request.op != wire::Op::unsubscribe;
+  change->wants_leaves = request.wants_leaves && request.op != wire::Op::unsubscribe;
   change->arrived = clock_.now;
   // One byte too many is enough for the parser to refuse the selector, so the rest need not be kept.
   change->selector = request.selector.substr(0, kMaxTranslatedBytes + 1);
@@ -32,12 +26,6 @@ void ChangeIntake::receive(ChannelKey channel_key, const wire::Change& request) 
   const bool is_long = CompileJobs::is_long(*change);
   arrivals_.push_back({channel_key, request.number, request.answered, std::move(change)});
   if (arrivals_.size() == kMostArrivals || is_long) take_arrivals();
-}
-
-void ChangeIntake::take_arrivals_if_due() {
-  if (arrivals_.empty() || !clock_.due(linger_.next())) return;
-  linger_.on_batch(clock_.now, kWritesOfAnAdmission);
-  take_arrivals();
 }
 
 void ChangeIntake::take_arrivals() {
@@ -67,6 +55,7 @@ void ChangeIntake::take(Session& session, Arrival& arrival) {
   if (changes.client_has == changes.answered && !session.batch_size()) changes.unheard_refusal_bytes = 0;
   if (Error error = quotas_.reserve(session, *arrival.change); error.code != Code::ok)
     return sessions_.end(session, std::move(error));
+  changes.may_need_queries |= arrival.change->wants_snapshot || arrival.change->wants_leaves;
   changes.pending.push_back(std::move(arrival.change));
   admitter_.queue(session);
 }

@@ -6,6 +6,7 @@
 #include "base/step_marker.h"
 #include "base/time.h"
 #include "core/edge/sessions/change.h"
+#include "core/edge/sessions/diversion.h"
 #include "core/edge/sessions/owned_by.h"
 #include "core/edge/sessions/session_table.h"
 
@@ -30,9 +31,10 @@ using GroupSuspect = std::atomic<const Suspect*>;
 
 /// A session while a client has it open at this edge. Its durable state is a SessionTable::Session, called its record.
 ///
-/// The SessionRegistry creates it and sets the plain fields, of which only `state` ever changes. Every other field
-/// names the one class that may change it. Work queues hold references that keep a session alive after it has ended, so
-/// whoever takes one from a queue must check its state. `connection` and `group` may dangle once it is `gone`.
+/// The SessionRegistry creates it and sets the plain fields, of which only `state` and `wants_sources` change. Every
+/// other field names the one class that may change it. Work queues hold references that keep a session alive after it
+/// has ended, so whoever takes one from a queue must check its state. `connection` and `group` may dangle once it is
+/// `gone`.
 struct alignas(64) Session {
   /// FilterLoader moves a session to `joining`, CatchUp moves it among the next three states, and SessionRegistry can
   /// end it in any state.
@@ -46,14 +48,25 @@ struct alignas(64) Session {
     gone,
   };
 
+  /// What its process has asked for. See wire::Open.
+  struct Options {
+    bool takes_leaves = false;
+    Duration conflate{};
+    std::uint32_t replayed_changes = 0;
+    std::int64_t from_time = 0;
+    std::string from_publisher;
+    std::uint64_t from_number = 0;
+  };
   struct Changes {
     using Pending = boost::container::small_vector<ChangePtr, 4>;
 
     /// The unanswered changes, in the order of their numbers.
     Pending pending;
     std::uint32_t admitted = 0;  ///< How many of the first `pending` have been admitted.
+    std::uint16_t logged = 0;    ///< How many of those have been written to its group's log.
     bool wants_to_close = false;
-    bool is_on_its_way = false;  ///< It waits to have changes compiled or admitted, or a worker has them.
+    bool may_need_queries = false;  ///< It replays the past, or a change has asked for a snapshot or for leaves.
+    bool is_on_its_way = false;     ///< It waits to have changes compiled or admitted, or a worker has them.
     /// Its subscriptions as they will be when all admitted changes have taken effect.
     ProbedMap<wire::SubscriptionId, KeyedHash, kNoVersion> versions;
     std::uint64_t answered = 0;        ///< The number of the last change that has left `pending`.
@@ -64,8 +77,9 @@ struct alignas(64) Session {
     std::uint32_t unsaved_removals = 0;
     /// The size of the refusals in its record that the client has not shown that it has heard.
     std::uint32_t unheard_refusal_bytes = 0;
-    std::uint64_t last_fence = 0;  ///< Once it has a gap, it is served up to this fence and then stopped.
-    OffsetVector first_batch_at;   ///< Until `logged` is set, this is where its open change batch takes effect.
+    std::uint64_t last_fence = 0;          ///< Once it has a gap, it is served up to this fence and then stopped.
+    OffsetVector first_batch_at;           ///< Until `logged` is set, this is where its only open batch takes effect.
+    std::vector<Filter> snapshot_filters;  ///< Of the admitted changes that want snapshots and are not yet open.
   };
   /// A fence that has passed, and the edge's offsets at that time. A session that is behind cannot have been sent any
   /// event beyond those offsets, except by its replay.
@@ -89,12 +103,15 @@ struct alignas(64) Session {
 
   // The first cache line holds all that a delivery touches. Workers read it, so a change does not write to it.
   State state = State::opening;
+  bool wants_sources = false;  ///< See wire::Open. It is the same for all the sessions of a connection.
+  /// It has a `diversion`. A round treats it as if it were holding its events.
+  OwnedBy<DeliveryWriter, bool> is_diverted;
   wire::Channel channel = 0;
   ClientConnection* connection = nullptr;
   SessionGroup* group = nullptr;
   Account* account = nullptr;         ///< Null in a cluster without security.
   std::uint32_t connection_slot = 0;  ///< A copy of that of `connection`.
-  /// Live events go to `held` until the open change batch is acknowledged.
+  /// Live events go to `held` until all open change batches are acknowledged.
   OwnedBy<DeliveryWriter, bool> is_holding;
   /// An event for it was dropped, so it is about to fall behind.
   OwnedBy<Overflows, bool> has_overflowed;
@@ -113,7 +130,7 @@ struct alignas(64) Session {
   alignas(64) mutable std::uint32_t references = 0;  ///< Those of SessionRefs, which stay on the broker's thread.
   /// Its record may be keeping refusals of changes that the client has already heard.
   OwnedBy<Checkpoints, bool> was_refused;
-  /// How many of the first pending changes are in the open change batch. Zero if none is open.
+  /// How many of the first pending changes are in open change batches. Zero if none is open.
   OwnedBy<ChangeStep, std::uint16_t> batch_size;
   /// The last offsets written to the group's log. If it opened with no filters, they are null until its first change.
   OwnedBy<SessionGroup, OffsetVector> logged;
@@ -127,6 +144,8 @@ struct alignas(64) Session {
   OwnedBy<CatchUp, Progress> progress;
   OwnedBy<DeliveryWriter, Buffer> held;  ///< Whole frames of deliveries.
   std::string name;                      ///< A copy of the name in its record, which a signal handler cannot read.
+  Options options;
+  OwnedBy<DeliveryWriter, std::unique_ptr<Diversion>> diversion;
   std::shared_ptr<const EarlierEntitlements> earlier_entitlements;  ///< Its tenant's, when it was opened.
   const GroupSuspect* group_suspect = nullptr;
   /// While the log says that the session is being loaded here, these are the unfinished attempts before this one.
