@@ -7,6 +7,10 @@ namespace weir {
 namespace {
 
 constexpr Work kWorkOfAJob = 300'000;
+/// The loop's turns are long during a takeover, and the next job would have to wait for one.
+constexpr Work kWorkOfAnUrgentJob = 32 * kWorkOfAJob;
+/// A selector is deferred for at most so many reviews, so that a group whose changes have stopped has none.
+constexpr std::size_t kReviewsToDeferFor = 20;
 /// This is about 200 ordinary changes.
 constexpr std::size_t kBytesWorthAJob = 32 << 10;
 /// A new primary reads so much on its own thread, which takes a few milliseconds.
@@ -16,23 +20,33 @@ constexpr std::size_t kMostBytesBehind = 16 << 20;
 constexpr int kMostIdleReviews = 64;
 /// One group's index may take this fraction of `memory_limit`.
 constexpr std::uint64_t kShareOfMemory = 16;
+constexpr BackupIndex::Serial kEverySerial = std::numeric_limits<BackupIndex::Serial>::max();
 
 }  // namespace
 
-WarmBackup::WarmBackup(Context& context, SessionTable& table) : context_(context) { table.set_tap(tap_); }
+WarmBackup::WarmBackup(Context& context, Markers& markers, SessionTable& table)
+    : context_(context), markers_(markers), deferred_by_review_(kReviewsToDeferFor) {
+  table.set_tap(tap_);
+}
 
 bool WarmBackup::is_overwhelmed() const { return copied_.size() > kMostBytesBehind; }
 
-void WarmBackup::work(const SessionTable& table, bool is_urgent) {
+void WarmBackup::work(const SessionTable& table, const Situation& situation) {
+  situation_ = situation;
+  const bool is_urgent = is_needed_at_once();
   if (job_ && !job_->is_done()) return;
   job_.reset();
   if (context_.clock.now >= next_review_ && !is_urgent) {
     next_review_ = context_.clock.now + 5 * context_.settings[setting::checkpoint];
     note_activity(table);
     choose_sessions(table);
+    deferred_by_review_.push_back(index_->last_deferred());
+    deferred_by_review_.pop_front();
   }
-  tap_->is_warming =
-      awaits_activity_ || !to_restate_.empty() || reading_.size() + copied_.size() > kMostBytesToFinish / 2;
+  index_->set_due(situation.need == Need::some_day ? deferred_by_review_.front() : kEverySerial);
+  tap_->is_warming = awaits_activity_ || !to_restate_.empty() ||
+                     reading_.size() + copied_.size() > kMostBytesToFinish / 2 ||
+                     index_->deferred_work() > kWorkOfAnUrgentJob / 4;
   if (index_->sessions() == 0) {
     reading_.release();
     copied_.clear();
@@ -41,12 +55,21 @@ void WarmBackup::work(const SessionTable& table, bool is_urgent) {
     if (!is_urgent) restate_some(table);
     if (copied_.size() >= kBytesWorthAJob || is_urgent || context_.clock.housekeeping) reading_.swap(copied_);
   }
-  if (reading_.empty() && !index_->has_leftovers()) return;
-  job_ = context_.workers.start(Workers::Priority::background, 1, [this](std::size_t, Worker) {
-    reading_.consume(index_->read(reading_.view(), kWorkOfAJob));
-  });
-  if (job_->is_done() && (!reading_.empty() || !to_restate_.empty() || index_->has_leftovers()))
+  if (reading_.empty() && !index_->has_work()) return;
+  start_job(is_urgent && context_.workers.count() > 1 ? kWorkOfAnUrgentJob : kWorkOfAJob);
+  if (job_->is_done() && (!reading_.empty() || !to_restate_.empty() || index_->has_work()))
     context_.clock.wake_at(context_.clock.now);
+}
+
+void WarmBackup::start_job(Work most) {
+  const Membership& membership = context_.cluster.membership;
+  const CrashReport report{
+      .cluster = membership.identity, .from = context_.cluster.self, .incarnation = situation_.incarnation};
+  std::string address = membership.has(situation_.partner) ? membership[situation_.partner].peer_address : "";
+  job_ = context_.workers.start(
+      Workers::Priority::background, 1, [=, this, address = std::move(address)](std::size_t, Worker worker) {
+        reading_.consume(index_->read(reading_.view(), most, {markers_[worker.index], {report, address}}));
+      });
 }
 
 void WarmBackup::note_activity(const SessionTable& table) {
@@ -89,6 +112,7 @@ void WarmBackup::choose_sessions(const SessionTable& table) {
     }
   }
   const bool is_worth_it = bytes >= settings[setting::warm_backup_bytes] / (index_->sessions() > 0 ? 2 : 1);
+  tap_->wants_third_copy = bytes > settings[setting::third_copy_bytes] / (tap_->wants_third_copy ? 2 : 1);
   for (const SessionTable::Session* record : wanted) {
     const Account* account = context_.tenants.accounts.owner_of(record->name);
     if (!is_worth_it || (account && index_->is_outdated(record->number, account->entitlement)))
@@ -109,7 +133,7 @@ bool WarmBackup::follow(const SessionTable::Session& record) {
     if (!entitlement) entitlement = std::make_shared<const Restriction>(account->entitlement);
     shared = entitlement;
   }
-  index_->follow(record.number, std::move(entitlement));
+  index_->follow(record.number, record.name, std::move(entitlement));
   return true;
 }
 
@@ -127,15 +151,30 @@ void WarmBackup::restate_some(const SessionTable& table) {
   }
 }
 
-std::unique_ptr<BackupIndex> WarmBackup::finish() {
-  job_.reset();
-  if (index_->sessions() == 0 || reading_.size() + copied_.size() > kMostBytesToFinish) return nullptr;
-  reading_.append(copied_.view());
-  const bool has_read_all = index_->read(reading_.view(), 32 * kWorkOfAJob) == reading_.size();
-  return has_read_all ? std::move(index_) : nullptr;
+bool WarmBackup::is_of_no_use() const {
+  return index_->sessions() == 0 || reading_.size() + copied_.size() > kMostBytesToFinish;
 }
 
-void WarmBackups::keep(LogId group, SessionTable& table, bool is_taking_over) {
+bool WarmBackup::hurry(const SessionTable& table) {
+  const auto is_nearly_finished = [this] {
+    return (!job_ || job_->is_done()) && (is_of_no_use() || index_->deferred_work() <= kWorkOfAJob);
+  };
+  situation_.need = Need::at_once;
+  if (!is_nearly_finished()) work(table, situation_);
+  return is_nearly_finished();
+}
+
+std::unique_ptr<BackupIndex> WarmBackup::finish() {
+  job_.reset();
+  if (is_of_no_use()) return nullptr;
+  reading_.append(copied_.view());
+  index_->set_due(kEverySerial);
+  start_job(2 * kWorkOfAnUrgentJob);
+  job_->wait();
+  return reading_.empty() && index_->deferred_work() == 0 ? std::move(index_) : nullptr;
+}
+
+void WarmBackups::keep(LogId group, SessionTable& table, const WarmBackup::Situation& situation) {
   const auto [used, limit] = context_.tenants.shedder.reading();
   auto found = warm_backups_.find(group);
   if (found != warm_backups_.end()) {
@@ -143,9 +182,23 @@ void WarmBackups::keep(LogId group, SessionTable& table, bool is_taking_over) {
     if (is_memory_short || !found->second.is_for(table) || found->second.is_overwhelmed()) return drop(group);
   } else {
     if (limit != 0 && used > limit / 10 * 4) return;
-    found = warm_backups_.try_emplace(group, context_, table).first;
+    found = warm_backups_.try_emplace(group, context_, markers_, table).first;
   }
-  found->second.work(table, is_taking_over);
+  found->second.work(table, situation);
+}
+
+bool WarmBackups::hurry(LogId group, const SessionTable& table) {
+  WarmBackup& backup = warm_backups_.at(group);
+  return !backup.is_for(table) || backup.hurry(table);
+}
+
+bool WarmBackups::is_taking_over() const {
+  return std::ranges::any_of(warm_backups_, [](const auto& entry) { return entry.second.is_needed_at_once(); });
+}
+
+std::optional<Suspect> WarmBackups::suspect(std::size_t worker) const {
+  const std::optional<const Suspect*> suspect = markers_[worker].subject();
+  return suspect ? std::optional(**suspect) : std::nullopt;
 }
 
 std::unique_ptr<BackupIndex> WarmBackups::take(LogId group, const SessionTable& table) {
