@@ -30,8 +30,12 @@ class Linger {
   }
 
   /// The cost of writing to so many clients. The more there are, the less of each is in the processor's cache, and the
-  /// likelier it is that the write must wake it.
-  static std::size_t cost_of_clients(std::size_t count) { return 1 + count * std::bit_width(count) / 2; }
+  /// likelier it is that the write must wake it. Beyond a few hundred, the network spreads the writes over several
+  /// batches.
+  static std::size_t cost_of_clients(std::size_t count) {
+    constexpr std::size_t kMost = 1024;
+    return std::min<std::size_t>(1 + count * std::bit_width(count) / 2, kMost);
+  }
 
   /// A write of this size costs little more for each byte than a larger one, so it need not wait.
   static constexpr std::size_t kFullBytes = 64 << 10;

@@ -80,6 +80,9 @@ net::TcpNetwork::Options network_options(const Settings& tuning, const os::Descr
           .most_connections = files - reserve,
           .more_for_peers = reserve * 5 / 16,
           .linger = linger_of(tuning),
+          // Heartbeats wait too.
+          .client_writes = {time_between_client_writes(tuning),
+                            std::min<Duration>(tuning[setting::heartbeat_timeout] / 4, 100ms)},
           .peer_threads = threads > 1 ? std::min<std::size_t>((threads + 3) / 4, 4) : 0,
           .client_threads = threads > 1 ? std::min<std::size_t>(threads * 2 / 3, 8) : 0,
           // Each of an event's hops between brokers would wait for two more threads, so peers stay for longer.

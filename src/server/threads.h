@@ -20,12 +20,20 @@ inline std::size_t threads_of(const Settings& tuning) {
   return std::clamp<std::size_t>(share, 1, kMostByDefault);
 }
 
+inline double cores_of(const Settings& tuning) {
+  return static_cast<double>(os::available_cores()) / tuning[setting::brokers_on_host];
+}
+
 /// A turn and a write cost the same however few cores a broker has, so one that has few must take them less often.
 inline Duration linger_of(const Settings& tuning) {
   constexpr double kEnoughCores = 3, kMostFactor = 8;
-  const double cores = static_cast<double>(os::available_cores()) / tuning[setting::brokers_on_host];
   return std::chrono::duration_cast<Duration>(tuning[setting::linger] *
-                                              std::clamp(kEnoughCores / cores, 1.0, kMostFactor));
+                                              std::clamp(kEnoughCores / cores_of(tuning), 1.0, kMostFactor));
+}
+
+/// A small write takes about 20 µs, so at this pace writing to clients takes a quarter of the broker's cores.
+inline Duration time_between_client_writes(const Settings& tuning) {
+  return std::chrono::duration_cast<Duration>(80us / cores_of(tuning));
 }
 
 }  // namespace weir::server

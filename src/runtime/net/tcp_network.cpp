@@ -29,7 +29,8 @@ std::string tls_required_reply() {
 TcpNetwork::TcpNetwork(os::Inbox& inbox, Options options)
     : inbox_(inbox),
       options_(std::move(options)),
-      ports_{PortState(options_.linger, options_.peer_offload), PortState(options_.linger, options_.client_offload)} {
+      ports_{PortState(options_.linger, options_.peer_offload),
+             PortState(options_.linger, options_.client_offload, options_.client_writes)} {
   for (const auto& [port, threads] :
        {std::pair(Port::peer, options_.peer_threads), {Port::client, options_.client_threads}}) {
     PortState& state = state_of(port);

@@ -15,6 +15,7 @@
 #include "runtime/net/offload.h"
 #include "runtime/net/read_queue.h"
 #include "runtime/net/tls_contexts.h"
+#include "runtime/net/write_budget.h"
 #include "runtime/os/inbox.h"
 #include "runtime/os/resolver.h"
 
@@ -48,6 +49,7 @@ class TcpNetwork final : public Network {
     /// After this long on one client's frames, the rest of what has been read waits for the connection's next turn.
     Duration longest_client_read = 20ms;
     Duration linger{};
+    WriteBudget::Options client_writes;
     /// How many threads each port may use. With none, the loop does all its I/O.
     std::size_t peer_threads = 0, client_threads = 0;
     Offload::Options peer_offload, client_offload;
@@ -104,14 +106,17 @@ class TcpNetwork final : public Network {
 
  private:
   struct PortState {
-    PortState(Duration linger, Offload::Options offload) : linger(linger), offload(offload) {}
+    PortState(Duration linger, Offload::Options offload, WriteBudget::Options writes = {})
+        : linger(linger), write_budget(writes), offload(offload) {}
 
     std::deque<std::shared_ptr<accept::AcceptedConnection>> accepted;
     ReadQueue to_read;
     Duration input_delay{};             ///< In the agent that is furthest behind.
     std::vector<ConnectionId> touched;  ///< Written to or closed in this turn.
-    std::vector<ConnectionId> lingering;
+    std::deque<ConnectionId> lingering;
     Linger linger;
+    WriteBudget write_budget;
+    bool is_over_budget = false;  ///< The last batch left some connections for a later one.
     Instant deadline;
     bool has_batch_ended = false;
     Offload offload;
@@ -144,6 +149,7 @@ class TcpNetwork final : public Network {
   // tcp_network_output.cpp
   void touch(Connection& connection);
   void send_output(Port which, Instant now);
+  std::size_t hand_over_lingering(PortState& port, Instant now);
   void hand_over(Connection& connection);
   void destroy(Connection& connection);
 

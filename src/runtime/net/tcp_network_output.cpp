@@ -10,6 +10,8 @@ namespace {
 
 /// Fewer bytes cost less to copy than to share.
 constexpr std::size_t kLeastSharedBytes = 512;
+/// Few connections can have so much, and they need not queue for the WriteBudget behind thousands that have little.
+constexpr std::size_t kBytesWorthAWrite = 8 << 10;
 
 /// An event crosses several links between brokers, and waits at each, so those count for less.
 std::size_t cost_of(Port port, std::size_t writes) {
@@ -76,6 +78,7 @@ void TcpNetwork::send_output(Port which, Instant now) {
   PortState& port = state_of(which);
   const bool was_ended = std::exchange(port.has_batch_ended, false), is_due = was_ended || port.deadline <= now;
   const bool has_lingered = !port.lingering.empty();
+  const std::size_t full_bytes = port.is_over_budget ? kBytesWorthAWrite : Linger::kFullBytes;
   for (const ConnectionId id : port.touched) {
     Connection& connection = *slots_[slot_of(id)];
     connection.is_touched = false;
@@ -83,7 +86,7 @@ void TcpNetwork::send_output(Port which, Instant now) {
       destroy(connection);
     } else if (connection.output.size() == 0) {
       pool_.put_back(std::move(connection.output.own));
-    } else if (connection.agent && connection.output.size() >= Linger::kFullBytes) {
+    } else if (connection.agent && connection.output.size() >= full_bytes) {
       ++counters_.sent_when_full;
       hand_over(connection);
     } else if (connection.agent && !std::exchange(connection.is_lingering, true)) {
@@ -93,21 +96,29 @@ void TcpNetwork::send_output(Port which, Instant now) {
   port.touched.clear();
 
   if (is_due && !port.lingering.empty()) {
-    std::size_t writes = 0;
-    for (const ConnectionId id : port.lingering) {
-      Connection* connection = find(id);
-      if (!connection) continue;
-      connection->is_lingering = false;
-      writes += connection->output.size() > 0;
-      hand_over(*connection);
-    }
-    port.lingering.clear();
+    const std::size_t writes = hand_over_lingering(port, now);
     port.linger.on_batch(now, cost_of(which, writes));
     // Whoever ended this batch will end the next at about the same time, and should not be forestalled.
     port.deadline = port.linger.next() + (was_ended ? (port.linger.next() - now) / 2 : Duration{});
     (has_lingered ? counters_.sent_at_deadline : counters_.sent_at_once) += writes;
   }
   for (const auto& agent : port.agents) agent->send();
+}
+
+/// Those that have waited longest go first. Returns the number of writes.
+std::size_t TcpNetwork::hand_over_lingering(PortState& port, Instant now) {
+  std::size_t writes = 0;
+  for (; !port.lingering.empty(); port.lingering.pop_front()) {
+    Connection* connection = find(port.lingering.front());
+    if (!connection) continue;
+    const bool has_output = connection->output.size() > 0;
+    if (has_output && !port.write_budget.try_write(now, connection->output.began)) break;
+    connection->is_lingering = false;
+    writes += has_output;
+    hand_over(*connection);
+  }
+  port.is_over_budget = !port.lingering.empty();
+  return writes;
 }
 
 void TcpNetwork::hand_over(Connection& connection) {

@@ -44,23 +44,43 @@ Dispatcher::Outcome Dispatcher::collect(MatchingCosts& costs, RoundSizer& sizer)
   return outcome;
 }
 
-void Dispatcher::gather_live(const flow::Batch& batch) {
+std::size_t Dispatcher::bytes_of_any_round() const {
   constexpr std::size_t kChunksForEachThread = 2, kMostChunks = 8;
+  return std::min(kChunksForEachThread * context_.workers.count(), kMostChunks) *
+         context_.settings[setting::chunk_bytes];
+}
+
+/// The workers are idle between rounds, so a burst needs long ones. A round takes more than the usual bytes if recent
+/// ones show that its time and its output will be far within their limits.
+bool Dispatcher::is_enough_for_a_round(const GatheredBatches& batches) const {
+  constexpr std::size_t kMostTimesUsual = 8, kMargin = 8;
+  if (batches.bytes() <= bytes_of_any_round()) return false;
+  const Work work = context_.settings[setting::matching_per_turn] / 1ns * (context_.workers.count() - 1);
+  return batches.bytes() > kMostTimesUsual * bytes_of_any_round() ||
+         batches.events() >= live_sizer_.events_within(work / kMargin) ||
+         batches.bytes() * output_for_a_byte_ * kMargin > bytes_per_round();
+}
+
+void Dispatcher::gather_live(const flow::Batch& batch) {
   gathered_.back().add(batch, context_.clock.now);
-  const std::size_t chunks = std::min(kChunksForEachThread * context_.workers.count(), kMostChunks);
-  if (gathered_.back().bytes() > chunks * context_.settings[setting::chunk_bytes]) gathered_.emplace_back();
+  if (!is_enough_for_a_round(gathered_.back())) return;
+  bytes_of_full_rounds_ += gathered_.back().bytes();
+  gathered_.emplace_back();
 }
 
 /// A burst waits here, so that the broker's other roles go on meanwhile. Without workers they would gain nothing.
 bool Dispatcher::is_full() const {
-  constexpr std::size_t kMostRoundsWaiting = 16;
-  return gathered_.size() > (context_.workers.count() > 1 ? kMostRoundsWaiting : 1);
+  constexpr std::size_t kMostRoundsWaiting = 32;
+  return bytes_of_full_rounds_ > (context_.workers.count() > 1 ? kMostRoundsWaiting * bytes_of_any_round() : 0);
 }
 
 void Dispatcher::start_round() {
   WEIR_CHECK(state_ == State::between_rounds && in_round_.empty());
   std::swap(gathered_.front(), in_round_);
-  if (is_next_round_full()) gathered_.pop_front();
+  if (is_next_round_full()) {
+    gathered_.pop_front();
+    bytes_of_full_rounds_ -= in_round_.bytes();
+  }
   if (in_round_.events() == 0) {
     was_on_workers_ = false;
     filters_.drop_update_for_round();
@@ -88,6 +108,8 @@ void Dispatcher::write_round() {
   if (state_ != State::started) return;
   state_ = State::written;
   const Outcome outcome = collect(charges_.live(), live_sizer_);
+  const double remembered = bytes_of_any_round();
+  output_for_a_byte_ = (output_for_a_byte_ * remembered + outcome.bytes) / (remembered + in_round_.bytes());
   in_round_.clear();
   live_time_ += outcome.longest;
   was_complete_ = outcome.delivered == outcome.arrived;

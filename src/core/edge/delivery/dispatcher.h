@@ -87,7 +87,10 @@ class Dispatcher {
 
   /// Waits for the round, writes its frames, and adds to `costs`.
   Outcome collect(MatchingCosts& costs, RoundSizer& sizer);
+  /// The most output of a round, and the input that one may always have.
   std::size_t bytes_per_round() const;
+  std::size_t bytes_of_any_round() const;
+  bool is_enough_for_a_round(const GatheredBatches& batches) const;
 
   Context& context_;
   FilterTable filters_;
@@ -98,10 +101,12 @@ class Dispatcher {
 
   std::deque<GatheredBatches> gathered_ =
       std::deque<GatheredBatches>(1);  ///< For each coming round. All but the last are full.
+  std::size_t bytes_of_full_rounds_ = 0;
   GatheredBatches in_round_;
   State state_ = State::between_rounds;
   bool was_complete_ = true, was_on_workers_ = false;
   RoundSizer live_sizer_, replay_sizer_;
+  double output_for_a_byte_ = 8;  ///< Of input, in recent live rounds.
 
   // Since charge_tenants().
   Work live_time_ = 0;  ///< The sum of the work of each round's busiest thread.

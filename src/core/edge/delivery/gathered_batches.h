@@ -6,36 +6,32 @@
 
 namespace weir {
 
-/// A copy of the live batches that one round delivers, in the order of their arrival. The Dispatcher owns it.
+/// The live batches that one round delivers, in the order of their arrival. The Dispatcher owns it.
 class GatheredBatches {
  public:
   void add(const flow::Batch& batch, Instant now) {
     if (empty()) began_ = now;
-    heads_.push_back({batch, bytes_.size(), events_});
-    bytes_.append(batch.events);
+    heads_.push_back({batch, events_});
+    if (!batch.events.owner) heads_.back().batch.events = batch.events.owned();
+    bytes_ += batch.events.size() + sizeof(Head);
     if (batch.events.empty()) return;
     WEIR_CHECK(batch.count > 0);
     events_ += batch.count;
   }
   void clear() {
     heads_.clear();
-    bytes_.clear();
-    if (bytes_.capacity() > kMostBytesKept) bytes_.release();
-    events_ = 0;
+    bytes_ = events_ = 0;
   }
 
   bool empty() const { return heads_.empty(); }
   /// When the first batch arrived.
   Instant began() const { return began_; }
   std::size_t events() const { return events_; }
-  std::size_t bytes() const { return bytes_.size() + heads_.size() * sizeof(Head); }
+  std::size_t bytes() const { return bytes_; }
 
   template <class Visit>
   void for_each(Visit visit) const {
-    for (auto [batch, start, events_before] : heads_) {
-      batch.events = bytes_.view().substr(start, batch.events.size());
-      visit(batch);
-    }
+    for (const Head& head : heads_) visit(head.batch);
   }
 
   /// The index of an event at which a Cursor can cheaply begin: `index` itself, or one at most `slack` before it.
@@ -64,11 +60,9 @@ class GatheredBatches {
   };
 
  private:
-  static constexpr std::size_t kMostBytesKept = 4 << 20;
-
   struct Head {
-    flow::Batch batch;  ///< Only the size of its `events` is good.
-    std::size_t start, events_before;
+    flow::Batch batch;
+    std::size_t events_before;
   };
 
   /// The batch that has that event.
@@ -77,8 +71,7 @@ class GatheredBatches {
   }
 
   std::vector<Head> heads_;
-  Buffer bytes_;
-  std::size_t events_ = 0;
+  std::size_t events_ = 0, bytes_ = 0;
   Instant began_;
 };
 

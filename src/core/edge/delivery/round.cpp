@@ -3,7 +3,7 @@
 namespace weir {
 namespace {
 /// Slices differ in cost, and threads in when they get a core. With several for each, the threads still end together.
-constexpr std::size_t kSlicesForAThread = 3;
+constexpr std::size_t kSlicesForAThread = 6;
 /// Each shard looks at every delivery's connection, so more would gain little.
 constexpr std::size_t kMostShards = 8;
 }  // namespace

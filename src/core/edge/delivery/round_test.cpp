@@ -93,7 +93,7 @@ TEST_F(RoundTest, AClientGetsTheSameBytesHoweverTheRoundIsCut) {
   const std::vector<std::string> uncut = bytes_sent(1s);
   ASSERT_EQ(workers.most_parts, 0u);
   EXPECT_EQ(bytes_sent(1ns), uncut);
-  EXPECT_EQ(workers.most_parts, 16u);
+  EXPECT_EQ(workers.most_parts, 28u);
 }
 
 TEST_F(RoundTest, RecipientsAreListedByChannelAndIdHoweverManyThereAre) {
