@@ -1,6 +1,7 @@
 #include "tests/sim/run/run.h"
 
 #include "core/edge/sessions/settings.h"
+#include "core/transit/stream/settings.h"
 #include "tests/sim/run/plan.h"
 #include "tests/sim/run/rounds.h"
 
@@ -86,6 +87,7 @@ Violations play(Run& run, const RunOptions& options) {
     run.nemesis.heal();
   }
   for (auto rounds = run.world.random("run.rounds").between(1, 5); rounds > 0 && run.recover(); --rounds) {
+    run.workload.add_replaying_session();
     run.world.run_for(run.world.random("run.pause").scaled(10ms, 500ms));
     if (!run.recover()) break;
     run.has_lost_one_of_two_hosts = false;  // The witnesses have been replaced, so the operator has no more to do.
@@ -125,10 +127,12 @@ Outcome run(const RunOptions& options) {
   ClusterPlan plan = draw_plan(world, /*has_three_sites=*/options.loses_sites);
   plan.settings.planted = options.planted;
   if (options.has_small_disks) shrink_disks(world, plan);
+  if (options.uses_keys && world.random("run.keep").percent(40) && !has_little_room(plan))
+    plan.settings[setting::keep] = 1h;
   world.note("plan", "{}", describe(plan));
   for (const auto& sizes : plan.brokers_on_host)
     world.note("plan", "a site's hosts have {} brokers in turn", fmt::join(sizes, ", "));
-  Run state(world, std::move(plan));
+  Run state(world, std::move(plan), options.uses_keys);
   Violations violations = play(state, options);
   return {std::move(violations), world.counts(), world.digest()};
 }

@@ -63,7 +63,9 @@ ChangeCommitter::ChangeCommitter(Context& context, Network& network, Upstream& u
       catch_up_(catch_up),
       quotas_(quotas),
       pool_(pool),
-      admitter_(admitter) {}
+      admitter_(admitter),
+      queries_(upstream.flows(), network, sessions, dispatcher, checkpoints,
+               std::bind_front(&ChangeCommitter::queue, this)) {}
 
 void ChangeCommitter::start(Session& session, std::uint64_t client_has) {
   Session::Changes& changes = changes_of(session);
@@ -75,6 +77,10 @@ void ChangeCommitter::start(Session& session, std::uint64_t client_has) {
     if (refusal.last > client_has) changes.unheard_refusal_bytes += refusal_bytes(refusal.message);
   changes.answered = outcomes.taken;
   changes.client_has = std::min(client_has, outcomes.taken);
+  changes.may_need_queries = StreamQueries::starts_replay(session, changes.answered);
+  if (session.options.conflate > 0s) writer_.divert(session);
+  if (session.options.takes_leaves)
+    for (const wire::SubscriptionId id : session.record().wanting_leaves) writer_.divert(session).set_leaves(id, true);
 }
 
 /// No event tells us when a replay passes a session's barrier, so the sessions that are behind are polled.
@@ -96,6 +102,7 @@ void ChangeCommitter::mark_queues(const SessionRef& marker) {
 void ChangeCommitter::open_batches() {
   constexpr std::size_t kSessionsTogether = 256;
   sweeper_.collect();
+  queries_.work();
   if (admitter_.admitted().empty() && to_open_.empty()) return;
   passed_ = offsets_.passed();
   take_fenced();
@@ -158,9 +165,10 @@ void ChangeCommitter::open_batch_behind(Session& session, int& budget) {
   const Session::Changes& changes = session.changes();
   const OffsetVector at = catch_up_.check_barrier(session, changes.admitted ? changes.pending.front()->fence : 0);
   if (!at || !changes.admitted || !filters_.is_indexed(changes.pending.front()->index_ticket)) return;
+  if (changes.pending.front()->wants_snapshot) return;  // It waits until the session is live.
   catch_up_.prepare_for_change(session);
-  open_batch(session, session.progress().barrier.fence, at, budget);
   context_.telemetry.notice("change_applied_in_catch_up", session.record().name);
+  open_batch(session, session.progress().barrier.fence, at, budget);
 }
 
 void ChangeCommitter::open_batch(Session& session, flow::FenceNumber passed, const OffsetVector& at, int& budget) {
@@ -168,7 +176,8 @@ void ChangeCommitter::open_batch(Session& session, flow::FenceNumber passed, con
   std::uint16_t& batch_size = batch_size_of(session);
   WEIR_CHECK(batch_size == 0 && changes.admitted <= changes.pending.size());
   WEIR_CHECK(session.state == State::live || session.is_behind());
-  const std::size_t most = std::min<std::size_t>(changes.admitted, kMostChangesInABatch);
+  std::size_t most = std::min<std::size_t>(changes.admitted, kMostChangesInABatch);
+  if (changes.may_need_queries) most = queries_.openable(session, most, passed);
   std::size_t bytes = 0, refused_bytes = 0;
   while (batch_size < most && bytes < kMostBytesInABatch && refused_bytes < kMostRefusalBytes) {
     Change& change = *changes.pending[batch_size];
@@ -193,6 +202,7 @@ void ChangeCommitter::open_batch(Session& session, flow::FenceNumber passed, con
   budget -= batch_size * (session.state == State::live ? 1 : kWeightOfAChangeBehind);
   if (!session.logged()) changes.first_batch_at = at;
   catch_up_.note_sent(session, at);
+  if (changes.may_need_queries && queries_.begin(session, at, changes.snapshot_filters)) return;
   checkpoints_.add(session, CheckpointItem::Kind::change_batch, at);
   if (must_prove_refusals_heard(session)) checkpoints_.insist(*session.connection);
 }
@@ -243,6 +253,7 @@ void ChangeCommitter::log_batch(Session& session, const OffsetVector& offsets) {
       group.write(SessionTable::FilterRemoved{number, change.id});
     else
       group.write(SessionTable::FilterPut{number, change.id, change.selector});
+    if (change.wants_leaves && !change.refusal) group.write(SessionTable::LeavesWanted{number, change.id});
   }
   group.write_cost(session, cost);
   const std::uint64_t heard = must_prove_refusals_heard(session) ? changes.answered : changes.client_has;
@@ -296,6 +307,7 @@ void ChangeCommitter::acknowledge(Session& session) {
     context_.telemetry.timings[metric::change].record(context_.clock.now - change.arrived);
     if (change.replaces != kNoVersion) retire(session, change.replaces);
     if (change.adds != kNoVersion) filters_.set_phase(change.adds, Phase::steady);
+    if (session.is_diverted() && !change.refusal) session.diversion()->set_leaves(change.id, change.wants_leaves);
     pool_.recycle(std::move(changes.pending[index]));
   }
   if (must_prove_refusals_heard(session)) changes.unheard_refusal_bytes = 0;
@@ -307,6 +319,9 @@ void ChangeCommitter::acknowledge(Session& session) {
   // A tenant is charged for the changes that it has, so the room of those that it had is given back.
   constexpr std::size_t kFewChanges = 16;
   if (changes.pending.capacity() > kFewChanges + 4 * changes.pending.size()) changes.pending.shrink_to_fit();
+  // Its events from the present were held, and must not come before those from the past.
+  if (changes.may_need_queries && StreamQueries::starts_replay(session, answered_before))
+    return sessions_.redirect(session);
   writer_.release(session);
   admitter_.queue(session);
   queue(session);
