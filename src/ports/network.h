@@ -56,6 +56,10 @@ class Network {
   /// if a copy would be better. An owner also keeps the frames that were read with it, so do not hold it for long.
   virtual std::shared_ptr<const void> retain(Bytes /*input*/) { return nullptr; }
 
+  /// For a caller that is about to write to thousands of connections. The second reads what the first fetches.
+  virtual void prefetch_connection(ConnectionId) const {}
+  virtual void prefetch_output(ConnectionId) const {}
+
   /// How many bytes are waiting because the other side has not taken them.
   virtual std::size_t backlog(ConnectionId connection) const = 0;
 

@@ -58,6 +58,8 @@ class Workers {
   /// Less work than this is not worth waking a thread for, so call the task yourself, with own_thread().
   virtual Duration least_part() const { return 100us; }
   virtual Worker own_thread() const = 0;
+  /// Causes a turn before a job has ended. A part may call this.
+  virtual void wake_loop() {}
 };
 
 /// Runs each job in start(). It has no state that changes.

@@ -94,6 +94,8 @@ class TcpNetwork final : public Network {
   Buffer& output(ConnectionId connection) override;
   void share(ConnectionId connection, Bytes frames, const std::shared_ptr<const void>& owner) override;
   std::shared_ptr<const void> retain(Bytes input) override;
+  void prefetch_connection(ConnectionId connection) const override;
+  void prefetch_output(ConnectionId connection) const override;
   std::size_t backlog(ConnectionId connection) const override;
   std::size_t partial_bytes(ConnectionId connection) const override;
   std::size_t bytes_held(ConnectionId connection) const override;

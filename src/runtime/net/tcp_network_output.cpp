@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
+#include "base/prefetch.h"
 #include "runtime/net/tcp_network.h"
 
 namespace weir::net {
@@ -40,6 +41,17 @@ void TcpNetwork::share(ConnectionId id, Bytes frames, const std::shared_ptr<cons
   if (frames.size() < kLeastSharedBytes || !connection->agent) return own.append(frames);
   connection->output.splices.push_back({own.size(), frames, owner});
   connection->output.spliced_bytes += frames.size();
+}
+
+void TcpNetwork::prefetch_connection(ConnectionId id) const {
+  if (slot_of(id) < slots_.size()) prefetch(slots_[slot_of(id)].get(), sizeof(Connection));
+}
+
+void TcpNetwork::prefetch_output(ConnectionId id) const {
+  constexpr std::size_t kUsualBytes = 192;
+  const Connection* connection = find(id);
+  if (connection && !connection->output.own.empty())
+    prefetch_to_write(connection->output.own.view().end(), kUsualBytes);
 }
 
 std::size_t TcpNetwork::bytes_held(ConnectionId id) const {
@@ -109,6 +121,7 @@ void TcpNetwork::send_output(Port which, Instant now) {
 std::size_t TcpNetwork::hand_over_lingering(PortState& port, Instant now) {
   std::size_t writes = 0;
   for (; !port.lingering.empty(); port.lingering.pop_front()) {
+    if (constexpr std::size_t kAhead = 6; port.lingering.size() > kAhead) prefetch_connection(port.lingering[kAhead]);
     Connection* connection = find(port.lingering.front());
     if (!connection) continue;
     const bool has_output = connection->output.size() > 0;

@@ -32,6 +32,7 @@ class Pool final : public Workers {
   std::size_t count() const override { return 1 + threads_.size(); }
   std::unique_ptr<Job> start(Priority priority, Stages stages, Task task) override;
   Worker own_thread() const override { return inline_.own_thread(); }
+  void wake_loop() override { wake_loop_(); }
 #ifdef WEIR_SANITIZED
   /// Tests are too small to be worth a thread, and a sanitizer would then see none.
   Duration least_part() const override { return 1ns; }

@@ -21,6 +21,7 @@ class SimWorkers final : public Workers {
   std::size_t count() const override { return conditions_.count; }
   std::unique_ptr<Job> start(Priority priority, Stages stages, Task task) override;
   Duration least_part() const override { return conditions_.least_part; }
+  void wake_loop() override { process_.wake(); }
   Worker own_thread() const override { return {}; }
 
   bool holds_background_jobs = false;  ///< Their parts do not run until it is false again.

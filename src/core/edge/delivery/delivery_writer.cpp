@@ -1,6 +1,7 @@
 #include "core/edge/delivery/delivery_writer.h"
 
 #include "base/check.h"
+#include "base/pipelined.h"
 #include "core/edge/sessions/metrics.h"
 #include "core/edge/sessions/settings.h"
 
@@ -16,14 +17,23 @@ void DeliveryWriter::write(const Shard& shard) {
   };
   std::ranges::for_each(shard.sent, count);
   std::ranges::for_each(shard.held, count);
-  for (const auto& piece : shard.sent) prefetch(piece.recipient);
+  using Piece = Shard::Piece<ClientConnection>;
   const std::shared_ptr<const void> owner = shard.frames;
-  for (const auto& [connection, start, bytes, account, deliveries] : shard.sent) {
-    note_written(*connection);
-    std::uint32_t& since_routine = connection->output.edit().bytes_since_routine;
-    since_routine = std::min<std::size_t>(since_routine + bytes, UINT32_MAX);
-    network_.share(connection->id, shard.frames->view().substr(start, bytes), owner);
-  }
+  for_each_pipelined(
+      std::span(shard.sent), [](const Piece& piece) { prefetch(piece.recipient); },
+      [this](const Piece& piece) { network_.prefetch_connection(piece.recipient->id); },
+      [&](const Piece& piece) {
+        constexpr std::size_t kMostBytesCopied = 512;
+        network_.prefetch_output(piece.recipient->id);
+        if (piece.bytes < kMostBytesCopied) prefetch(shard.frames->data() + piece.start, piece.bytes);
+      },
+      [&](const Piece& piece) {
+        ClientConnection& connection = *piece.recipient;
+        note_written(connection);
+        std::uint32_t& since_routine = connection.output.edit().bytes_since_routine;
+        since_routine = std::min<std::size_t>(since_routine + piece.bytes, UINT32_MAX);
+        network_.share(connection.id, shard.frames->view().substr(piece.start, piece.bytes), owner);
+      });
   for (const auto& [session, start, bytes, account, deliveries] : shard.held)
     hold(*session, shard.held_frames.view().substr(start, bytes));
   for (const auto& [connection, channel] : shard.overflowed) overflows_.add(*connection->sessions().at(channel));

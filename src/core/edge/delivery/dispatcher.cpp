@@ -100,6 +100,7 @@ void Dispatcher::start_round() {
                                  .long_search_share = per_turn / LongSearchShares::kShares},
                          .most_matches = 2 * per_turn / kWorkOfAMatch / size.slices};
   was_on_workers_ = !size.is_inline;
+  sweeper_.collect();
   if (size.is_inline) filters_.drop_update_for_round();
   round_.start(plan, 0, in_round_.events(), size, bytes_per_round(), filters_.take_update_for_round());
 }
@@ -181,7 +182,10 @@ void Dispatcher::charge_tenants() {
 
 void Dispatcher::sweep(bool is_round_due) {
   WEIR_CHECK(!is_in_round());
-  sweeper_.sweep(charges_.take_time(), is_round_due && was_on_workers_ && gathered().events() > 0);
+  // A job of its own costs two wake-ups, which is worth while only if many filters are waiting.
+  constexpr Work kMuchBacklog = 1'500'000;
+  const bool can_wait = is_round_due || filters_.backlog_of_index() < kMuchBacklog;
+  sweeper_.sweep(charges_.take_time(), can_wait && was_on_workers_ && gathered().events() > 0);
 }
 
 }  // namespace weir

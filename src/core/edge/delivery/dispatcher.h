@@ -68,7 +68,7 @@ class Dispatcher {
 
   /// Charges tenants for the matching since the last call, and starts the limits on it afresh.
   void charge_tenants();
-  /// Has the index updated, and clears some retired versions away. If the next round is due, that may do the first.
+  /// Has the index updated, and clears some retired versions away. The next round may be left to do the first.
   void sweep(bool is_round_due = false);
 
   /// The session whose filter that worker is loading or running just now, or null. A signal handler on its thread may

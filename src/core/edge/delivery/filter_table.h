@@ -113,6 +113,8 @@ class FilterTable {
   bool has_update_under_way() const { return updater_.is_running() || updater_.awaits_round(); }
   std::function<void(Worker)> take_update_for_round() { return updater_.take_for_round(); }
   void drop_update_for_round() { updater_.drop_for_round(); }
+  void adopt_index_update(std::unique_ptr<Job> job) { updater_.adopt(std::move(job)); }
+  void cancel_index_update() { updater_.adopt(nullptr); }
   void await_index() { updater_.index(); }
   IndexUpdater::Ticket last_ticket() const { return updater_.last_queued(); }
   bool is_indexed(IndexUpdater::Ticket ticket) const { return ticket <= updater_.last_added(); }

@@ -51,13 +51,13 @@ void IndexUpdater::read_sizes() {
   spare_bytes_ = index_.spare_bytes() + index_.vacant_bytes() + (handles_.size() - size_) * sizeof(Index::Handle);
 }
 
+bool IndexUpdater::can_start(Limits limits) const {
+  return !is_uncollected_ && !is_running() && (!additions_.empty() || (!removals_.empty() && limits.removals > 0));
+}
+
 void IndexUpdater::start(Limits limits) {
-  for_round_.reset();
-  if (is_uncollected_ || (additions_.empty() && (removals_.empty() || limits.removals == 0))) return;
-  if (limits.is_for_next_round) {
-    for_round_ = limits;
-    return;
-  }
+  for_round_ = limits.is_for_next_round ? std::optional(limits) : std::nullopt;
+  if (for_round_ || !can_start(limits)) return;
   is_uncollected_ = true;
   // The broker's thread does not wait for the job, so less work than usual is worth handing over.
   const Work least = workers_.least_part() / 4ns;
@@ -67,11 +67,12 @@ void IndexUpdater::start(Limits limits) {
 }
 
 std::function<void(Worker)> IndexUpdater::take_for_round() {
-  if (!for_round_) return nullptr;
+  const std::optional<Limits> limits = std::exchange(for_round_, std::nullopt);
+  if (!limits || !can_start(*limits)) return nullptr;
   is_uncollected_ = true;
   additions_.take(0);
   removals_.take(0);
-  return std::bind_front(&IndexUpdater::apply, this, *std::exchange(for_round_, std::nullopt));
+  return std::bind_front(&IndexUpdater::apply, this, *limits);
 }
 
 void IndexUpdater::apply(Limits limits, Worker worker) {

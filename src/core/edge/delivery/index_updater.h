@@ -46,12 +46,16 @@ class IndexUpdater {
   /// Bypasses the queue. Nothing may be matching.
   void add_now(const Filter& filter, Version version);
 
-  /// Begins a slice, unless one has yet to be collected or there is nothing to do. Nothing may be matching.
+  /// Begins a slice, unless the index is busy, one has yet to be collected or there is nothing to do. Nothing may be
+  /// matching.
   void start(Limits limits);
   /// Returns the slice that was left for the next round, if any. It must run once matching has ended, and before any
-  /// call but add() and remove(). If the round cannot take it, drop_for_round() leaves its updates for a later slice.
+  /// call but add(), remove() and adopt(). If the round cannot take it, drop_for_round() leaves its updates for a later
+  /// slice.
   std::function<void(Worker)> take_for_round();
   void drop_for_round() { for_round_.reset(); }
+  /// Takes over the job of a round that may still be changing the index.
+  void adopt(std::unique_ptr<Job> job) { job_ = std::move(job); }
   bool awaits_round() const { return for_round_.has_value(); }
   bool is_running() const { return job_ && !job_->is_done(); }
   /// If a slice has ended, reports each of its updates once, and returns the work that its removals took.
@@ -86,6 +90,7 @@ class IndexUpdater {
     Work take(Work enough);
   };
 
+  bool can_start(Limits limits) const;
   void apply(Limits limits, Worker worker);
   void apply_additions(Work most, Worker worker);
   void apply_removals(Limits limits, Worker worker);

@@ -28,6 +28,7 @@ std::size_t Matcher::match_group(std::span<const Bytes> events) {
   else
     found_.clear(events.size());
   borrowed_.add_matches(sources, events, found_);
+  attribute_samples();
   const Work measured = stopwatch.lap() - measured_long_checks_, estimated = work.total() - before;
   charge_for_slow_walks(std::max<std::size_t>(found_.events(), 1), measured, estimated);
   work.add(nullptr, measured / 2 - std::min(measured / 2, work.total() - before));
@@ -46,14 +47,15 @@ void Matcher::charge_for_slow_walks(std::size_t events, Work measured, Work esti
 }
 
 bool Matcher::on_check(std::uint32_t version, Work work, std::size_t event) {
-  Account* const account = filters_.account_of(version);
-  MatchingWork& totals = job_.costs->work;
-  totals.add(account, work);
+  const MatchingWork& totals = job_.costs->work;
+  note_sample(version, work, /*is_walk=*/false);
   if (totals.total() <= job_.work_limit) return true;
   if (!must_match_one_ || event > 0) return false;
   // A replay's first event is taking too long. It is abandoned only if the filters to blame are retired, or if their
   // tenant will be shed for it. Otherwise the replay would meet the same event in every turn.
-  const Work work_to_blame = filters_[version].is_void() ? totals.total() : totals.part_of(account);
+  attribute_samples();
+  const Work work_to_blame =
+      filters_[version].is_void() ? totals.total() : totals.part_of(filters_.account_of(version));
   return work_to_blame <= job_.replay->most_work_of_a_tenant;
 }
 
@@ -67,15 +69,31 @@ bool Matcher::wants(std::uint32_t version) const {
   return is_served && !dropped_.contains(&session);
 }
 
-void Matcher::on_walk(std::uint32_t version, Work work) {
-  if (filters_[version].is_void()) job_.costs->walk_of_retired += work;
-  Account* const account = filters_.account_of(version);
-  job_.costs->work.add(account, work);
-  const auto walk = std::ranges::find(walks_, account, &std::pair<Account*, Work>::first);
-  if (walk == walks_.end())
-    walks_.emplace_back(account, work);
-  else
-    walk->second += work;
+void Matcher::on_walk(std::uint32_t version, Work work) { note_sample(version, work, /*is_walk=*/true); }
+
+/// Finding a version's tenant takes two cache misses, so that is left until those of many samples can overlap.
+void Matcher::note_sample(Version version, Work work, bool is_walk) {
+  constexpr std::size_t kMostSamples = 256;
+  job_.costs->work.add(nullptr, work);
+  prefetch(&filters_[version]);
+  samples_.push_back({version, is_walk, work});
+  if (samples_.size() == kMostSamples) attribute_samples();
+}
+
+void Matcher::attribute_samples() {
+  for (const Sample& sample : samples_) prefetch(filters_[sample.version].session);
+  for (const auto& [version, is_walk, work] : samples_) {
+    Account* const account = filters_.account_of(version);
+    job_.costs->work.attribute(account, work);
+    if (!is_walk) continue;
+    if (filters_[version].is_void()) job_.costs->walk_of_retired += work;
+    const auto walk = std::ranges::find(walks_, account, &std::pair<Account*, Work>::first);
+    if (walk == walks_.end())
+      walks_.emplace_back(account, work);
+    else
+      walk->second += work;
+  }
+  samples_.clear();
 }
 
 /// A search is left out if its session would not be sent the event anyway, so a tenant that has fallen behind through

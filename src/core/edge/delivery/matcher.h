@@ -65,6 +65,8 @@ class Matcher final : private CheckObserver {
   bool finish_deferred_checks(Bytes event);
   /// Returns how many of the events it has matched, into `found_`.
   std::size_t match_group(std::span<const Bytes> events);
+  void note_sample(Version version, Work work, bool is_walk);
+  void attribute_samples();
   void charge_for_slow_walks(std::size_t events, Work measured, Work estimated);
 
   const FilterTable& filters_;
@@ -80,6 +82,12 @@ class Matcher final : private CheckObserver {
   std::size_t first_ = 0;          ///< The index of the first event of the group that is being matched.
   Work measured_long_checks_ = 0;  ///< In that group.
   bool has_deferred_ = false;      ///< Some check of that group's first event is unfinished.
+  struct Sample {
+    Version version;
+    bool is_walk;
+    Work work;
+  };
+  std::vector<Sample> samples_;  ///< Work that is in the total, and has yet to be put down to a tenant.
   /// The estimated walk through the index for that group, by tenant.
   boost::container::small_vector<std::pair<Account*, Work>, 8> walks_;
 };

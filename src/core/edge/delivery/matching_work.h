@@ -31,6 +31,8 @@ class MatchingWork {
       attribute(account_of(random_.next() % matches), kWorkOfASample);
   }
   void add(Account* account, Work work);
+  /// Says whose filters caused some work that has been added already.
+  void attribute(Account* account, Work work);
   void add(const MatchingWork& other);
   void clear();
   /// Of some events that arrived, only the first `matched` were matched before the turn's work was done.
@@ -58,7 +60,6 @@ class MatchingWork {
 
   /// Charges the tenant, and returns whether that took it beyond its share.
   static bool charge_beyond_share(Account& account, Work work, Instant now);
-  void attribute(Account* account, Work work);
   void forget_those_without_quota();
 
   Work total_ = 0;

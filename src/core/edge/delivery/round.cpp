@@ -41,9 +41,11 @@ Round::Round(Context& context, FilterTable& filters)
 
 void Round::start(const Slice::Plan& plan, std::size_t first, std::size_t end, RoundSizer::Size size,
                   std::size_t most_bytes, std::function<void(Worker)> after_matching) {
-  WEIR_CHECK(parts_.empty() && !(size.is_inline && after_matching));
+  WEIR_CHECK(!job_ && !(size.is_inline && after_matching));
+  filters_.freeze();  // This waits for the last round's update, which reads this object.
   after_matching_ = std::move(after_matching);
-  filters_.freeze();
+  has_part_for_update_ = after_matching_ && size.shards > 1;
+  shards_left_ = size.shards;
   plan_ = plan;
   first_ = first;
   events_ = end - first;
@@ -54,34 +56,38 @@ void Round::start(const Slice::Plan& plan, std::size_t first, std::size_t end, R
   if (size.is_inline) {
     for (std::size_t part = 0; part < parts_.size(); ++part) run(part, {0, context_.work_clock});
   } else {
-    job_ = context_.workers.start(Workers::Priority::live, {size.slices, size.shards + (after_matching_ ? 1 : 0)},
+    job_ = context_.workers.start(Workers::Priority::live, {size.slices, size.shards + has_part_for_update_},
                                   std::bind_front(&Round::run, this));
   }
 }
 
 void Round::run(std::size_t part, Worker worker) {
-  if (after_matching_ && part >= size_.slices) {
-    // It cannot be divided, so it begins first.
-    if (part == size_.slices) return update_index(worker);
-    --part;
-  }
+  if (part < size_.slices) return match(part, worker);
+  part -= size_.slices;
+  if (!has_part_for_update_ || part > 0) encode(part - has_part_for_update_, worker);
+  // It cannot be divided, so it is in the part that begins first.
+  if (part == 0) update_index(worker);
+}
+
+void Round::match(std::size_t slice, Worker worker) {
+  const auto cut = [this](std::size_t before) {
+    const std::size_t even = first_ + events_ * before / size_.slices;
+    return plan_.live ? plan_.live->start_near(even, events_ / size_.slices / 2) : even;
+  };
   Stopwatch stopwatch(worker.clock);
-  if (part < size_.slices) {
-    const auto cut = [this](std::size_t slice) {
-      const std::size_t even = first_ + events_ * slice / size_.slices;
-      return plan_.live ? plan_.live->start_near(even, events_ / size_.slices / 2) : even;
-    };
-    Slice::Plan plan = plan_;
-    Work& work = work_of_workers_[worker.index];
-    if (plan.live) plan.job.work_limit -= std::min(plan.job.work_limit, work);
-    slices_[part].run(plan, cut(part), cut(part + 1), part == 0, *scratches_[worker.index], worker.clock);
-    work += slices_[part].costs().work.total();
-  } else {
-    encoders_[worker.index].run(delivered_slices(), std::span(shards_).first(size_.shards), part - size_.slices,
-                                most_bytes_);
-  }
-  parts_[part] = {worker.index, stopwatch.lap()};
-  if (part == size_.slices && !after_matching_) update_index(worker);
+  Slice::Plan plan = plan_;
+  Work& work = work_of_workers_[worker.index];
+  if (plan.live) plan.job.work_limit -= std::min(plan.job.work_limit, work);
+  slices_[slice].run(plan, cut(slice), cut(slice + 1), slice == 0, *scratches_[worker.index], worker.clock);
+  work += slices_[slice].costs().work.total();
+  parts_[slice] = {worker.index, stopwatch.lap()};
+}
+
+void Round::encode(std::size_t shard, Worker worker) {
+  Stopwatch stopwatch(worker.clock);
+  encoders_[worker.index].run(delivered_slices(), std::span(shards_).first(size_.shards), shard, most_bytes_);
+  parts_[size_.slices + shard] = {worker.index, stopwatch.lap()};
+  if (shards_left_.fetch_sub(1, std::memory_order_acq_rel) == 1 && after_matching_) context_.workers.wake_loop();
 }
 
 void Round::update_index(Worker worker) {
@@ -91,8 +97,13 @@ void Round::update_index(Worker worker) {
 }
 
 void Round::wait() {
-  if (job_) job_->wait();
+  if (!is_done()) job_->wait();
+  if (job_) filters_.adopt_index_update(std::move(job_));
+}
+
+void Round::cancel() {
   job_.reset();
+  filters_.cancel_index_update();
 }
 
 std::span<const Slice> Round::delivered_slices() const {
@@ -117,7 +128,6 @@ void Round::clear() {
   filters_.thaw();
   for (std::size_t slice = 0; slice < size_.slices; ++slice) slices_[slice].clear();
   for (std::size_t shard = 0; shard < size_.shards; ++shard) shards_[shard].clear();
-  parts_.clear();
 }
 
 }  // namespace weir

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "core/edge/delivery/shard.h"
 
 namespace weir {
@@ -28,20 +30,22 @@ class RoundSizer {
 ///
 /// From start() until it is done, it reads the FilterTable and the sessions that have filters in the index. Nothing
 /// that it reads of those may change meanwhile. It writes only to itself, and to the index once matching has ended.
+/// Deliveries do not wait for that update, so the FilterTable takes over the job if it is still running.
 class Round {
  public:
   Round(Context& context, FilterTable& filters);
+  ~Round() { cancel(); }
 
   /// Its events are those from the index `first` and before `end`, of what the plan names. The plan's limits are for
   /// each slice, except that on the work of live events, which is for each thread. `most_bytes` is for all shards
   /// together.
   void start(const Slice::Plan& plan, std::size_t first, std::size_t end, RoundSizer::Size size, std::size_t most_bytes,
              std::function<void(Worker)> after_matching = {});
-  bool is_done() const { return !job_ || job_->is_done(); }
+  bool is_done() const { return !job_ || shards_left_.load(std::memory_order_acquire) == 0; }
   /// Waits for it, and helps. The results may then be read until clear().
   void wait();
   void clear();
-  void cancel() { job_.reset(); }
+  void cancel();
 
   std::span<const Slice> slices() const { return std::span(slices_).first(size_.slices); }
   /// The slices up to the first that stopped. The events of later ones cannot be delivered without a gap.
@@ -57,6 +61,8 @@ class Round {
 
  private:
   void run(std::size_t part, Worker worker);
+  void match(std::size_t slice, Worker worker);
+  void encode(std::size_t shard, Worker worker);
   void update_index(Worker worker);
 
   Context& context_;
@@ -70,6 +76,8 @@ class Round {
   std::size_t first_ = 0, events_ = 0, most_bytes_ = 0;
   RoundSizer::Size size_;
   std::function<void(Worker)> after_matching_;
+  bool has_part_for_update_ = false;  ///< If not, the update follows the first shard on that one's thread.
+  std::atomic<std::size_t> shards_left_ = 0;
   struct Part {
     std::size_t worker = 0;
     Work measured = 0;
