@@ -144,6 +144,71 @@ TEST_F(RoundTest, NothingIsWrittenUntilTheWorkersHaveEnded) {
   EXPECT_THAT(clients.read(kClient), IsEmpty());
 }
 
+/// Runs the parts that the test names, and the rest when the job is waited for.
+struct SteppedWorkers final : Workers {
+  struct SteppedJob final : Job {
+    explicit SteppedJob(SteppedWorkers& workers) : workers(workers) {}
+    bool is_done() const override { return workers.left.empty(); }
+    void wait() override {
+      while (!is_done()) workers.run(*workers.left.begin());
+    }
+    SteppedWorkers& workers;
+  };
+
+  std::size_t count() const override { return 3; }
+  Duration least_part() const override { return 1ns; }
+  Worker own_thread() const override { return {}; }
+  void wake_loop() override { ++early_wake_ups; }
+  std::unique_ptr<Job> start(Priority, Stages stages, Task next) override {
+    task = std::move(next);
+    for (std::size_t part = 0; part < stages.parts(); ++part) left.insert(part);
+    return std::make_unique<SteppedJob>(*this);
+  }
+  void run(std::size_t part) {
+    left.erase(part);
+    task(part, {});
+  }
+
+  Task task;
+  std::set<std::size_t> left;
+  int early_wake_ups = 0;
+};
+
+TEST_F(RoundTest, DeliveriesDoNotWaitForTheUpdateOfTheIndexButTheNextRoundDoes) {
+  SteppedWorkers stepped;
+  Context on_stepped{.workers = stepped};
+  Dispatcher edge(on_stepped, clients, *summary);
+  FilterTable& filters = edge.filters();
+  filters.add_in_force(*session, 7, compiled_for(nullptr, "x > 0"));
+  const flow::EventWriter events = events_with({1});
+  const auto start_round = [&] {
+    edge.gather_live({.to = 1, .events = events.view(), .count = 1});
+    edge.sweep(/*is_round_due=*/true);
+    edge.start_round();
+  };
+  start_round();
+  EXPECT_TRUE(edge.finish_round());
+  clients.read(kClient);
+
+  CompiledFilter added = compiled_for(nullptr, "x = 1");
+  const Version version = filters.add(*session, 8, added);
+  start_round();
+  ASSERT_THAT(stepped.left, ElementsAre(0, 1, 2, 3));  // The slice, the update and two shards.
+  for (const std::size_t part : {0, 2, 3}) stepped.run(part);
+  EXPECT_EQ(stepped.early_wake_ups, 1);
+  ASSERT_TRUE(edge.is_round_done());
+  EXPECT_TRUE(edge.finish_round());
+  EXPECT_THAT(clients.read(kClient), ElementsAre("event 1 to 1:7"));
+  edge.sweeper().collect();
+  EXPECT_TRUE(filters.is_updating_index());
+  EXPECT_FALSE(filters.is_indexed(filters.last_ticket()));
+
+  filters.set_phase(version, Phase::steady);
+  start_round();
+  EXPECT_TRUE(edge.finish_round());
+  EXPECT_THAT(clients.read(kClient), ElementsAre("event 1 to 1:7,8"));
+}
+
 TEST_F(RoundTest, ASessionThatBeginsToHoldInOneSliceHoldsInTheLaterOnes) {
   add_filter(*session, 7, "x > 0", Phase::leaving);
   add_filter(*session, 7, "x > 5", Phase::entering);

@@ -1,0 +1,77 @@
+/* An edge's index is updated after a round's matching, and may still be while the loop does its work between rounds.
+ * One version number is given to a filter, put in force, retired, cleared, and given to another.
+ *
+ * Matching must never overlap an update. It must find the filter that is in force, and no earlier one of that number.
+ *
+ * Shortcuts:
+ *   START_WHILE_UPDATING    The next round needs only the last one's deliveries to have ended.
+ *   COLLECT_WHILE_UPDATING  The loop takes an update for done when the round's deliveries are.
+ *   UPDATE_WHILE_MATCHING   The update does not wait for the slices.
+ */
+
+#define FILTERS 3
+
+mtype = { free, waiting, steady, retired, addition, removal };
+
+mtype phase = free;
+byte filter, indexed;        /* Whose the number is, and which filter the index has under it. */
+mtype queued, taken, collected; /* The update at each of its steps, if any. */
+bool in_round, is_matching, is_updating, is_half_changed;
+
+#ifdef START_WHILE_UPDATING
+#define MAY_START true
+#else
+#define MAY_START (!is_updating)
+#endif
+#ifdef COLLECT_WHILE_UPDATING
+#define MAY_COLLECT true
+#else
+#define MAY_COLLECT (!is_updating)
+#endif
+#ifdef UPDATE_WHILE_MATCHING
+#define MAY_UPDATE true
+#else
+#define MAY_UPDATE (!is_matching)
+#endif
+
+active proctype Slices() {
+end:
+  do
+  :: d_step { is_matching ->
+       assert(!is_half_changed && (phase != steady || indexed == filter) && (phase != free || indexed == 0));
+       is_matching = false }
+  od
+}
+
+/* A slice of updates has a limit on its time, so it may leave one for the next. */
+active proctype Updater() {
+end:
+  do
+  :: is_updating && MAY_UPDATE ->
+       if
+       :: is_half_changed = true;
+          d_step { indexed = (phase == retired -> 0 : filter); is_half_changed = false }
+       :: d_step { queued = taken; taken = 0 }
+       fi;
+       is_updating = false
+  od
+}
+
+active proctype Loop() {
+end:
+  do
+  :: d_step { phase == free && filter < FILTERS -> filter++; phase = waiting; queued = addition }
+  :: d_step { !in_round && MAY_START ->
+       in_round = true;
+       is_matching = true;
+       if
+       :: queued != 0 && taken == 0 && !is_updating -> taken = queued; queued = 0; is_updating = true
+       :: else
+       fi }
+  :: d_step { in_round && !is_matching -> in_round = false }
+  :: d_step { !in_round && taken != 0 && MAY_COLLECT -> collected = taken; taken = 0 }
+  :: d_step { !in_round && collected == addition -> collected = 0; phase = steady }
+  :: d_step { !in_round && phase == steady -> phase = retired; queued = removal }
+  :: d_step { !in_round && collected == removal -> collected = 0; phase = free }
+  od
+}
