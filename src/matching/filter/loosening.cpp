@@ -152,7 +152,7 @@ std::optional<Sum> multiple_of(Node node) {
 /// How large variables may be before their rounding blurs a difference of about `offset`. It is one of few values, so
 /// that many filters have the same exception.
 double limit_beside(double offset) {
-  constexpr int kHeadroomBits = 36, kBitsBetweenLimits = 8, kMostBits = 56;
+  constexpr int kHeadroomBits = 30, kBitsBetweenLimits = 2, kMostBits = 56;
   const int bits = std::ilogb(std::clamp(offset, kLeastFactor, kMostFactor)) + kHeadroomBits;
   return std::ldexp(1, std::min(bits & -kBitsBetweenLimits, kMostBits));
 }
@@ -270,6 +270,15 @@ class Loosener {
 }  // namespace
 
 bool is_shared_expression(Bytes expression) { return is_shared(Node::root_of(expression)); }
+
+bool is_exception(Bytes attribute, Interval interval) {
+  if (interval == Interval{.high = kLeastDivisor}) return true;
+  if (int exponent = 0;
+      !is_expression(attribute) || interval.high != Interval::kInfinity || std::frexp(interval.low, &exponent) != 0.5)
+    return false;
+  const Node root = Node::root_of(attribute);
+  return (root.opcode() == Opcode::ratio ? root.left() : root).opcode() >= Opcode::magnitude;
+}
 
 Loosening loosen(Bytes expression, Interval interval) {
   const Node root = Node::root_of(expression);

@@ -46,10 +46,11 @@ class Adapter {
 
   std::size_t watched_events_ = 0;
   Work watched_work_ = 0;
-  Work usual_work_ = 0;  ///< For each event, since the last plan. Zero until it is known.
+  Work usual_work_ = 0;  ///< For each event: what the plan expects, or more if planning again did not help.
 
   std::int64_t credit_ = 0;
   std::unique_ptr<Planner> planner_;
+  double saving_ = 1;  ///< Of the last plan. Matching pays for moving filters only as much as that will save it.
   std::uint32_t unmoved_ = 0;  ///< The handles below this may be stored by an earlier plan.
 };
 
