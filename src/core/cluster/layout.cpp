@@ -24,13 +24,19 @@ BrokerId Layout::home_of(LogId group) const {
   return BrokerId{(raw(group) - rings_.membership().shape.streams) / rings_.membership().shape.groups_per_broker};
 }
 
-/// The brokers that may take over this one's sessions. Relays are left out if they are few: when one fails, the others
-/// have its lane to carry.
+bool Layout::is_dedicated_relay(BrokerId broker) const {
+  const std::vector<BrokerId>& ring = rings_.ring_of(broker);
+  const std::size_t first = 2 * rings_.streams_in_site(), relays = rings_.membership().shape.lanes;
+  return ring.size() >= std::max(first + relays, 5 * relays) &&
+         std::count(ring.begin() + first, ring.begin() + first + relays, broker) > 0;
+}
+
+/// The brokers that may take over this one's sessions.
 std::vector<BrokerId> Layout::failover_targets_in_site(BrokerId broker) const {
   std::vector<BrokerId> ring = rings_.ring_of(broker);
-  const std::size_t first_relay = 2 * rings_.streams_in_site(), relays = rings_.membership().shape.lanes;
-  if (ring.size() >= std::max(first_relay + relays, 5 * relays))
-    ring.erase(ring.begin() + first_relay, ring.begin() + first_relay + relays);
+  const std::size_t first = 2 * rings_.streams_in_site();
+  if (first < ring.size() && is_dedicated_relay(ring[first]))
+    ring.erase(ring.begin() + first, ring.begin() + first + rings_.membership().shape.lanes);
   return ring;
 }
 

@@ -28,6 +28,8 @@ class Layout {
   std::vector<BrokerId> relays(BrokerId child, std::uint32_t lane, std::uint32_t tier) const {
     return RelayLayout(rings_, relay_fanout_).relays(child, lane, tier);
   }
+  /// Whether it is a lane's relay in a site so large that sessions can be kept away from those.
+  bool is_dedicated_relay(BrokerId broker) const;
   /// The most relays that one stream may have to itself. It is zero if there are no brokers besides the lanes' relays.
   std::uint32_t most_spread(BrokerId child, std::uint32_t tier) const {
     return RelayLayout(rings_, relay_fanout_).most_spread(child, tier);

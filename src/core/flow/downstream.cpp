@@ -56,17 +56,15 @@ void Downstream::apply(Child& child, const flow::Entries& entries) {
     }
     child.true_entries_ -= entry.is_true;
     // Without its exclusions the entry is only wider, so malformed ones do no harm.
-    const std::optional<Filter> filter =
+    std::optional<Filter> filter =
         term->exclusions.empty() ? std::nullopt : summary::filter_of(*term, term->exclusions);
+    if (!filter) filter = Filter::of(*term);
     if (exists) {
-      if (filter)
-        index_.replace(entry.handle, *filter);
-      else
-        index_.replace(entry.handle, *term);
-      if (summary_) summary_->replace(entry.member, *term);
+      index_.replace(entry.handle, *filter);
+      if (summary_) summary_->replace(entry.member, *term, std::move(*filter));
     } else {
-      entry = {filter ? index_.add(*filter, child.slot) : index_.add(*term, child.slot),
-               summary_ ? summary_->add(*term) : 0};
+      entry.handle = index_.add(*filter, child.slot);
+      if (summary_) entry.member = summary_->add(*term, std::move(*filter));
       ++child.entry_count;
     }
     entry.is_true = term->constraints.empty();
@@ -78,8 +76,13 @@ void Downstream::apply(Child& child, const flow::Entries& entries) {
 
 void Downstream::prefetch_entries(const Child& child, std::span<const Summary::EntryId> ids) {
   boost::container::small_vector<Index::Handle, 16> handles;
-  for (const Summary::EntryId id : ids)
-    if (id < child.entries_.size()) handles.push_back(child.entries_[id].handle);
+  boost::container::small_vector<Summary::Member, 16> members;
+  for (const Summary::EntryId id : ids) {
+    if (id >= child.entries_.size() || child.entries_[id].handle == Child::kNone) continue;
+    handles.push_back(child.entries_[id].handle);
+    members.push_back(child.entries_[id].member);
+  }
+  if (summary_) summary_->prefetch({members.data(), members.size()});
   index_.prefetch({handles.data(), handles.size()});
 }
 

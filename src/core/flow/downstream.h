@@ -8,6 +8,7 @@
 #include "core/flow/match_bypass.h"
 #include "core/flow/messages.h"
 #include "core/flow/selection.h"
+#include "matching/summary/switching.h"
 
 namespace weir {
 
@@ -67,7 +68,8 @@ struct Child {
 class Downstream {
  public:
   /// A relay passes its own summary, which is then kept covering its children's entries. A primary passes null.
-  Downstream(Context& context, Peers& peers, Summary* summary) : context_(context), peers_(peers), summary_(summary) {}
+  Downstream(Context& context, Peers& peers, summary::SwitchingSummary* summary)
+      : context_(context), peers_(peers), summary_(summary) {}
 
   /// Indexed by slot. A slot is null if it has no child.
   const std::vector<std::unique_ptr<Child>>& children() const { return children_; }
@@ -111,7 +113,7 @@ class Downstream {
 
   Context& context_;
   Peers& peers_;
-  Summary* const summary_;
+  summary::SwitchingSummary* const summary_;
   Index index_;
   MemoryReservation spare_;  ///< Counts the index's spare bytes in the broker's total.
   std::vector<std::unique_ptr<Child>> children_;

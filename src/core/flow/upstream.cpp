@@ -34,7 +34,7 @@ Upstream::Upstream(FlowTable& flows, BatchSink& sink, std::uint32_t tier)
 /// hold several of them during a failover, and have no tenant to shed for that.
 std::unique_ptr<Summary> Upstream::make_policy() const {
   constexpr std::uint64_t kShareOfMemory = 4;
-  const std::string_view precise = is_edge() ? "unmerged" : "merged";
+  const std::string_view precise = is_merged() ? "merged" : "unmerged";
   return make_summary(floods_ ? "flood" : precise, flows_.context.settings[setting::memory_limit] / kShareOfMemory);
 }
 
@@ -89,13 +89,31 @@ void Upstream::choose_precision(std::uint64_t wanted) {
                             .siblings = std::max<std::size_t>(siblings, 1),
                             .share_between_sites = (1 - 1 / sites) / children_in_site,
                             .is_settled = !summary_.is_switching() && !uplinks_.are_syncing_summary(),
-                            .is_merged = !is_edge(),
+                            .is_merged = is_merged(),
                             .is_behind = behind() > context.settings[setting::heartbeat] + 2 * quickest_fence_});
-  if (floods == floods_ || summary_.is_switching()) return;
-  floods_ = floods;
+  if (summary_.is_switching()) return;
+  if (floods != floods_) {
+    floods_ = floods;
+    context.telemetry.notice(floods ? "flooding_began" : "flooding_ended", is_edge() ? "at the edge" : "at a relay");
+  } else if (!choose_whether_to_merge(std::max<std::size_t>(siblings, 1)) || floods_) {
+    return;
+  }
   summary_.switch_to(make_policy());
   narrowing_ = {};
-  context.telemetry.notice(floods ? "flooding_began" : "flooding_ended", is_edge() ? "at the edge" : "at a relay");
+}
+
+/// A parent holds the summaries of all its children, and has no tenant to shed for them. So together they may take half
+/// of its memory, which is taken to be like ours. Returns whether the choice has changed.
+bool Upstream::choose_whether_to_merge(std::size_t siblings) {
+  const std::uint64_t most_bytes = flows_.context.settings[setting::memory_limit] / (2 * siblings);
+  if (most_bytes > 0 && summary_.unbounded_bytes() > most_bytes) {
+    too_many_members_ = summary_.members() + 1;
+    flows_.context.telemetry.notice("summary_merged", "this edge's filters would take too much of its relays' memory");
+    return true;
+  }
+  if (2 * summary_.members() >= too_many_members_) return false;
+  too_many_members_ = 0;
+  return true;
 }
 
 void Upstream::narrow() {

@@ -25,7 +25,7 @@ class Upstream {
   void set_streams(const flow::StreamSet& streams);
   void pause(bool is_paused) { uplinks_.pause(is_paused); }
 
-  Summary& summary() { return summary_; }
+  summary::SwitchingSummary& summary() { return summary_; }
   const Summary& summary() const { return summary_; }
   /// Whether it asks its parents for every event. See FloodPolicy.
   bool is_flooding() const { return floods_; }
@@ -61,9 +61,11 @@ class Upstream {
 
  private:
   bool is_edge() const { return !relay_tier_; }
+  bool is_merged() const { return !is_edge() || too_many_members_ > 0; }
   std::uint32_t parent_tier() const;
   std::unique_ptr<Summary> make_policy() const;
   void choose_precision(std::uint64_t wanted);
+  bool choose_whether_to_merge(std::size_t siblings);
   void narrow();
   void sync_summary();
   void send_changes();
@@ -73,6 +75,8 @@ class Upstream {
   BatchSink& sink_;
   const std::uint32_t relay_tier_;  ///< Zero at an edge.
   bool floods_ = false;
+  /// How many an edge had when its unmerged summary became too large. Zero again once it has half as many.
+  std::size_t too_many_members_ = 0;
   summary::SwitchingSummary summary_;
   StreamReceivers receivers_;
   Uplinks uplinks_{flows_, summary(), receivers_};

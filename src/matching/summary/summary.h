@@ -79,6 +79,8 @@ class Summary {
 
   virtual std::size_t entries() const = 0;
   virtual std::size_t members() const = 0;
+  /// About how much memory its entries take at a parent, or zero if the policy bounds that itself.
+  virtual std::size_t unbounded_bytes() const { return 0; }
   /// The memory that it keeps for later members and entries.
   virtual std::size_t spare_bytes() const { return 0; }
   /// What take_changes has reported so far.

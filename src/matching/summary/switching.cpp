@@ -28,17 +28,22 @@ Summary::Member SwitchingSummary::add(const Filter& filter) {
   return members_.insert({filter, current().add(filter), /*is_present=*/true, /*is_term=*/false, current_});
 }
 
-Summary::Member SwitchingSummary::add(const Term& term) {
+Summary::Member SwitchingSummary::add(const Term& term, Filter filter) {
   ++added_;
-  return members_.insert({Filter::of(term), current().add(term), /*is_present=*/true, /*is_term=*/true, current_});
+  return members_.insert({std::move(filter), current().add(term), /*is_present=*/true, /*is_term=*/true, current_});
 }
 
-void SwitchingSummary::replace(Member member, const Term& term) {
+void SwitchingSummary::replace(Member member, const Term& term, Filter filter) {
   ++added_;
   Held& held = members_[member];
-  held.filter = Filter::of(term);
+  held.filter = std::move(filter);
   if (held.policy != current_) return move(member);
   current().replace(held.inner, term);
+}
+
+void SwitchingSummary::prefetch(std::span<const Member> members) const {
+  for (const Member member : members) weir::prefetch(&members_[member]);
+  for (const Member member : members) members_[member].filter.prefetch_remainder();
 }
 
 void SwitchingSummary::remove(Member member) {

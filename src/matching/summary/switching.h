@@ -24,8 +24,13 @@ class SwitchingSummary final : public Summary {
 
   void prepare_to_add() override { current().prepare_to_add(); }
   Member add(const Filter& filter) override;
-  Member add(const Term& term) override;
-  void replace(Member member, const Term& term) override;
+  Member add(const Term& term) override { return add(term, Filter::of(term)); }
+  void replace(Member member, const Term& term) override { replace(member, term, Filter::of(term)); }
+  /// These two are for a caller that has made a filter whose one term that is.
+  Member add(const Term& term, Filter filter);
+  void replace(Member member, const Term& term, Filter filter);
+  /// Prefetches what it takes to replace or remove these.
+  void prefetch(std::span<const Member> members) const;
   void remove(Member member) override;
   Filter take(Member member) override;
   void prefetch_member(Member member) const override {
@@ -43,6 +48,7 @@ class SwitchingSummary final : public Summary {
 
   std::size_t entries() const override { return current().entries() + (is_switching() ? old().entries() : 0); }
   std::size_t members() const override { return members_.size(); }
+  std::size_t unbounded_bytes() const override { return current().unbounded_bytes(); }
   std::size_t spare_bytes() const override { return members_.spare_bytes() + current().spare_bytes(); }
   Counters counters() const override { return counters_; }
 

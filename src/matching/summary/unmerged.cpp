@@ -78,14 +78,15 @@ UnmergedSummary::NodeId UnmergedSummary::acquire(const Term& term) {
   encoding_.clear();
   encode_term(encoding_, term);
   encoding_.append(exclusions_.view());
-  const auto [found, is_new] = by_hash_.try_emplace(KeyedHash()(encoding_.view()), kNone);
+  const std::uint64_t hash = keyed_hash(encoding_.view());
+  const auto [found, is_new] = by_hash_.try_emplace(hash, kNone);
   if (!is_new && nodes_[found->second].encoded == encoding_.view()) {
     const NodeId id = found->second;
     if (nodes_[id].members++ == 0) list(id, term);
     return id;
   }
-  const NodeId id =
-      nodes_.insert({.encoded = std::string(encoding_.view()), .members = 1, .has_exclusions = !exclusions_.empty()});
+  const NodeId id = nodes_.insert(
+      {.encoded = std::string(encoding_.view()), .hash = hash, .members = 1, .has_exclusions = !exclusions_.empty()});
   found->second = id;
   place(id, term);
   return id;
@@ -101,6 +102,7 @@ void UnmergedSummary::place(NodeId id, const Term& term) {
   const std::optional<EntryId> reused = take_unneeded(/*is_for_reuse=*/true);
   if (reused) tracker_.set_owner(*reused, id);
   nodes_[id].entry = reused ? tracker_.widen(*reused) : tracker_.open(id);
+  encoded_bytes_ += nodes_[id].encoded.size();
   list(id, term);
 }
 
@@ -136,6 +138,7 @@ std::optional<EntryId> UnmergedSummary::take_unneeded(bool is_for_reuse) {
     node.is_in_unneeded = false;
     if (node.members > 0 || node.covered > 0) continue;
     const EntryId entry = node.entry;
+    encoded_bytes_ -= node.encoded.size();
     erase(id);
     return entry;
   }
@@ -143,7 +146,7 @@ std::optional<EntryId> UnmergedSummary::take_unneeded(bool is_for_reuse) {
 }
 
 void UnmergedSummary::erase(NodeId id) {
-  const auto found = by_hash_.find(KeyedHash()(Bytes(nodes_[id].encoded)));
+  const auto found = by_hash_.find(nodes_[id].hash);
   if (found != by_hash_.end() && found->second == id) by_hash_.erase(found);
   nodes_.erase(id);
 }
@@ -217,6 +220,11 @@ Instant UnmergedSummary::work(Instant now) {
       cursor_ = kNone;
   }
   return next_slice_ = now + kBetweenSlices;
+}
+
+std::size_t UnmergedSummary::unbounded_bytes() const {
+  constexpr std::size_t kForAnEntry = 256, kForAnEncodedByte = 8;
+  return kForAnEntry * entries() + kForAnEncodedByte * encoded_bytes_;
 }
 
 const SummaryEntry& UnmergedSummary::term_of(NodeId id) const {

@@ -38,6 +38,7 @@ class UnmergedSummary final : public Summary {
 
   std::size_t entries() const override { return tracker_.entries(); }
   std::size_t members() const override { return members_.size(); }
+  std::size_t unbounded_bytes() const override;
   std::size_t spare_bytes() const override {
     return members_.spare_bytes() + nodes_.spare_bytes() + tracker_.spare_bytes();
   }
@@ -50,6 +51,7 @@ class UnmergedSummary final : public Summary {
 
   struct Node {
     std::string encoded;  ///< The term, and then its exclusions.
+    std::uint64_t hash = 0;
     std::uint32_t members = 0, covered = 0;
     NodeId coverer = kNone;  ///< Without one, the node is an entry.
     EntryId entry = 0;
@@ -81,6 +83,7 @@ class UnmergedSummary final : public Summary {
   ChangeTracker tracker_;
   Slots<Nodes> members_;
   Slots<Node> nodes_;
+  std::size_t encoded_bytes_ = 0;  ///< Of the nodes that are entries.
   boost::unordered_flat_map<std::uint64_t, NodeId, KeyedHash> by_hash_;
   /// A coverer is listed under each value of its set, or under zero if it has none.
   boost::unordered_flat_map<std::uint64_t, Nodes, KeyedHash> coverers_;

@@ -112,7 +112,7 @@ void FileDisk::begin_batch() {
 /// Prepares the next segment's file while this one fills. That doubles the bytes that are written, which pays only
 /// while a flush is mostly fixed cost. On a disk that is short of bandwidth the batches grow, and then this stops.
 void FileDisk::keep_ahead_of(std::uint64_t batch_bytes) {
-  constexpr std::uint64_t kLargeBatchBytes = 128 << 10;
+  constexpr std::uint64_t kLargeBatchBytes = 32 << 10;
   if (batch_bytes >= kLargeBatchBytes) return;
   bytes_to_prepare_ += 2 * batch_bytes;
   if (bytes_to_prepare_ < BlankFile::kPieceBytes) return;

@@ -23,7 +23,7 @@ std::uint64_t average(std::uint64_t rate, std::uint64_t count, Duration elapsed)
 
 BrokerLoad LoadBalancer::update(Reading own, Loads others, Instant now) {
   const Duration elapsed = now - std::min(read_at_, now);
-  own_ = {own.takes_sessions, own.sessions,
+  own_ = {own.takes_sessions && !own.is_dedicated_relay, own.sessions,
           average(own_.deliveries_per_second, own.deliveries - last_reading_.deliveries, elapsed),
           average(own_.events_per_second, own.events - last_reading_.events, elapsed)};
   last_reading_ = own;
@@ -43,7 +43,10 @@ bool LoadBalancer::add_session() {
 }
 
 BrokerId LoadBalancer::place_session(BrokerId preferred) {
-  const BrokerId other = is_clearly_busier_than(preferred) ? preferred : least_busy();
+  const BrokerId other =
+      is_clearly_busier_than(preferred) && !is_clearly_more(others_.at(preferred), others_.at(least_busy()))
+          ? preferred
+          : least_busy();
   if (!is_clearly_busier_than(other)) return cluster_.self;
   own_.sessions -= own_.sessions > 0;
   ++others_[other].sessions;
@@ -58,10 +61,13 @@ BrokerId LoadBalancer::least_busy() const {
   return least;
 }
 
+bool LoadBalancer::is_clearly_more(const BrokerLoad& load, const BrokerLoad& other) const {
+  return weight_of(load) > weight_of(other) * 5 / 4 + settings_[setting::session_imbalance];
+}
+
 bool LoadBalancer::is_clearly_busier_than(BrokerId other) const {
   const BrokerLoad* theirs = load_of(other);
-  return theirs && theirs->takes_sessions &&
-         weight_of(own_) > weight_of(*theirs) * 5 / 4 + settings_[setting::session_imbalance];
+  return theirs && theirs->takes_sessions && (last_reading_.is_dedicated_relay || is_clearly_more(own_, *theirs));
 }
 
 bool LoadBalancer::has_busier_streams(BrokerId broker, BrokerId other) const {

@@ -17,6 +17,8 @@ class LoadBalancer {
   struct Reading {
     bool takes_sessions = false;
     std::uint64_t sessions = 0, deliveries = 0, events = 0;
+    /// All of its site waits for such a broker, so it counts as the busiest even before the feed starts.
+    bool is_dedicated_relay = false;
   };
   using Loads = std::map<BrokerId, BrokerLoad>;
 
@@ -35,6 +37,7 @@ class LoadBalancer {
 
  private:
   BrokerId least_busy() const;
+  bool is_clearly_more(const BrokerLoad& load, const BrokerLoad& other) const;
   bool is_clearly_busier_than(BrokerId other) const;
   const BrokerLoad* load_of(BrokerId broker) const;
 

@@ -28,6 +28,15 @@ TEST_F(LoadBalancerTest, SendsNoSessionToABrokerThatTakesNone) {
   EXPECT_EQ(balancer.place_session(kOne), kSelf);
 }
 
+TEST_F(LoadBalancerTest, ADedicatedRelayKeepsASessionOnlyIfNobodyElseTakesAny) {
+  const LoadBalancer::Reading relay{.takes_sessions = true, .is_dedicated_relay = true};
+  EXPECT_FALSE(balancer.update(relay, {{kOne, {true, 5000}}, {kTwo, {true, 500}}}, now).takes_sessions);
+  EXPECT_TRUE(balancer.add_session());
+  EXPECT_EQ(balancer.place_session(kOne), kTwo);
+  balancer.update(relay, {{kOne, {false}}}, now);
+  EXPECT_FALSE(balancer.add_session());
+}
+
 TEST_F(LoadBalancerTest, AFewSessionsWithManyDeliveriesMakeABrokerBusy) {
   for (std::uint64_t second = 0; second < 5; ++second)
     balancer.update({.sessions = 3, .deliveries = second * 1'000'000}, {{kOne, {true, 100}}}, now + second * 1s);

@@ -1,0 +1,44 @@
+#include "core/flow/upstream.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "tests/support/test_broker.h"
+
+namespace weir {
+namespace {
+
+class UpstreamTest : public testing::Test, protected TestBroker, BatchSink {
+ protected:
+  void consume(const flow::Batch&) override {}
+
+  void run_for_a_while() {
+    context.clock.housekeeping = true;
+    for (int turn = 0; turn < 1000; ++turn) {
+      context.clock.now += 10ms;
+      upstream.work(0, 0);
+    }
+  }
+
+  Upstream upstream{flows, *this};
+};
+
+TEST_F(UpstreamTest, AnEdgeMergesItsSummaryWhileThatWouldFillItsParents) {
+  context.settings[setting::memory_limit] = kMiB;
+  Summary& summary = upstream.summary();
+  std::vector<Summary::Member> members;
+  const auto resize_to = [&](std::size_t size) {
+    while (members.size() < size) members.push_back(summary.add(*Filter::parse(fmt::format("x = {}", members.size()))));
+    for (; members.size() > size; members.pop_back()) summary.remove(members.back());
+    run_for_a_while();
+  };
+  resize_to(500);
+  EXPECT_EQ(summary.entries(), 500);
+  resize_to(3000);
+  EXPECT_LT(summary.entries(), 500);
+  resize_to(1000);
+  EXPECT_EQ(summary.entries(), 1000);
+}
+
+}  // namespace
+}  // namespace weir
