@@ -20,13 +20,15 @@ constexpr Micros kLongestWithoutLiveAudit = 200 * kSecond;
 constexpr std::size_t kSessionsInSmallRun = 3'500;
 constexpr Micros kQuantum = 500;
 constexpr std::size_t kFewThreads = 4;  // With more, their writes and wake-ups are a large part of the machine's work.
-constexpr std::size_t kShareOfMemoryForScripts = 6;
+constexpr std::size_t kShareOfMemoryForEachBudget = 10;
 constexpr double kAuditedShare = 0.02;
 // A busy machine shares its cores equally among threads, so each load thread must need less than a broker does, even in
 // a burst.
 constexpr double kSessionsPerThread = 1'100, kEventsPerThread = 20'000;
 // But every thread's wake-ups also slow the brokers, so beyond this many threads each takes on more.
-constexpr double kPlentyOfThreads = 8, kWorthOfMoreThreads = 0.4;
+constexpr double kPlentyOfThreads = 8, kWorthOfMoreThreads = 0.1;
+// Reading a small event costs as much as reading this many more bytes of one.
+constexpr double kSmallEventBytes = 100, kBytesWorthAnEvent = 200;
 constexpr double kAckReportBudgetBytes = 4e8, kBytesPerAckStep = 3;  // All that the reference has to send.
 
 double in_seconds(Micros time) { return static_cast<double>(time) / kSecond; }
@@ -40,6 +42,22 @@ unsigned cores() { return std::max(1u, std::thread::hardware_concurrency()); }
 /// The first touch of a huge page can stop a thread for 10 ms or more, which would count against the brokers.
 /// Those that the process has already are kept.
 void allow_new_huge_pages(bool allowed) { ::prctl(PR_SET_THP_DISABLE, !allowed, 0, 0, 0); }
+
+/// An estimate from the first events of one publisher.
+double mean_event_bytes(const Workload& workload) {
+  constexpr std::size_t kSample = 5'000, kBytesOfAnAttribute = 10;
+  if (workload.publishers.empty()) return 0;
+  const auto source = workload.publishers.front().events();
+  std::vector<Datum> row(workload.columns.size());
+  std::size_t bytes = 0, events = 0;
+  for (; events < kSample && source->due() < workload.length; ++events) {
+    bytes += source->take(row);
+    for (std::size_t column = 0; column < row.size(); ++column)
+      if (row[column].kind != Datum::Kind::absent)
+        bytes += kBytesOfAnAttribute + workload.columns[column].size() + row[column].length;
+  }
+  return events ? static_cast<double>(bytes) / events : 0;
+}
 
 std::string describe(const Recipe& recipe) {
   const std::string base = recipe.trace.empty() ? fmt::format("{} at scale {}", recipe.shape, recipe.scale)
@@ -59,6 +77,8 @@ ShardRun::ShardRun(const Options& options, const Workload& workload, ShardGroup&
       state_{.workload = workload,
              .clock = group.clock(),
              .prefix = prefix,
+             .budget_bytes = os::available_memory() / kShareOfMemoryForEachBudget / group.count(),
+             .publishers = assignment_.publishers.size(),
              .advertise = options.advertise,
              .live_audit = group.count() == 1 && workload.length > kLongestWithoutLiveAudit,
              .ack_logs = std::vector<AckLog>(workload.publishers.size()),
@@ -67,9 +87,10 @@ ShardRun::ShardRun(const Options& options, const Workload& workload, ShardGroup&
       figures_{group.index(), shard_sites[group.index()], thread_count(), assignment_.subscribers.size()},
       progress_(state_, outcome_.tally, options.quiet) {
   state_.quantum = options.quantum >= 0 ? options.quantum : figures_.threads > kFewThreads ? 2 * kQuantum : kQuantum;
-  state_.script_bytes = os::available_memory() / kShareOfMemoryForScripts / group.count() / figures_.threads;
+  state_.deliveries_per_second = event_rate() * options.recipe.likely_fanout() / group.count();
   state_.firm_credentials = options.firm_credentials;
   choose_audited();
+  state_.sessions = figures_.sessions;
   if (group.index() == 0) brokers_.emplace(options.brokers);
 }
 
@@ -115,13 +136,17 @@ void ShardRun::choose_audited() {
   audit_.emplace(state_.workload, histories);
 }
 
+double ShardRun::event_rate() const {
+  return options_.recipe.trace.empty() ? options_.recipe.event_rate() : state_.workload.events_per_second;
+}
+
 std::size_t ShardRun::thread_count() const {
   if (options_.threads > 0) return options_.threads;
-  const double event_rate =
-      options_.recipe.trace.empty() ? options_.recipe.event_rate() : state_.workload.events_per_second;
-  const double heaviness = std::max(options_.connection_each ? 1.5 : 1, options_.recipe.fanout / Recipe().fanout);
+  const double by_size = 1 + std::max(0.0, mean_event_bytes(state_.workload) - kSmallEventBytes) / kBytesWorthAnEvent;
+  const double heaviness =
+      std::max(options_.connection_each ? 1.5 : 1, by_size * options_.recipe.fanout / Recipe().fanout);
   double wanted =
-      std::max(state_.workload.subscribers.size() / kSessionsPerThread, heaviness * event_rate / kEventsPerThread) /
+      std::max(state_.workload.subscribers.size() / kSessionsPerThread, heaviness * event_rate() / kEventsPerThread) /
       group_.count();
   if (!options_.connection_each) wanted = std::min(wanted, std::lerp(kPlentyOfThreads, wanted, kWorthOfMoreThreads));
   // Even a light load costs a write for each publisher in nearly every turn, which is one thread's work.
@@ -211,6 +236,7 @@ void ShardRun::exchange_ack_reports() {
 
 void ShardRun::close() {
   if (!run_phase(Phase::closing)) progress_.say("Some sessions could not be deleted. They will expire.");
+  progress_.say("Checking every delivery");
   workers_.reset();
   progress_.collect();
 }
