@@ -52,6 +52,8 @@ class Disk {
 
   /// Creates the segment if it is new. Once a higher segment has been appended to, lower ones no longer are.
   virtual void append(std::uint64_t segment, Buffer bytes) = 0;
+  /// An empty buffer for a later append(). It may have the memory of an earlier one.
+  virtual Buffer take_buffer() { return {}; }
 
   /// While appends are waiting for free space, a removal overtakes them. So whatever replaces the segment's contents
   /// must have been flushed already.

@@ -108,12 +108,16 @@ class DeltaEncoder {
  public:
   static std::size_t most_bytes(const Publication& next) { return next.size() + SplitPublication::kMostExtraBytes; }
 
+  bool will_write_shape(const DictionaryIds& next) const { return next.shape != shape_; }
+
   /// `to` has room for most_bytes(). Returns the end.
   [[gnu::always_inline]] char* write(char* to, const Publication& next, const DictionaryIds& dictionary_ids) {
+    return write(to, SplitPublication::of(next, dictionary_ids.shape_bytes), dictionary_ids);
+  }
+  [[gnu::always_inline]] char* write(char* to, const SplitPublication& next, const DictionaryIds& dictionary_ids) {
     const bool has_new_publisher = std::exchange(publisher_, dictionary_ids.publisher) != dictionary_ids.publisher;
     const bool has_new_shape = std::exchange(shape_, dictionary_ids.shape) != dictionary_ids.shape;
-    return store_delta(to, SplitPublication::of(next, dictionary_ids.shape_bytes), has_new_publisher, has_new_shape,
-                       std::exchange(number_, next.number));
+    return store_delta(to, next, has_new_publisher, has_new_shape, std::exchange(number_, next.number));
   }
 
   /// Writes a run that has only this publication.

@@ -1,5 +1,7 @@
 #include "core/flow/events.h"
 
+#include <xxhash.h>
+
 #include "base/check.h"
 #include "base/prefetch.h"
 
@@ -15,6 +17,24 @@ bool is_out_of_proportion(const wire::DeltaDecoder& event) {
 
 }  // namespace
 
+char* EventWriter::write_with_new_shape(char* to, const Event& event) {
+  if (!shape_places_) shape_places_ = std::make_unique<ShapePlaces>();
+  auto parts = wire::SplitPublication::of(event.publication, event.dictionary_ids.shape_bytes);
+  const Bytes shape = parts.shape;
+  std::uint32_t& place = (*shape_places_)[XXH3_64bits(shape.data(), shape.size()) % shape_places_->size()];
+  const std::uint32_t distance = to - bytes_.data() - place;
+  // append() rewrites the first offset, so nothing may refer to that.
+  const bool is_there = !shape.empty() && place >= kMaxVarintBytes && place + shape.size() <= bytes_.size() &&
+                        bytes_.view().substr(place, shape.size()) == shape;
+  if (is_there && distance >> 8 * kShapeReferenceBytes == 0) {
+    parts.shape = {reinterpret_cast<const char*>(&distance), kShapeReferenceBytes};
+    return delta_encoder_.write(to, parts, event.dictionary_ids);
+  }
+  char* const end = delta_encoder_.write(to, parts, event.dictionary_ids);
+  place = end - bytes_.data() - event.publication.event.size();
+  return end;
+}
+
 void EventWriter::append(Bytes events, std::uint32_t count, Offset base, Offset last) {
   if (events.empty()) return;
   Reader in(events);
@@ -27,14 +47,14 @@ void EventWriter::append(Bytes events, std::uint32_t count, Offset base, Offset 
 }
 
 void EventWriter::append(const Batch& batch) {
-  wire::DeltaDecoder decoder;
+  EventDecoder decoder;
   Offset last = 0;
   for (Reader in(batch.events); !in.empty(); decoder.read_next(in)) last += in.varint();
   append(batch.events, batch.count, 0, last);
 }
 
 std::optional<std::uint32_t> count_events(const Batch& batch) {
-  wire::DeltaDecoder decoder;
+  EventDecoder decoder;
   Offset room = batch.to;
   std::uint32_t count = 0;
   // The bytes are often in another processor's cache, and each event's place is known only from the one before.
@@ -51,7 +71,7 @@ std::optional<std::uint32_t> count_events(const Batch& batch) {
 }
 
 void EventList::add(const Batch& batch, std::size_t skip, std::size_t take) {
-  wire::DeltaDecoder decoder;
+  EventDecoder decoder;
   Offset offset = 0;
   std::uint32_t name = 0;
   Reader in(batch.events);

@@ -2,6 +2,10 @@
 
 // The events of a Batch are one delta-encoded run (protocol/delta_encoding.h). Before each event is a varint that says
 // how far its offset is beyond the previous event's.
+//
+// Events with optional attributes seldom have the shape of the one before, but often that of an earlier one. So a shape
+// of three bytes, which no real one is, is a *reference*: it says how many bytes before its publication that shape
+// begins. Runs can therefore still be joined without being decoded.
 
 #include <optional>
 #include <vector>
@@ -19,6 +23,25 @@ struct Event {
   wire::DictionaryIds dictionary_ids;
 };
 
+inline constexpr std::size_t kShapeReferenceBytes = 3;
+
+/// Reads the publications of one batch. The caller reads the offset before each.
+struct EventDecoder : wire::DeltaDecoder {
+  [[gnu::always_inline]] bool read_next(Reader& in) {
+    const char* const here = in.rest().data();
+    if (publisher.empty()) first = here;
+    if (!DeltaDecoder::read_next(in)) return false;
+    if (shape.size() != kShapeReferenceBytes) return true;
+    const std::ptrdiff_t distance = load<std::uint32_t>(shape.data() - 1) >> 8;
+    if (distance > here - first || distance < std::ptrdiff_t{event_format::kHeaderBytes}) return false;
+    shape = {here - distance,
+             event_format::kHeaderBytes + (load<std::uint32_t>(here - distance) >> event_format::kCountBits)};
+    return std::ssize(shape) <= distance;
+  }
+
+  const char* first = nullptr;
+};
+
 /// Encodes the events of a batch. Add them in the order of their offsets, and call clear() before the next batch.
 class EventWriter {
  public:
@@ -26,7 +49,10 @@ class EventWriter {
     char* to = bytes_.room(kMaxVarintBytes + wire::DeltaEncoder::most_bytes(event.publication));
     to = store_varint(to, event.offset - offset_);
     offset_ = event.offset;
-    bytes_.commit_to(delta_encoder_.write(to, event.publication, event.dictionary_ids));
+    if (delta_encoder_.will_write_shape(event.dictionary_ids) && (shape_places_ || count_ >= kEventsWorthReferences))
+      bytes_.commit_to(write_with_new_shape(to, event));
+    else
+      bytes_.commit_to(delta_encoder_.write(to, event.publication, event.dictionary_ids));
     ++count_;
   }
   /// Adds all of another writer's events, without decoding them.
@@ -51,13 +77,20 @@ class EventWriter {
   void release() {
     clear();
     bytes_.release();
+    shape_places_.reset();
   }
 
  private:
+  static constexpr std::uint32_t kEventsWorthReferences = 32;
+  using ShapePlaces = std::array<std::uint32_t, 1024>;
+
+  char* write_with_new_shape(char* to, const Event& event);
   void append(Bytes events, std::uint32_t count, Offset base, Offset last);
 
   Buffer bytes_;
   wire::DeltaEncoder delta_encoder_;
+  /// By the hash of a shape, where it may be in `bytes_`. That is checked before use, so this need not be cleared.
+  std::unique_ptr<ShapePlaces> shape_places_;
   Offset offset_ = 0;
   std::uint32_t count_ = 0;
 };

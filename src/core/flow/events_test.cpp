@@ -69,6 +69,41 @@ TEST(Events, AnyChoiceFromSeveralBatchesArrivesWhole) {
   }
 }
 
+TEST(Events, ShapesThatRecurAreWrittenOnceAndSurviveJoining) {
+  std::mt19937 random(1);
+  wire::Dictionary dictionary;
+  EventWriter entry, joined;
+  std::vector<Sent> all;
+  for (Offset offset = 1; offset < Offset{1} << 60; offset *= 100) {
+    entry.clear();
+    for (int count = 0; count < 300; ++count) {
+      const std::string name(200, 'a' + random() % 10);
+      const Sent& sent =
+          all.emplace_back(Sent{offset, "north", all.size(), std::string(weir::Event().set(name, true).bytes())});
+      const wire::Publication publication{sent.publisher, sent.number, sent.event};
+      entry.add({0, publication, dictionary.of(publication)});
+    }
+    joined.append_at(offset, entry.view(), entry.count());
+  }
+  EXPECT_LT(joined.size(), 40 * all.size());
+  const Batch batch{.to = all.back().offset, .events = joined.view()};
+  EXPECT_EQ(count_events(batch), all.size());
+  EventList list;
+  list.add(batch);
+  EXPECT_EQ(listed(list), all);
+}
+
+TEST(Events, AReferenceMustLeadToAWholeShapeWithinTheBatch) {
+  const std::string event(weir::Event().set("room", "lab").bytes()), first = written({{0, "north", 1, event}});
+  const auto is_accepted = [&](std::size_t distance) {
+    const std::string second{0, 8 * 4 + 2, 1, kShapeReferenceBytes, static_cast<char>(distance), 0, 0};
+    return is_well_formed({.events = first + second + std::string(8, 0)});
+  };
+  EXPECT_TRUE(is_accepted(event.size()));
+  for (const std::size_t distance : {std::size_t{0}, std::size_t{3}, event.size() - 4, first.size(), std::size_t{200}})
+    EXPECT_FALSE(is_accepted(distance)) << distance;
+}
+
 TEST(Events, DuplicatesAreLeftOutButLaterEventsStillGetTheirNameAndShape) {
   const std::string event(weir::Event().set("room", "lab").bytes());
   EventList list;

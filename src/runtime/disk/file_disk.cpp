@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kHousekeepingInterval = 250ms;
 /// A broker counts as busy if it appends this much in one housekeeping interval.
 constexpr std::uint64_t kBusyBytes = 64 << 10;
+constexpr std::size_t kLargestSpareBuffer = 4 << 20;
 
 /// A device's number means something only to one running kernel, which its containers share.
 std::string name_of_file_system(const os::Descriptor& folder) {
@@ -86,9 +87,11 @@ void FileDisk::remove_now(std::uint64_t segment) {
 
 void FileDisk::begin_batch() {
   std::uint64_t batch_bytes = 0;
-  for (const auto& [segment, bytes] : appends_) {
+  for (auto& [segment, bytes] : appends_) {
     recent_.append(segment, bytes.view());
     batch_bytes += bytes.size();
+    bytes.clear();
+    if (bytes.capacity() <= kLargestSpareBuffer) spare_buffer_.swap(bytes);
   }
   bytes_this_interval_ += batch_bytes;
   appends_.clear();

@@ -42,6 +42,7 @@ class FileDisk final : public Disk {
   void inspect_segments() override { inspector_.inspect_segments(); }
   std::optional<Inspection> take_inspection() override { return inspector_.take(); }
   void append(std::uint64_t segment, Buffer bytes) override;
+  Buffer take_buffer() override { return std::exchange(spare_buffer_, {}); }
   void remove(std::uint64_t segment) override;
   void flush(std::uint64_t token) override;
   std::uint64_t free_bytes() const override { return free_bytes_; }
@@ -79,6 +80,7 @@ class FileDisk final : public Disk {
   RecentPages recent_;
 
   std::vector<std::pair<std::uint64_t, Buffer>> appends_;  ///< They belong to the next batch.
+  Buffer spare_buffer_;
   Batch next_, current_;
   Executor executor_ = Executor::none;
   SegmentWriter::Space ready_;  ///< The worker may change this while it has the batch.

@@ -14,7 +14,7 @@ std::size_t GatheredBatches::Cursor::read(std::span<wire::SplitPublication> plac
   constexpr std::size_t kBytesAhead = 1024;
   if (left() == 0) return 0;
   Reader in(rest_);
-  wire::DeltaDecoder decoder = decoder_;
+  flow::EventDecoder decoder = decoder_;
   std::size_t kept = 0;
   for (; kept < places.size() && next_ < end_; ++next_) {
     while (in.empty()) {

@@ -60,7 +60,7 @@ class GatheredBatches {
     std::size_t next_ = 0, next_head_ = 0;
     Bytes rest_;  ///< Of the batch that is being read.
     Offset offset_ = 0, from_ = 0;
-    wire::DeltaDecoder decoder_;
+    flow::EventDecoder decoder_;
   };
 
  private:

@@ -84,6 +84,7 @@ Location Journal::write(Record record) {
     start_segment();
   record.nonce =
       secret_ ? static_cast<std::uint32_t>(XXH3_64bits_withSeed(&segment_, sizeof segment_, secret_)) | 1 : 0;
+  if (unsent_.capacity() == 0) unsent_ = disk_.take_buffer();
   const std::size_t start = unsent_.size();
   unsent_.room(kRecordHeaderBytes + proto::max_size(record));
   unsent_.commit(kRecordHeaderBytes);
@@ -179,10 +180,7 @@ std::uint64_t Journal::unclaimed_bytes() const {
 }
 
 void Journal::pass_to_disk() {
-  if (unsent_.empty()) return;
-  const std::size_t likely = std::min<std::size_t>(2 * unsent_.size(), 256 << 10);
-  disk_.append(segment_, std::exchange(unsent_, {}));
-  unsent_.room(likely);  // Growing by steps would copy every record again.
+  if (!unsent_.empty()) disk_.append(segment_, std::exchange(unsent_, {}));
 }
 
 void Journal::on_flushed(Mark mark) {

@@ -78,7 +78,7 @@ void Relay::update_streams() {
   for (flow::Stream stream = 0; stream < wanted.size(); ++stream) {
     if (wanted[stream]) continue;
     forwarded_to_[stream] = 0;
-    pending_[stream] = {};
+    std::erase_if(pending_, [stream](const flow::Batch& batch) { return batch.stream == stream; });
   }
   upstream_.set_streams(wanted);
 }
@@ -145,23 +145,11 @@ void Relay::apply_back_pressure() {
   if (is_paused_) context_.clock.wake_at(context_.clock.now + context_.settings[setting::heartbeat] / 32);
 }
 
-bool Relay::Pending::try_add(const flow::Batch& batch) {
-  // Only the first batch may have duplicates, since they are known by its start.
-  if (head && (head->lost || batch.lost || flow::has_duplicates(batch))) return false;
-  events.append(batch);
-  if (!head) head = flow::Batch{.stream = batch.stream, .from = batch.from, .lost = batch.lost};
-  head->to = batch.to;
-  head->marker = batch.marker;
-  head->withheld += batch.withheld;
-  return true;
-}
-
 void Relay::consume(const flow::Batch& batch) {
   const auto needs_matching = [](const auto& child) { return child && !child->wants_everything(); };
-  if (pending_batches_ == 0 && std::ranges::none_of(downstream_.children(), needs_matching))
-    return forward({&batch, 1});
-  while (!pending_[batch.stream].try_add(batch)) forward_pending();
-  if (++pending_batches_ == 1) pending_since_ = context_.clock.now;
+  if (pending_.empty() && std::ranges::none_of(downstream_.children(), needs_matching)) return forward({&batch, 1});
+  if (pending_.empty()) pending_since_ = context_.clock.now;
+  pending_.emplace_back(batch).events = batch.events.owned();
   pending_bytes_ += batch.events.size();
   if (pending_bytes_ > 2 * context_.settings[setting::chunk_bytes]) forward_pending();
 }
@@ -173,20 +161,11 @@ void Relay::on_shortage(flow::Stream stream, const Shortage& shortage) {
 }
 
 void Relay::forward_pending() {
-  boost::container::small_vector<flow::Batch, 16> batches;
-  for (Pending& pending : pending_) {
-    if (!pending.head) continue;
-    batches.push_back(*pending.head);
-    batches.back().events = pending.events.view();
-    batches.back().count = pending.events.count();
-  }
-  forward({batches.data(), batches.size()});
-  for (const flow::Batch& batch : batches) {
-    pending_[batch.stream].head.reset();
-    pending_[batch.stream].events.clear();
-  }
+  std::ranges::stable_sort(pending_, {}, &flow::Batch::stream);
+  forward(pending_);
+  pending_.clear();
   context_.telemetry.timings[metric::relay_wait].record(context_.clock.now - pending_since_, pending_bytes_);
-  pending_batches_ = pending_bytes_ = 0;
+  pending_bytes_ = 0;
   linger_.on_batch(context_.clock.now, recipients_.size());
 }
 
@@ -207,31 +186,33 @@ void Relay::forward(std::span<const flow::Batch> batches) {
     // A stream's batches come with no gap and no overlap.
     WEIR_CHECK(batch.from <= batch.to && (forwarded_to == 0 || batch.from == forwarded_to));
     forwarded_to = batch.to;
+    const bool is_continued =
+        place + 1 < batches.size() && batches[place + 1].stream == batch.stream && !batches[place + 1].lost;
     std::size_t bytes = 0;
     for_each_child([&](RelayChild& child) {
-      if (child.streams[batch.stream].is_wanted) bytes += forward(child, batch, place);
+      if (child.streams[batch.stream].is_wanted) bytes += forward(child, batch, place, is_continued);
     });
-    if (batch.count > 0)
+    if (events > 0)
       load_.charge(batch.stream,
                    matching * batch.count / events + kTimeToSendAKilobyte * bytes / (1000 * sending_threads));
   }
 }
 
-std::size_t Relay::forward(RelayChild& child, const flow::Batch& batch, std::size_t place) {
+std::size_t Relay::forward(RelayChild& child, const flow::Batch& batch, std::size_t place, bool is_continued) {
   Progress& progress = child.streams[batch.stream];
   SharedBytes events;
   std::uint32_t count = 0;
   bool lost = false;
   if (progress.from != 0) {
     // Skip a congested child, so that it costs us no memory and the others no time. It will see the gap, and replay it.
-    if (is_congested(child)) {
+    if (child.events.empty() && is_congested(child)) {
       progress.from = batch.to;
     } else if (batch.lost) {
       progress.from = batch.from;
       lost = batch.from < batch.to;
     } else {
       const bool is_whole = downstream_.take(child, batch, place, progress.withheld);
-      events = is_whole ? batch.events : SharedBytes(child.events.view());
+      if (is_whole || !is_continued) events = is_whole ? batch.events : SharedBytes(child.events.view());
       count = is_whole ? batch.count : child.events.count();
     }
   }
@@ -287,8 +268,8 @@ void Relay::work() {
     balance_load();
   }
   upstream_.repair_gaps();
-  if (pending_batches_ > 0 && (context_.clock.housekeeping || context_.clock.due(linger_.next()))) forward_pending();
-  if (pending_batches_ == 0) answer_fences();  // A marker that has passed here may still be among the pending batches.
+  if (!pending_.empty() && (context_.clock.housekeeping || context_.clock.due(linger_.next()))) forward_pending();
+  if (pending_.empty()) answer_fences();  // A marker that has passed here may still be among the pending batches.
   replays_.work();
   apply_back_pressure();
   upstream_.work(downstream_.offered(), downstream_.wanted());

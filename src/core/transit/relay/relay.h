@@ -46,22 +46,13 @@ class Relay : public Parent, private BatchSink {
     std::vector<Progress> streams;
   };
 
-  /// What has arrived on one stream and has not been forwarded yet, joined into one batch.
-  struct Pending {
-    std::optional<flow::Batch> head;
-    flow::EventWriter events;
-
-    /// Returns false if the batch must be forwarded separately.
-    bool try_add(const flow::Batch& batch);
-  };
-
   void consume(const flow::Batch& batch) override;
   void on_shortage(flow::Stream stream, const Shortage& shortage) override;
   void answer_fences();
   void forward_pending();
   void forward(std::span<const flow::Batch> batches);
-  /// Returns how many bytes of events it sent.
-  std::size_t forward(RelayChild& child, const flow::Batch& batch, std::size_t place);
+  /// Returns how many bytes of events it sent. Selected events are left for the next batch if that continues this one.
+  std::size_t forward(RelayChild& child, const flow::Batch& batch, std::size_t place, bool is_continued);
   void send(RelayChild& child, flow::Stream stream, const SharedBytes& events = {}, std::uint32_t count = 0,
             bool lost = false);
   void send_progress(RelayChild& child);
@@ -77,9 +68,9 @@ class Relay : public Parent, private BatchSink {
   const std::uint32_t tier_;
   Upstream upstream_;
   Downstream downstream_;
-  /// By stream. Batches that must be matched are gathered, because each costs a frame for every child.
-  std::vector<Pending> pending_ = std::vector<Pending>(context_.cluster.membership.shape.streams);
-  std::size_t pending_batches_ = 0, pending_bytes_ = 0;
+  /// Batches that must be matched are gathered, because each would cost a frame for every child.
+  std::vector<flow::Batch> pending_;
+  std::size_t pending_bytes_ = 0;
   Instant pending_since_;
   Linger linger_{context_.settings[setting::linger]};
   /// By stream, where the last range that was forwarded ended.
