@@ -26,6 +26,7 @@ class Upstream {
   void pause(bool is_paused) { uplinks_.pause(is_paused); }
 
   summary::SwitchingSummary& summary() { return summary_; }
+  FlowTable& flows() { return flows_; }
   const Summary& summary() const { return summary_; }
   /// Whether it asks its parents for every event. See FloodPolicy.
   bool is_flooding() const { return floods_; }
