@@ -53,5 +53,33 @@ TEST_F(RelayTest, SendsNoRangeForTheTimeWhenItHadDroppedAStream) {
   EXPECT_THAT(ranges_sent(), testing::ElementsAre(Range{20, 20}));
 }
 
+TEST_F(RelayTest, SendsWhatItSelectsFromSeveralBatchesAsOneButNotAcrossALoss) {
+  Buffer entry;
+  flow::write_put(entry, 0, Filter::parse("odd = TRUE")->terms().front());
+  take_turn();
+  relay.receive(self, flow::Entries{kChild, entry.view()});
+  carry({0});
+  relay.receive(self, flow::Fence{kChild, 1});
+  take_turn();
+  place_marker_at(10);
+  take_turn();
+  ranges_sent();
+
+  wire::Dictionary dictionary;
+  for (Offset offset = 11; offset <= 18; ++offset) {
+    const std::string event(Event().set("odd", offset % 2 == 1).bytes());
+    const wire::Publication publication{"feed", offset, event};
+    const bool lost = offset == 15;
+    flow::EventWriter events;
+    if (!lost) events.add({offset, publication, dictionary.of(publication)});
+    flows.receive(self, flow::Batch{flows.last_flow, 0, offset - 1, offset, 1000, lost, events.view()});
+  }
+  take_turn();
+  std::vector<std::tuple<Offset, Offset, std::uint32_t>> sent;
+  read_sent<flow::Batch>(
+      [&](const flow::Batch& batch) { sent.emplace_back(batch.from, batch.to, *count_events(batch)); });
+  EXPECT_EQ(sent, (decltype(sent){{10, 14, 2}, {14, 15, 0}, {15, 18, 1}}));
+}
+
 }  // namespace
 }  // namespace weir
