@@ -2,7 +2,6 @@
 
 #include "matching/index/geometry.h"
 #include "matching/index/kernels.h"
-#include "matching/index/pool.h"
 #include "matching/index/records.h"
 
 namespace weir::match {
@@ -13,53 +12,45 @@ enum class SparseLeaf : std::uint8_t {
   keep,      ///< It stays until it is empty, or a later erasure dissolves it.
 };
 
-/// Inserts rows into an Index's trees and erases them. The trees are balanced R-trees, in which each slot of an inner
-/// node covers the rows of one child. No change touches more than a few paths from a root to a leaf. Whenever a row
-/// moves to another leaf, its Record is updated. The Placer owns it.
+/// Makes one change to a tree. Trees are balanced, and each slot of an inner node covers the boxes of one child. No
+/// change touches more than a few paths from the root to a leaf. Whenever a row moves to a leaf, its Location is
+/// updated.
 class TreeWriter {
  public:
-  TreeWriter(Pool& pool, Records& records, const Kernels& kernels)
-      : pool_(pool), records_(records), kernels_(kernels) {}
+  TreeWriter(Pool& pool, Records& records, const Kernels& kernels, Geometry& geometry, Tree& tree)
+      : pool_(pool), records_(records), kernels_(kernels), geometry_(geometry), tree_(tree) {}
 
-  /// How many trees are best worked on at once, so that their cache misses overlap.
-  static constexpr std::size_t kBatchSize = 16;
-
-  /// The state of one insertion on its way down one tree.
-  struct Descent {
-    Tree* tree;
-    NodeId node = 0;  ///< How far it has come. It may start at a leaf that holds a similar row.
-  };
-
-  /// Gives a new tree its root. A row must follow.
-  void create_root(Tree& tree, Width width);
-
-  /// Adds the row to each of up to kBatchSize different trees, and the leaves to the owner's record, in the same order.
-  /// `similar` owns the similar rows, at the places that the new ones will have.
-  void insert(std::span<Descent> descents, Geometry& geometry, Slot& slot, std::uint32_t similar);
-
-  void erase(Tree& tree, Geometry& geometry, Node& leaf, Owner owner, SparseLeaf sparse);
+  /// If `beside` is not zero, it is a leaf in which `similar` has a box that is likely to be much like this one.
+  void insert(const Slot& slot, NodeId beside = 0, Owner similar = {});
+  /// The tree has no root once it is empty.
+  Row erase(NodeId leaf, Owner owner, SparseLeaf sparse);
 
  private:
   Node& at(NodeId id) const { return node_at(pool_, id); }
 
-  bool should_start_beside(const Descent& descent, Geometry& geometry, const Row& row, Owner similar);
-  Selectivity selectivity_in(const Tree& tree, Geometry& geometry, const Row& row);
-  std::size_t choose_child(const Tree& tree, Geometry& geometry, Node& node, const Row& row);
-  void descend(std::span<Descent> descents, Geometry& geometry, const Row& row);
-  void add_slot(Tree& tree, Geometry& geometry, Node& node, const Slot& slot);
-  void split(Tree& tree, Geometry& geometry, Node& node, const Slot& added);
-  Slot slot_for(Node& node);
+  bool belongs_beside(Node& leaf, const Box& box, Owner similar);
+  Selectivity selectivity_for(const Box& box);
+  NodeId descend(NodeId start, const Slot& slot);
+  void add_slot(Node& node, const Slot& slot);
+  void split(Node& node, const Slot& added);
+  Slot slot_for(Node& node) const { return {kernels_.hull(node), node.id}; }
+  bool covers(Node& node, const Box& box) const;
+  std::size_t slot_of_child(Node& parent, NodeId child) const;
   void note_move(const Slot& slot, NodeId to);
-  void tighten(Tree& tree, Node* node);
-  void dissolve(Tree& tree, Geometry& geometry, Node& leaf);
-  void resize_root(Tree& tree, std::size_t capacity);
-  Node& make_node(const Tree& tree, Width width, std::size_t capacity, std::size_t height);
+  void tighten(Node* node);
+  void dissolve(Node& leaf);
+  void set_root(Node& root);
+  void resize_root(std::size_t capacity);
+  Node& make_node(std::size_t capacity, bool leaf);
   void free_node(Node& node);
 
   Pool& pool_;
   Records& records_;
   const Kernels& kernels_;
-  std::uint32_t hints_ = 0, ties_ = 0;
+  Geometry& geometry_;
+  Tree& tree_;
 };
+
+std::size_t slot_of_owner(const Kernels& kernels, Node& leaf, Owner owner);
 
 }  // namespace weir::match
