@@ -21,7 +21,7 @@ GatheredBatches::Cursor::Cursor(const GatheredBatches& batches, std::size_t firs
 std::size_t GatheredBatches::Cursor::read(std::span<wire::SplitPublication> places) {
   if (left() == 0) return 0;
   Reader in(rest_);
-  wire::DeltaDecoder decoder = decoder_;
+  flow::EventDecoder decoder = decoder_;
   std::size_t kept = 0;
   for (; kept < places.size() && next_ < end_; ++next_) {
     while (in.empty()) {
