@@ -355,3 +355,11 @@ alternative with no `=` or `IN` counts as naming one value. So values that many 
 **Work** is the nanoseconds that it takes when an event reaches it: 30 for each alternative, and if it must be checked about 100 more, 20
 for each test, and 256 or more for each pattern that has to be searched for. If every alternative names a value or a bound, few events
 reach it, so its first 1,024 ns are charged at 1/64.
+
+## Summaries that outgrew the memory limit
+
+A tenant with no quota and 950 filters of 1,000 values each took a broker to 830 and 940 MB in two runs of the audit, against a limit of 256 MiB.
+Two things were unbounded. A replay judged a summary by its number of entries, so it sent 15 MB of huge ones to each of nine primaries, which each
+indexed it. And a relay's summary could have 262,144 entries whatever the limit, while a primary holds several during a failover.
+A replay now sends at most 1 MiB, and a relay's summary follows a quarter of the limit. With both, and 43,000 entries, three runs peaked at 362 to 367 MB.
+The two were not measured apart. The floor is now 131,072 entries: with fewer, a test's hoarder at a limit of 64 MiB no longer needed shedding.

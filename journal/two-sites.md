@@ -73,3 +73,9 @@ from the log up to that point, and the session stays behind until all have. Join
 
 A change must still wait, since nobody can tell a dead stream from one that is cut off and acknowledging. The edge now says so, in two optional fields of a
 heartbeat. A new frame would have needed a new version of the client protocol, and a field of `Answered` would have been on every change's path.
+
+## A frozen site that was given up
+
+With `one-site`, both holders of a log woke from a freeze, agreed with each other, and acknowledged events in the moment before etcd's watch deposed them.
+A primary that finds it has not run for 3 s now reads its placement before it commits. If etcd does not answer in as long again it goes on, because events must not
+depend on etcd. So the rule does not cover a site that is cut off as well, or a virtual machine whose clock stood still. No rule could cover the first.
