@@ -56,7 +56,7 @@ export class Trial {
   }
 
   take(line, session) {
-    if (line.type === "event") return this.list.prepend(this.drawEvent(line, session));
+    if (line.type === "event" || line.type === "last_value") return this.list.prepend(this.drawEvent(line, session));
     if (line.type === "refusal") return this.showState(line.message);
     const verb = line.type === "modify" ? "modified" : "subscribed";
     this.list.prepend(html("li", { class: "change" }, `↑ ${verb} in ${millis(line.took_ms)}: ${line.filter}`));
@@ -65,9 +65,10 @@ export class Trial {
   }
 
   /** Each attribute's name and value come as JSON text. A name is repeated for a second value, which is not shown. */
-  drawEvent({ publisher, number, attributes }, session) {
+  drawEvent({ type, publisher, number, attributes }, session) {
     const shown = attributes.filter(([name], index) => name !== attributes[index - 1]?.[0]);
-    const item = html("li", { class: "event" }, html("span", { class: "id" }, `${publisher}:${number}`),
+    const id = `${publisher}:${number}${type === "last_value" ? " (last value)" : ""}`;
+    const item = html("li", { class: "event" }, html("span", { class: "id" }, id),
       ...shown.map(([name, value]) => html("span", {}, html("i", {}, `${JSON.parse(name)} `), value)));
     const event = `{${attributes.map((pair) => pair.join(": ")).join(", ")}}`;
     item.onclick = () => this.explain({ session, event, publisher });

@@ -55,6 +55,7 @@ typedef struct {
   weir_bytes event;  ///< For weir_read_event(). It may be copied and read later.
   const int64_t* subscriptions;
   size_t subscription_count;
+  int64_t time_ns;  ///< Since 1970.
 } weir_delivery;
 
 typedef struct {
@@ -79,6 +80,13 @@ typedef struct {
 } weir_client_options;
 
 typedef struct {
+  int64_t time_ns;
+  weir_bytes publisher;
+  uint64_t number;
+  uint32_t subscriptions;
+} weir_replay_start;
+
+typedef struct {
   weir_bytes name;
   weir_bytes advertisement, sequence;  ///< For a publisher, like the next.
   bool is_standby;
@@ -92,6 +100,15 @@ typedef struct {
   /// The code is "closed" if the application asked for the end.
   void (*on_ended)(void*, weir_outcome);
   void (*on_waiting)(void*, weir_bytes waiting_for);
+
+  const int64_t* resume_after;  ///< For a publisher, like the next.
+  weir_bytes key;
+  bool wants_times;  ///< For a session, like the rest.
+  int64_t conflate_ms;
+  const weir_replay_start* from;
+  void (*on_snapshot)(void*, const weir_delivery*);
+  void (*on_snapshot_end)(void*, int64_t id, weir_outcome);
+  void (*on_left)(void*, const weir_delivery*);
 } weir_channel_options;
 
 /// Returns null, and sets errno, if the system has no thread or descriptor to spare.
@@ -115,6 +132,8 @@ void weir_channel_free(weir_channel*);
 
 weir_queued weir_publish(weir_channel* publisher, const weir_attribute*, size_t count, weir_bytes payload);
 weir_queued weir_change(weir_channel* session, weir_change_op, int64_t id, weir_bytes filter);
+enum { WEIR_SNAPSHOT = 1, WEIR_LEAVES = 2 };
+weir_queued weir_change_with(weir_channel* session, weir_change_op, int64_t id, weir_bytes filter, unsigned flags);
 /// Deletes the session from the brokers, and then ends it.
 void weir_erase(weir_channel* session);
 

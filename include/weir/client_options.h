@@ -171,6 +171,9 @@ struct SessionOptions {
   std::chrono::milliseconds conflate{};
   /// Replays what the streams have kept since then, and goes on with live events. The session must be new.
   std::optional<ReplayStart> from;
+  /// The library holds snapshots until they are whole. Beyond so many bytes it drops rows, and reports
+  /// `quota_exceeded`.
+  std::size_t snapshot_bytes = SIZE_MAX;
 };
 
 /// Stands for every delivery that a client had made when it was issued. Later ones are greater.

@@ -63,6 +63,17 @@ Options common_options(const weir_channel_options& given, const std::shared_ptr<
   return options;
 }
 
+std::function<void(const Delivery&)> delivering_to(void (*call)(void*, const weir_delivery*),
+                                                   const std::shared_ptr<void>& context) {
+  if (!call) return nullptr;
+  return [context, call](const Delivery& delivery) {
+    const weir_delivery told{bytes(delivery.publisher),     delivery.number,
+                             bytes(delivery.event.bytes()), delivery.subscriptions.data(),
+                             delivery.subscriptions.size(), delivery.time.time_since_epoch().count()};
+    call(context.get(), &told);
+  };
+}
+
 Value value_of(const weir_attribute& attribute) {
   switch (attribute.type) {
     case WEIR_STRING:
@@ -121,6 +132,8 @@ extern "C" weir_channel* weir_publisher_new(weir_client* client, const weir_chan
   options.advertisement = copy(given->advertisement);
   options.sequence = copy(given->sequence);
   options.is_standby = given->is_standby;
+  options.key = copy(given->key);
+  if (given->resume_after) options.resume_after = *given->resume_after;
   options.on_answer = [context, call = given->on_answer](const PublishAnswer& answer) {
     if (call) call(context.get(), outcome(answer.code, answer.message), bytes(answer.publisher), answer.number);
   };
@@ -135,11 +148,17 @@ extern "C" weir_channel* weir_session_new(weir_client* client, const weir_channe
   auto options = common_options<SessionOptions>(*given, context);
   options.mode = static_cast<OpenMode>(given->mode);
   options.accept_gap = given->accept_gap;
-  options.on_event = [context, call = given->on_event](const Delivery& delivery) {
-    const weir_delivery told{bytes(delivery.publisher), delivery.number, bytes(delivery.event.bytes()),
-                             delivery.subscriptions.data(), delivery.subscriptions.size()};
-    if (call) call(context.get(), &told);
+  options.on_event = delivering_to(given->on_event, context);
+  options.on_snapshot = delivering_to(given->on_snapshot, context);
+  options.on_left = delivering_to(given->on_left, context);
+  options.on_snapshot_end = [context, call = given->on_snapshot_end](SubscriptionId id, const Error& incomplete) {
+    if (call) call(context.get(), id, outcome(incomplete.code, incomplete.message));
   };
+  options.wants_times = given->wants_times;
+  options.conflate = std::chrono::milliseconds(given->conflate_ms);
+  if (const weir_replay_start* from = given->from)
+    options.from = {Time(std::chrono::nanoseconds(from->time_ns)), copy(from->publisher), from->number,
+                    from->subscriptions};
   options.on_answer = [context, call = given->on_answer](const ChangeAnswer& answer) {
     if (call) call(context.get(), outcome(answer.code, answer.message), {}, 0);
   };
@@ -166,7 +185,13 @@ extern "C" weir_queued weir_publish(weir_channel* publisher, const weir_attribut
 }
 
 extern "C" weir_queued weir_change(weir_channel* session, weir_change_op op, std::int64_t id, weir_bytes filter) {
-  return static_cast<weir_queued>(session->session.try_change(static_cast<ChangeOp>(op), id, view(filter)));
+  return weir_change_with(session, op, id, filter, 0);
+}
+
+extern "C" weir_queued weir_change_with(weir_channel* session, weir_change_op op, std::int64_t id, weir_bytes filter,
+                                        unsigned flags) {
+  const ChangeOptions options{.snapshot = (flags & WEIR_SNAPSHOT) != 0, .leaves = (flags & WEIR_LEAVES) != 0};
+  return static_cast<weir_queued>(session->session.try_change(static_cast<ChangeOp>(op), id, view(filter), 0, options));
 }
 
 extern "C" void weir_erase(weir_channel* session) { session->session.erase(Timeout::zero()); }

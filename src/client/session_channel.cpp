@@ -43,6 +43,7 @@ SessionChannel::SessionChannel(SessionOptions options, bool temporary, Inbox& in
       on_answer_(std::move(options.on_answer)),
       on_waiting_(std::move(options.on_waiting)),
       inbox_(inbox),
+      most_snapshot_bytes_(options.snapshot_bytes),
       wants_times_(options.wants_times),
       conflate_(options.conflate),
       from_(std::move(options.from)),
@@ -50,7 +51,16 @@ SessionChannel::SessionChannel(SessionOptions options, bool temporary, Inbox& in
       on_left_(starting_at(from_, std::move(options.on_left))),
       on_snapshot_end_(std::move(options.on_snapshot_end)) {}
 
-void SessionChannel::on(const wire::SnapshotRow& row) { wire::write(snapshots_[row.change].rows, row); }
+void SessionChannel::on(const wire::SnapshotRow& row) {
+  Snapshot& snapshot = snapshots_[row.change];
+  if (snapshot_bytes_ >= most_snapshot_bytes_) {
+    if (snapshot.incomplete.code == Code::ok) snapshot.incomplete = {Code::quota_exceeded, "the snapshot is too large"};
+    return;
+  }
+  snapshot_bytes_ -= snapshot.rows.size();
+  wire::write(snapshot.rows, row);
+  snapshot_bytes_ += snapshot.rows.size();
+}
 
 void SessionChannel::on(const wire::SnapshotIncomplete& notice) {
   snapshots_[notice.change].incomplete = {notice.code, std::string(notice.message)};
@@ -69,6 +79,7 @@ void SessionChannel::on(const wire::Left& left) {
 void SessionChannel::give_snapshot(SubscriptionId id, std::uint64_t change) {
   const Snapshot snapshot = std::move(snapshots_[change]);
   snapshots_.erase(change);
+  snapshot_bytes_ -= snapshot.rows.size();
   Bytes rows = snapshot.rows.view();
   for (Bytes frame; listening() && wire::split_frame(rows, frame, rows.size()) == wire::Split::frame;)
     wire::dispatch<wire::SnapshotRow>(frame, [&](const wire::SnapshotRow& row) {
@@ -140,7 +151,8 @@ wire::Open SessionChannel::open_message() const {
 bool SessionChannel::on_opened(const wire::Opened& opened) {
   close_sent_ = false;
   takes_bookmark_ = opened.takes_bookmark;
-  snapshots_.erase(snapshots_.upper_bound(opened.taken), snapshots_.end());
+  for (auto next = snapshots_.upper_bound(opened.taken); next != snapshots_.end(); next = snapshots_.erase(next))
+    snapshot_bytes_ -= next->second.rows.size();
   if (!search.ever_opened) earlier_bookmark_ = opened.bookmark;
   return Channel::on_opened(opened);
 }

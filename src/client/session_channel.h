@@ -30,6 +30,8 @@ class SessionChannel final : public Channel {
   /// What an earlier process left, or nothing if it has been taken already. It is known before the first event.
   std::string take_earlier_bookmark() { return std::exchange(earlier_bookmark_, {}); }
 
+  std::size_t snapshot_bytes() const { return snapshot_bytes_; }
+
   // ---- For the core ----
 
   bool temporary() const { return temporary_; }
@@ -73,6 +75,7 @@ class SessionChannel final : public Channel {
   std::string reported_wait_;
 
   Inbox& inbox_;
+  std::size_t snapshot_bytes_ = 0, most_snapshot_bytes_;
   bool wants_times_;
   std::chrono::milliseconds conflate_;
   std::optional<ReplayStart> from_;

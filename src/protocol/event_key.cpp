@@ -93,7 +93,11 @@ void write_key(std::string& key, EventView event, Bytes positions) {
 Event key_alone(EventView event, Bytes positions) {
   Event key;
   for (const char position : positions)
-    if (const auto attribute = attribute_at(event, position)) key.set(attribute->name, attribute->value);
+    if (const auto attribute = attribute_at(event, position)) {
+      key.set(attribute->name, attribute->value);
+      if (const auto text = event.find_text(attribute->name); text && type_of(attribute->value) != Type::string)
+        key.set_second_value(attribute->name, *text);
+    }
   return key;
 }
 

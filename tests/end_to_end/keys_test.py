@@ -5,6 +5,8 @@ import unittest
 from datetime import UTC, datetime
 
 from harness import PATIENCE, Subscriber, WeirTest, weir
+from secure_harness import SecureTest
+from stomp_socket import StompSocket
 
 
 class Keys(WeirTest):
@@ -87,6 +89,40 @@ class Keys(WeirTest):
                                (["--from", "feed:1", "--snapshot"], "exclude each other"), (["--from", "2020-01-01T00:00:00Z"], "no longer kept")]:
             result = weir("sub", "--server", self.servers, *options, "TRUE")
             self.assertIn(words, result.stderr)
+
+
+class OverStomp(SecureTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.up_secure(3, 1, "--set", "keep=1h")
+        self.feed = self.call(self.operator, {"client-id": "feed", "key": "symbol"})
+
+    def call(self, credential: str, headers: dict[str, object]) -> StompSocket:
+        return StompSocket(self, self.brokers["a1"]["stomp"], credential, headers)
+
+    def quote(self, symbol: str, price: int, **more: str) -> None:
+        self.feed.request("SEND", {"destination": "/topic/quotes", "symbol": symbol, "price": price} | more)
+
+    def test_a_snapshot_and_a_leave_show_nothing_beyond_the_entitlement(self) -> None:
+        screen = self.call(self.tenant("add", "firm", "--rights", "subscribe", "--entitlement", "price < 200"), {"conflate": 10})
+        self.quote("007", 101)
+        self.quote("008", 300)
+        screen.request("SUBSCRIBE", {"id": 1, "destination": "/topic/quotes", "selector": "symbol IN (7, 8)", "snapshot": "true", "leaves": "true"})
+        self.quote("007", 250, secret="x")
+        row, end, left = (screen.next() for _ in range(3))
+        self.assertEqual([row["weir-type"], row["symbol"], row["price"]], ["snapshot", "007", "101"])
+        self.assertEqual([end["weir-type"], end.get("incomplete")], ["snapshot-end", None])
+        self.assertEqual([left["weir-type"], left["symbol"], left.get("price"), left.get("secret")], ["left", "007", None, None])
+
+    def test_a_new_durable_subscription_replays_the_past(self) -> None:
+        start = int(datetime.now(UTC).timestamp() * 1000)
+        self.quote("AAB", 1)
+        headers = {"id": 1, "destination": "/topic/quotes", "from": start}
+        self.assertIn("durable", self.call(self.operator, {}).request("SUBSCRIBE", headers)["message"])
+        reader = self.call(self.operator, {"client-id": "back-test"})
+        reader.request("SUBSCRIBE", headers | {"durable": "true"})
+        self.quote("AAB", 2)
+        self.assertEqual([reader.next()["price"] for _ in range(2)], ["1", "2"])
 
 
 if __name__ == "__main__":

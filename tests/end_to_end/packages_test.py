@@ -45,7 +45,7 @@ class Packages(SecureTest):
         run("javac", "-Xlint:all,-try", "-Werror", "-cp", cls.jar, "-d", cls.root, PROGRAMS / "Cases.java")
 
     def use_cluster(self, brokers=2):
-        self.up_secure(brokers)
+        self.up_secure(brokers, 1, "--set", "keep=1h")
         self.await_health()
         self.credential = self.tenant("add", "firm", "--rights", "publish,subscribe")
         servers = ",".join(broker["client"] for broker in self.brokers.values())
@@ -88,7 +88,7 @@ class Packages(SecureTest):
         output = run("java", "-cp", self.jar, ROOT / "clients/java/examples/Thermometer.java", timeout=PATIENCE)
         self.assertRegex(output, r"^saved as \S+:\d+\ngot 34.5\n$")
         for case in ("values", "refusals", "handlerThatThrows", "cleanCloseRepeatsNothing", "unconfirmedEventsComeAgain",
-                     "callbacksChangeFiltersButCannotWait", "standby"):
+                     "callbacksChangeFiltersButCannotWait", "standby", "keys"):
             with self.subTest(case):
                 self.assertEqual(run(*self.java(case), timeout=PATIENCE), "")  # -Xcheck:jni prints its warnings there.
 

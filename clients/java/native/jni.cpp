@@ -13,7 +13,7 @@
 namespace {
 
 JavaVM* vm;
-jmethodID on_checkpoint, on_unreachable, on_event, on_answer, on_status, on_ended, on_waiting;
+jmethodID on_checkpoint, on_unreachable, on_event, on_answer, on_status, on_ended, on_waiting, on_snapshot_end;
 
 /// The calling thread's way into Java. A client's thread is attached by its first callback, until it ends.
 struct Attachment {
@@ -97,6 +97,10 @@ void call(void* listener, jmethodID method, Arguments... arguments) {
   env->FatalError("a callback of the Weir client could not be made");
 }
 
+/// The ordinals of weir.Delivery.Kind.
+constexpr jint kEvent = 0, kSnapshot = 1, kLeft = 2;
+
+template <jint kKind>
 void deliver(void* data, const weir_delivery* delivery) {
   std::string& last = static_cast<Listener*>(data)->publisher;
   const std::string_view publisher(delivery->publisher.data, delivery->publisher.size);
@@ -104,7 +108,11 @@ void deliver(void* data, const weir_delivery* delivery) {
   if (is_new) last = publisher;
   const Local<jlongArray> ids{to_java(attachment.env, delivery->subscriptions, delivery->subscription_count)};
   call(data, on_event, local_unless_empty(is_new ? delivery->publisher : weir_bytes{}).array, jlong(delivery->number),
-       local(delivery->event).array, ids.array);
+       local(delivery->event).array, ids.array, kKind, jlong(delivery->time_ns));
+}
+
+void end_snapshot(void* data, std::int64_t id, weir_outcome outcome) {
+  call(data, on_snapshot_end, jlong(id), local_unless_empty(outcome.code).array, local(outcome.message).array);
 }
 
 void answer(void* data, weir_outcome outcome, weir_bytes publisher, std::uint64_t number) {
@@ -139,7 +147,8 @@ extern "C" JNIEXPORT jint JNI_OnLoad(JavaVM* loader, void*) {
   on_status = env->GetMethodID(channel, "onStatus", "(ZZZ[B[BZJ)V");
   on_ended = env->GetMethodID(channel, "onEnded", "([B[B)V");
   const jclass session = env->FindClass("weir/Session");
-  on_event = env->GetMethodID(session, "onEvent", "([BJ[B[J)V");
+  on_event = env->GetMethodID(session, "onEvent", "([BJ[B[JIJ)V");
+  on_snapshot_end = env->GetMethodID(session, "onSnapshotEnd", "(J[B[B)V");
   on_waiting = env->GetMethodID(session, "onWaiting", "([B)V");
   return JNI_VERSION_10;
 }
@@ -178,8 +187,9 @@ jbyteArray Java_weir_Native_deleteSession(JNIEnv* env, jclass, jlong client, jby
 }
 
 jlong Java_weir_Native_newPublisher(JNIEnv* env, jclass, jlong client, jobject listener, jbyteArray name,
-                                    jbyteArray advertisement, jbyteArray sequence, jboolean is_standby) {
-  const Text texts[] = {{env, name}, {env, advertisement}, {env, sequence}};
+                                    jbyteArray advertisement, jbyteArray sequence, jboolean is_standby,
+                                    jboolean resumes, jlong resume_after, jbyteArray key) {
+  const Text texts[] = {{env, name}, {env, advertisement}, {env, sequence}, {env, key}};
   const weir_channel_options options{.name = texts[0],
                                      .advertisement = texts[1],
                                      .sequence = texts[2],
@@ -187,22 +197,32 @@ jlong Java_weir_Native_newPublisher(JNIEnv* env, jclass, jlong client, jobject l
                                      .context = context_for(env, listener),
                                      .on_answer = answer,
                                      .on_status = tell_status,
-                                     .on_ended = tell_end};
+                                     .on_ended = tell_end,
+                                     .resume_after = resumes ? &resume_after : nullptr,
+                                     .key = texts[3]};
   return std::bit_cast<jlong>(weir_publisher_new(client_of(client), &options));
 }
 
 jlong Java_weir_Native_newSession(JNIEnv* env, jclass, jlong client, jobject listener, jbyteArray name, jint mode,
-                                  jboolean accept_gap) {
-  const Text text(env, name);
+                                  jboolean accept_gap, jboolean wants_times, jboolean takes_leaves, jlong conflate_ms,
+                                  jint replayed, jlong from_ns, jbyteArray from_publisher, jlong from_number) {
+  const Text text(env, name), publisher(env, from_publisher);
+  const weir_replay_start from{from_ns, publisher, std::uint64_t(from_number), std::uint32_t(replayed)};
   const weir_channel_options options{.name = text,
                                      .mode = weir_open_mode(mode),
                                      .accept_gap = accept_gap != 0,
                                      .context = context_for(env, listener),
-                                     .on_event = deliver,
+                                     .on_event = deliver<kEvent>,
                                      .on_answer = answer,
                                      .on_status = tell_status,
                                      .on_ended = tell_end,
-                                     .on_waiting = tell_wait};
+                                     .on_waiting = tell_wait,
+                                     .wants_times = wants_times != 0,
+                                     .conflate_ms = conflate_ms,
+                                     .from = replayed ? &from : nullptr,
+                                     .on_snapshot = deliver<kSnapshot>,
+                                     .on_snapshot_end = end_snapshot,
+                                     .on_left = takes_leaves ? &deliver<kLeft> : nullptr};
   return std::bit_cast<jlong>(weir_session_new(client_of(client), &options));
 }
 
@@ -214,8 +234,8 @@ void Java_weir_Native_close(JNIEnv*, jclass, jlong channel) { weir_channel_close
 void Java_weir_Native_free(JNIEnv*, jclass, jlong channel) { weir_channel_free(channel_of(channel)); }
 void Java_weir_Native_erase(JNIEnv*, jclass, jlong session) { weir_erase(channel_of(session)); }
 
-jint Java_weir_Native_change(JNIEnv* env, jclass, jlong session, jint op, jlong id, jbyteArray filter) {
-  return weir_change(channel_of(session), weir_change_op(op), id, Text(env, filter));
+jint Java_weir_Native_change(JNIEnv* env, jclass, jlong session, jint op, jlong id, jbyteArray filter, jint flags) {
+  return weir_change_with(channel_of(session), weir_change_op(op), id, Text(env, filter), flags);
 }
 
 jint Java_weir_Native_publish(JNIEnv* env, jclass, jlong publisher, jbyteArray bytes, jlongArray given) {

@@ -1,69 +1,55 @@
 """Watches one symbol through a narrow band of prices, and moves the band as the market moves.
 
-    python follow_the_market.py AAB --price 100 --server 127.1.0.1:7400
+    python follow_the_market.py AAB --server 127.1.0.1:7400
 
-The brokers send only trades inside the band. A modify swaps the filter with no gap and no overlap, so no trade in both
-the old band and the new is missed or seen twice, even if a broker dies at that moment.
+The feed must be published with the key `symbol`. The brokers send only trades inside the band, and say when the price
+leaves it. A snapshot then tells where it has gone.
 """
 
 import argparse
-from dataclasses import dataclass
 
 import weir
 
 BAND = 1  # The id of our one subscription.
 
 
-@dataclass(frozen=True)
-class Band:
-    symbol: str
-    centre: float
-    reach: float  # Either side of the centre, as a fraction of it.
-
-    def filter(self) -> str:
-        low, high = self.centre * (1 - self.reach), self.centre * (1 + self.reach)
-        return f"symbol = {weir.quote(self.symbol)} AND price BETWEEN {low:.4f} AND {high:.4f}"
-
-    def is_near_its_edge(self, price: float) -> bool:
-        return abs(price - self.centre) > self.centre * self.reach / 2
-
-
-def follow(session: weir.Session, start: Band, patience: float) -> None:
-    band: Band = start
-    session.ensure(BAND, band.filter())
-    is_moving = True  # One change at a time: trades that are already on their way are no reason for another.
+def follow(session: weir.Session, symbol: str, reach: float) -> None:
+    """The band reaches that fraction of the price to either side."""
+    any_price = f"symbol = {weir.quote(symbol)}"
+    session.ensure(BAND, any_price, snapshot=True)
+    centre: float | None = None
+    is_moving = True  # What comes before the answer is out of date, since a snapshot follows that.
+    is_in_band = False
     while True:
-        wanted = band
-        try:
-            match session.receive(timeout=patience):
-                case weir.Answer(error=weir.Refused() as refusal):
-                    raise refusal
-                case weir.Answer():
-                    is_moving = False
-                    print("band ", band.filter(), flush=True)
-                case weir.Event() as trade:
-                    price = float(trade["price"])
-                    print("trade", trade.id, price, flush=True)
-                    if band.is_near_its_edge(price) or band.reach > start.reach:
-                        wanted = Band(band.symbol, price, start.reach)
-        except TimeoutError:  # The price may have jumped clean out of the band, so look further afield.
-            wanted = Band(band.symbol, band.centre, min(2 * band.reach, 1000))
-        if wanted != band and not is_moving:
-            band, is_moving = wanted, True
-            session.modify(BAND, band.filter())
+        match session.receive():
+            case weir.Answer(error=weir.Refused() as refusal):
+                raise refusal
+            case weir.SnapshotEnd() if is_in_band or centre is None:
+                pass
+            case weir.SnapshotEnd() | weir.Left() if not is_moving:  # The price is outside the band, so ask where it is.
+                centre, is_moving = None, True
+                session.modify(BAND, any_price, snapshot=True)
+            case weir.Answer():
+                is_moving = is_in_band = False
+            case weir.Event() as trade if not is_moving and "price" in trade.attributes:
+                price, is_in_band = float(trade["price"]), True
+                if price != centre or not isinstance(trade, weir.Snapshot):
+                    print("price", trade.id, price, flush=True)
+                if centre is None or abs(price - centre) > centre * reach / 2:
+                    centre, is_moving = price, True
+                    band = f"{any_price} AND price BETWEEN {price * (1 - reach):.4f} AND {price * (1 + reach):.4f}"
+                    session.modify(BAND, band, snapshot=True, leaves=True)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description="Follows one symbol's price with a moving filter.")
     parser.add_argument("symbol")
-    parser.add_argument("--price", type=float, default=100, help="where to start looking")
     parser.add_argument("--percent", type=float, default=1, help="how far the band reaches either side")
-    parser.add_argument("--patience", type=float, default=1, help="seconds without a trade before the band widens")
     parser.add_argument("--server", default="", help="HOST:PORT,... (default: a cluster on this machine)")
     parser.add_argument("--session", default="", help="a name under which to resume after a restart")
     options = parser.parse_args()
     with weir.Session(options.server, options.session) as session:
-        follow(session, Band(options.symbol, options.price, options.percent / 100), options.patience)
+        follow(session, options.symbol, options.percent / 100)
 
 
 if __name__ == "__main__":

@@ -16,15 +16,18 @@ os::Descriptor make_wakeup_fd() {
   return fd;
 }
 
-ClientOptions posting_checkpoints(ClientOptions options, Mailbox& mailbox) {
-  options.on_checkpoint = [&mailbox](Checkpoint checkpoint) { mailbox.post(checkpoint); };
+ClientOptions posting_to(Mailbox& mailbox, ClientOptions options, bool holds_checkpoints) {
+  options.on_unreachable = [&mailbox](std::string_view address, std::string_view reason) {
+    mailbox.post(Unreachable{std::string(address), std::string(reason)});
+  };
+  if (holds_checkpoints) options.on_checkpoint = [&mailbox](Checkpoint checkpoint) { mailbox.post(checkpoint); };
   return options;
 }
 
 }  // namespace
 
 Mailbox::Mailbox(ClientOptions options, bool holds_checkpoints)
-    : wakeup_fd_(make_wakeup_fd()), client_(holds_checkpoints ? posting_checkpoints(options, *this) : options) {}
+    : wakeup_fd_(make_wakeup_fd()), client_(posting_to(*this, std::move(options), holds_checkpoints)) {}
 
 void Mailbox::post(Notification notification, std::size_t bytes) {
   const std::lock_guard lock(mutex_);

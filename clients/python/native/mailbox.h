@@ -40,8 +40,11 @@ struct StatusChanged {
 struct Waiting {
   std::string reason;
 };
+struct Unreachable {
+  std::string address, reason;
+};
 using Notification =
-    std::variant<Delivered, Published, Changed, SnapshotEnded, StatusChanged, Waiting, Checkpoint, Ending>;
+    std::variant<Delivered, Published, Changed, SnapshotEnded, StatusChanged, Waiting, Unreachable, Checkpoint, Ending>;
 
 /// A native client on a thread of its own, and the queue from that thread to Python. The thread never needs the GIL,
 /// so a failover goes ahead however busy the interpreter is.

@@ -80,6 +80,9 @@ py::tuple tuple_of(const StatusChanged& status) {
   return py::make_tuple("status", status.connected, object_of(status.broker), object_of(status.reason), status.resumed);
 }
 py::tuple tuple_of(const Waiting& waiting) { return py::make_tuple("waiting", object_of(waiting.reason)); }
+py::tuple tuple_of(const Unreachable& broker) {
+  return py::make_tuple("unreachable", object_of(broker.address), object_of(broker.reason));
+}
 py::tuple tuple_of(Checkpoint checkpoint) {
   return py::make_tuple("checkpoint", static_cast<std::uint64_t>(checkpoint));
 }

@@ -19,7 +19,7 @@ from ._refusals import Refusals
 from ._values import Answer, Cluster, Ended, Event, Op, OpenMode, Receipt, Refused, Replay, SnapshotEnd
 
 SUBSCRIBE, MODIFY, UNSUBSCRIBE, ENSURE = range(4)  # As in weir::ChangeOp.
-OP_NAMES: tuple[Op, ...] = ("subscribe", "modify", "unsubscribe", "modify")
+OP_NAMES: tuple[Op, ...] = ("subscribe", "modify", "unsubscribe", "ensure")
 OPEN_MODES: tuple[OpenMode, ...] = ("either", "create", "resume")  # As in weir::OpenMode.
 MOST_UNANSWERED_CHANGES = 65_536
 # A few brokers of `weir up`, since one may be dead, and then a broker with no settings.
@@ -93,6 +93,9 @@ class Channel(Generic[Native]):
         if notification[0] == "waiting":
             self.waiting_for = notification[1]
             log.warning("%s is waiting for %s", self.name, notification[1])
+            return
+        if notification[0] == "unreachable":
+            log.warning("%s cannot reach %s, and goes on trying: %s", self.name, *notification[1:])
             return
         _, connected, broker, reason, resumed = notification
         if connected:
@@ -237,7 +240,7 @@ class SessionChannel(Channel[_native.Session]):
         self._change(UNSUBSCRIBE, id, "")
 
     def ensure(self, id: int, filter: str, *, snapshot: bool = False, leaves: bool = False) -> None:
-        """Subscribes, or modifies if a resumed session has that id already. Its one `Answer` says "modify"."""
+        """Subscribes, or modifies if a resumed session has that id already. Its one `Answer` says "ensure"."""
         self._change(ENSURE, id, filter, snapshot, leaves)
 
     def confirm(self) -> None:

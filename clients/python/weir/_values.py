@@ -7,7 +7,7 @@ from datetime import UTC, datetime, timedelta
 from typing import Literal
 
 Value = str | int | float | bool
-Op = Literal["subscribe", "modify", "unsubscribe"]
+Op = Literal["subscribe", "modify", "unsubscribe", "ensure"]
 OpenMode = Literal["either", "create", "resume"]
 EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 

@@ -14,6 +14,7 @@ namespace {
 namespace json = boost::json;
 
 constexpr std::size_t kMaxTrials = 8, kEventsSampled = 3, kMaxLines = 64;
+constexpr std::size_t kValuesShown = 10, kMostSnapshotBytes = 64 << 10;
 constexpr Duration kAbandonedAfter = 15s, kEraseTimeout = 500ms, kPoll = 20ms;
 constexpr SubscriptionId kTheSubscription = 1;
 
@@ -31,7 +32,9 @@ class Trials::Trial {
         client_(loop, cluster),
         session_(client_.session({.on_event = std::bind_front(&Trial::on_event, this),
                                   .on_answer = std::bind_front(&Trial::on_answer, this),
-                                  .on_ended = [this](const Ending& ending) { ended_ = ending.error; }})) {}
+                                  .on_ended = [this](const Ending& ending) { ended_ = ending.error; },
+                                  .on_snapshot = std::bind_front(&Trial::on_last_value, this),
+                                  .snapshot_bytes = kMostSnapshotBytes})) {}
   ~Trial() { session_.erase(kEraseTimeout); }
 
   /// The session's name as an operator would give it, with the tenant in front.
@@ -63,9 +66,9 @@ class Trials::Trial {
     asked_ = std::exchange(wanted_, std::nullopt);
     asked_at_ = Instant::clock::now();
     if (is_subscribed_)
-      session_.modify(kTheSubscription, *asked_);
+      session_.modify(kTheSubscription, *asked_, 0, {.snapshot = true});
     else
-      session_.subscribe(kTheSubscription, *asked_);
+      session_.subscribe(kTheSubscription, *asked_, 0, {.snapshot = true});
   }
 
   void on_answer(const ChangeAnswer& answer) {
@@ -75,14 +78,22 @@ class Trials::Trial {
                       {"filter", *asked_},
                       {"message", answer.message},
                       {"took_ms", (Instant::clock::now() - asked_at_) / 1us / 1e3}});
-    sampled_ = 0;
+    sampled_ = values_ = 0;
     asked_.reset();
     if (wanted_) send_change();
   }
 
   void on_event(const Delivery& delivery) {
     ++events_;
-    if (++sampled_ > kEventsSampled || lines_.size() == kMaxLines) return;
+    if (++sampled_ <= kEventsSampled) show("event", delivery);
+  }
+
+  void on_last_value(const Delivery& row) {
+    if (++values_ <= kValuesShown) show("last_value", row);
+  }
+
+  void show(std::string_view type, const Delivery& delivery) {
+    if (lines_.size() == kMaxLines) return;
     // Values are sent as text, since JavaScript would round a large integer.
     json::array attributes;
     // A STOMP header may have two values, and the page needs both to ask how the event got here.
@@ -93,7 +104,7 @@ class Trials::Trial {
       jsonl::write_value(written_value, value);
       attributes.push_back(json::array{written_name, written_value});
     }
-    lines_.push_back({{"type", "event"},
+    lines_.push_back({{"type", type},
                       {"publisher", delivery.publisher},
                       {"number", std::to_string(delivery.number)},
                       {"attributes", std::move(attributes)}});
@@ -104,7 +115,7 @@ class Trials::Trial {
   bool is_subscribed_ = false;
   Instant asked_at_, read_at_ = Instant::clock::now();
   json::array lines_;
-  std::uint64_t events_ = 0, sampled_ = 0;
+  std::uint64_t events_ = 0, sampled_ = 0, values_ = 0;
   Error ended_;
   Client client_;
   Session session_;

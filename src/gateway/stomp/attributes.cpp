@@ -9,7 +9,7 @@ namespace {
 
 /// These headers describe the frame and not the event.
 bool is_reserved(Bytes name) {
-  constexpr Bytes kReserved[] = {"content-length", "receipt", "subscription", "message-id", "ack"};
+  constexpr Bytes kReserved[] = {"content-length", "receipt", "subscription", "message-id", "ack", kTypeHeader};
   return std::ranges::find(kReserved, name) != std::end(kReserved);
 }
 

@@ -7,6 +7,9 @@
 
 namespace weir::stomp {
 
+/// Marks a MESSAGE that is not a live event.
+inline constexpr Bytes kTypeHeader = "weir-type";
+
 inline constexpr Bytes kDestination = "destination";
 
 /// Fills `event` from a SEND frame. Its headers are untyped text (matching/filter/untyped.h).

@@ -21,7 +21,7 @@ std::optional<Bytes> read_if_new(Reader& in) {
 
 }  // namespace
 
-void DeliveryQueue::push(const Delivery& delivery) {
+void DeliveryQueue::push(const Delivery& delivery, Kind kind) {
   if (delivery.subscriptions.empty()) return;
   const Bytes shape = delivery.event.shape(), values = delivery.event.bytes().substr(shape.size());
   write_if_new(records_, delivery.publisher, last_publisher_);
@@ -29,6 +29,7 @@ void DeliveryQueue::push(const Delivery& delivery) {
   records_.append_varint(values.size());
   records_.append(values);
   records_.append_varint(delivery.number);
+  records_.append_fixed(kind);
   records_.append_varint(delivery.subscriptions.size());
   for (const SubscriptionId id : delivery.subscriptions) records_.append_varint(id);
   pushed_ += delivery.subscriptions.size();
@@ -46,6 +47,7 @@ DeliveryQueue::Copy DeliveryQueue::pop() {
     event_.resize(shape_bytes_);
     event_ += in.sized_bytes();
     number_ = in.varint();
+    kind_ = in.fixed<Kind>();
     copies_left_ = in.varint();
   }
   const auto subscription = static_cast<SubscriptionId>(in.varint());
@@ -53,7 +55,7 @@ DeliveryQueue::Copy DeliveryQueue::pop() {
   records_.consume(records_.size() - in.rest().size());
   --copies_left_;
   ++popped_;
-  return {is_first, publisher_, number_, Bytes(event_), subscription};
+  return {is_first, publisher_, number_, Bytes(event_), subscription, kind_};
 }
 
 void DeliveryQueue::clear() {

@@ -12,6 +12,8 @@ namespace weir::stomp {
 /// makes room. The queue therefore never holds much more than was read.
 class DeliveryQueue {
  public:
+  enum class Kind : std::uint8_t { event, snapshot, snapshot_end, left };
+
   /// One event for one subscription. The views last until the next pop() or trim().
   struct Copy {
     bool is_first = false;  ///< It is the first copy of its event.
@@ -19,9 +21,10 @@ class DeliveryQueue {
     std::uint64_t number = 0;
     EventView event;
     SubscriptionId subscription = 0;
+    Kind kind = Kind::event;
   };
 
-  void push(const Delivery& delivery);
+  void push(const Delivery& delivery, Kind kind = Kind::event);
   /// The queue must not be empty.
   Copy pop();
 
@@ -45,6 +48,7 @@ class DeliveryQueue {
   // The event whose copies are being popped.
   std::string publisher_, event_;
   std::size_t shape_bytes_ = 0;
+  Kind kind_ = Kind::event;
   std::uint64_t number_ = 0, copies_left_ = 0;
 };
 

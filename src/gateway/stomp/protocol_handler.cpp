@@ -2,6 +2,7 @@
 
 #include "gateway/stomp/attributes.h"
 #include "gateway/stomp/dialects.h"
+#include "gateway/stomp/options.h"
 
 namespace weir::stomp {
 namespace {
@@ -199,12 +200,7 @@ Result<Step> ProtocolHandler::connect(const Frame& frame) {
     const Bytes passcode = frame.find("passcode").value_or(""), client_id = frame.find("client-id").value_or("");
     client_.credential = is_v1_0 ? without_padding(passcode) : passcode;
     client_.client_id = is_v1_0 ? without_padding(client_id) : client_id;
-    const Bytes sequence = frame.find("sequence").value_or("");
-    client_.sequence = is_v1_0 ? without_padding(sequence) : sequence;
-    if (!client_.sequence.empty() && client_.client_id.empty())
-      return Error{Code::invalid_request, "sequence needs a client-id, which a later connection must share"};
-    if (client_.sequence.size() > kMaxAttributeNameBytes)
-      return Error{Code::invalid_request, "the name of the sequence header is too long"};
+    if (Error error = read_connect_options(frame, is_v1_0, client_); error.code != Code::ok) return error;
     client_.environment.authenticate(client_.credential, [this](const Error& error) {
       is_authenticated_ = error.code == Code::ok;
       if (!is_authenticated_) client_.fail(error);
@@ -298,7 +294,8 @@ void ProtocolHandler::open_publisher() {
        .window_bytes = kMostUnansweredBytes,
        .on_answer = on_answer,
        .on_ended = on_ended,
-       .sequence = client_.sequence});
+       .sequence = client_.sequence,
+       .key = client_.key});
 }
 
 /// A borrowed name is lent again, unless somebody else has it or the cluster had no room to make it.

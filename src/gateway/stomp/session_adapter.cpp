@@ -11,6 +11,11 @@ namespace weir::stomp {
 namespace {
 /// Lets the last confirmations go out before a session is dropped. If they do not, there are only more repeats.
 constexpr Duration kConfirmationGrace = 20ms;
+/// The gateway holds a snapshot until it is whole.
+constexpr std::size_t kMostSnapshotBytes = 8 << 20;
+
+using Kind = DeliveryQueue::Kind;
+constexpr Bytes kNamesOfKinds[] = {"", "snapshot", "snapshot-end", "left"};
 }  // namespace
 
 Result<std::unique_ptr<SessionAdapter>> SessionAdapter::open(StompClient& client, std::string name, AckMode ack,
@@ -36,16 +41,24 @@ Result<std::unique_ptr<SessionAdapter>> SessionAdapter::open(StompClient& client
     self->update_pause();
     return !self->is_paused_;
   });
-  adapter->session_ =
-      &adapter->native_client_->core().open_session({.name = adapter->name_,
-                                                     .window_changes = kMostUnanswered,
-                                                     .window_bytes = kMostUnansweredBytes,
-                                                     .on_event = std::bind_front(&SessionAdapter::on_event, self),
-                                                     .on_answer = on_answer,
-                                                     .on_status = on_status,
-                                                     .on_ended = on_ended,
-                                                     .mode = opening.mode,
-                                                     .accept_gap = opening.accept_gap});
+  std::function<void(const Delivery&)> on_left;
+  if (!adapter->is_durable()) on_left = std::bind_front(&SessionAdapter::on_event, self, Kind::left);
+  adapter->session_ = &adapter->native_client_->core().open_session(
+      {.name = adapter->name_,
+       .window_changes = kMostUnanswered,
+       .window_bytes = kMostUnansweredBytes,
+       .on_event = std::bind_front(&SessionAdapter::on_event, self, Kind::event),
+       .on_answer = on_answer,
+       .on_status = on_status,
+       .on_ended = on_ended,
+       .mode = opening.mode,
+       .accept_gap = opening.accept_gap,
+       .on_snapshot = std::bind_front(&SessionAdapter::on_event, self, Kind::snapshot),
+       .on_snapshot_end = std::bind_front(&SessionAdapter::on_snapshot_end, self),
+       .on_left = on_left,
+       .conflate = client.conflate,
+       .from = std::move(opening.from),
+       .snapshot_bytes = kMostSnapshotBytes});
   return adapter;
 }
 
@@ -55,19 +68,21 @@ void SessionAdapter::keep(SubscriptionId number, Subscription subscription) {
   kept.subscription = std::move(subscription);
 }
 
-SubscriptionId SessionAdapter::subscribe(Subscription subscription, Bytes filter, Receipt receipt) {
+SubscriptionId SessionAdapter::subscribe(Subscription subscription, Bytes filter, Receipt receipt,
+                                         ChangeOptions options) {
   const SubscriptionId number = ++last_number_;
   keep(number, std::move(subscription));
   // A durable subscription may or may not exist. Afterwards it does, with this filter, and there was no gap.
-  change(is_durable() ? ChangeOp::ensure : ChangeOp::subscribe, number, filter, std::move(receipt));
+  change(is_durable() ? ChangeOp::ensure : ChangeOp::subscribe, number, filter, std::move(receipt), options);
   return number;
 }
 
-void SessionAdapter::replace(SubscriptionId number, std::string destination, Bytes filter, Receipt receipt) {
+void SessionAdapter::replace(SubscriptionId number, std::string destination, Bytes filter, Receipt receipt,
+                             ChangeOptions options) {
   Subscription replaced = subscription(number);
   replaced.destination = std::move(destination);
   keep(number, std::move(replaced));
-  change(ChangeOp::modify, number, filter, std::move(receipt));
+  change(ChangeOp::modify, number, filter, std::move(receipt), options);
 }
 
 void SessionAdapter::unsubscribe(SubscriptionId number, Receipt receipt) {
@@ -76,8 +91,8 @@ void SessionAdapter::unsubscribe(SubscriptionId number, Receipt receipt) {
   change(ChangeOp::unsubscribe, number, {}, std::move(receipt));
 }
 
-void SessionAdapter::change(ChangeOp op, SubscriptionId number, Bytes filter, Receipt receipt) {
-  const Queued queued = session().change(op, number, filter);
+void SessionAdapter::change(ChangeOp op, SubscriptionId number, Bytes filter, Receipt receipt, ChangeOptions options) {
+  const Queued queued = session().change(op, number, filter, 0, options);
   WEIR_CHECK(queued == Queued::yes);
   if (receipt) {
     ++receipts_due_;
@@ -151,8 +166,12 @@ Instant SessionAdapter::advance(Instant now) {
   drain_queue();
   if (const auto safe = acks_.take_safe(client_.transport.delivered())) native_client_->core().confirm(*safe);
   update_pause();
-  dedup_reservation_ = MemoryReservation(
-      client_.kept_bytes, native_client_->dedup_table_bytes() + acks_.consumed().bytes() + consumed_earlier_.bytes());
+  dedup_reservation_ =
+      MemoryReservation(client_.kept_bytes, native_client_->dedup_table_bytes() + acks_.consumed().bytes() +
+                                                consumed_earlier_.bytes() + session_->snapshot_bytes());
+  if (session_->snapshot_bytes() > 0 && can_forward())
+    if (const Error error = client_.environment.check_room_to_keep(1); error.code != Code::ok)
+      client_.interrupt(error, kNoFrame);
 
   // A clean close needs everything confirmed. Failing that, the rest comes again next time.
   if (is_durable() && is_detaching_ && !is_erasing_ && !has_left_bookmark_ && is_stuck() &&
@@ -201,11 +220,17 @@ void SessionAdapter::on_checkpoint(Checkpoint checkpoint) {
   client_.environment.wake();
 }
 
-void SessionAdapter::on_event(const Delivery& delivery) {
+void SessionAdapter::on_snapshot_end(SubscriptionId number, const Error& incomplete) {
+  Event end;
+  if (incomplete.code != Code::ok) end.set("incomplete", name_of(incomplete.code)).set_payload(incomplete.message);
+  on_event(Kind::snapshot_end, {"snapshot-end", queue_.pushed(), end.view(), {&number, 1}});
+}
+
+void SessionAdapter::on_event(Kind kind, const Delivery& delivery) {
   if (const std::string earlier = session_->take_earlier_bookmark(); !earlier.empty())
     consumed_earlier_ = Bookmark::decode(earlier);
   if (consumed_earlier_.covers(delivery.publisher, delivery.number)) return;
-  queue_.push(delivery);
+  queue_.push(delivery, kind);
   // Pause now, since the protocol handler may not run for a while.
   if (queue_.bytes() > kPauseAtBacklog) pause(true);
   client_.environment.wake();
@@ -274,6 +299,7 @@ void SessionAdapter::forward(const DeliveryQueue::Copy& copy) {
   // It is first because Ruby's client takes the first text that looks like it, even inside another header.
   header("content-length", std::to_string(payload.size()));
   header("subscription", subscription.id);
+  if (copy.kind != Kind::event) header(kTypeHeader, kNamesOfKinds[raw(copy.kind)]);
   const auto ack = [&] { return message_id_ + subscription.ack_mark + ' ' + subscription.id; };
   header("message-id", subscription.has_own_message_ids ? ack() : message_id_);
   if (subscription.ack != AckMode::automatic) header("ack", ack());

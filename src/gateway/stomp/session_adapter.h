@@ -36,6 +36,7 @@ class SessionAdapter {
   struct Opening {
     OpenMode mode = OpenMode::either;
     bool accept_gap = false;
+    std::optional<ReplayStart> from;
   };
 
   /// With an empty name the session is temporary. Fails if there is no room for another native client.
@@ -45,8 +46,8 @@ class SessionAdapter {
   // ---- Changes. Each needs has_room(). ----
 
   bool has_room() const { return session_->room() == Queued::yes; }
-  SubscriptionId subscribe(Subscription subscription, Bytes filter, Receipt receipt);
-  void replace(SubscriptionId number, std::string destination, Bytes filter, Receipt receipt);
+  SubscriptionId subscribe(Subscription subscription, Bytes filter, Receipt receipt, ChangeOptions options);
+  void replace(SubscriptionId number, std::string destination, Bytes filter, Receipt receipt, ChangeOptions options);
   void unsubscribe(SubscriptionId number, Receipt receipt);
   const Subscription& subscription(SubscriptionId number) const { return subscriptions_.at(number).subscription; }
 
@@ -100,7 +101,7 @@ class SessionAdapter {
     native_client_->wake();
     return *session_;
   }
-  void change(ChangeOp op, SubscriptionId number, Bytes filter, Receipt receipt);
+  void change(ChangeOp op, SubscriptionId number, Bytes filter, Receipt receipt, ChangeOptions options = {});
   void keep(SubscriptionId number, Subscription subscription);
   /// Whether something that was delivered is unconfirmed, and will stay so unless the client sends an ACK.
   bool is_stuck() const;
@@ -115,7 +116,8 @@ class SessionAdapter {
   void drain_queue();
   bool is_client_behind() const;
   void on_checkpoint(Checkpoint checkpoint);
-  void on_event(const Delivery& delivery);
+  void on_event(DeliveryQueue::Kind kind, const Delivery& delivery);
+  void on_snapshot_end(SubscriptionId number, const Error& incomplete);
   void on_answer(ChangeOp op, SubscriptionId number, const Error& outcome);
   void on_ended(const Ending& ending);
   void forward(const DeliveryQueue::Copy& copy);

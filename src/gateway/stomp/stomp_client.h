@@ -112,7 +112,9 @@ class StompClient {
   Transport transport;
   Version version = Version::v1_0;
   std::string client_id, credential;
-  std::string sequence;             ///< The header of a SEND that holds its sequence number, if CONNECT named one.
+  std::string sequence;  ///< The header of a SEND that holds its sequence number, if CONNECT named one.
+  std::string key;       ///< The headers of its key, likewise.
+  std::chrono::milliseconds conflate{};
   wire::Rank rank = wire::kNoRank;  ///< Its place among the connections of its client-id, if it has one.
   /// The memory reserved for subscriptions, and for pending receipts.
   std::uint64_t kept_bytes = 0, receipt_bytes = 0;

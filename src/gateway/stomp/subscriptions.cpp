@@ -5,6 +5,7 @@
 #include "gateway/stomp/attributes.h"
 #include "gateway/stomp/dialects.h"
 #include "gateway/stomp/limits.h"
+#include "gateway/stomp/options.h"
 #include "gateway/stomp/selector.h"
 
 namespace weir::stomp {
@@ -75,6 +76,8 @@ Result<Step> Subscriptions::subscribe(const Frame& frame, const Receipt& receipt
   if (!mode) return mode.error();
   const Bytes accept_gap = frame.find("accept-gap").value_or("false");
   if (accept_gap != "true" && accept_gap != "false") return refusal("accept-gap must be true or false");
+  const auto options = read_subscribe_options(frame, !name->empty());
+  if (!options) return options.error();
   const Bytes destination = frame.find(kDestination).value_or("");
   const auto filter = filter_for(destination, frame.find("selector").value_or(""));
   if (!filter) return filter.error();
@@ -82,11 +85,12 @@ Result<Step> Subscriptions::subscribe(const Frame& frame, const Receipt& receipt
   if (*ack != AckMode::automatic) mark_acks(subscription, !name->empty());
   if (Error error = client_.environment.check_room_to_keep(subscription.bytes()); error.code != Code::ok) return error;
   if (!adapter) {
-    const auto opened = open(*name, name->empty() ? AckMode::automatic : *ack, {*mode, accept_gap == "true"});
+    const auto opened =
+        open(*name, name->empty() ? AckMode::automatic : *ack, {*mode, accept_gap == "true", options->from});
     if (!opened) return opened.error();
     adapter = *opened;
   }
-  live_.emplace(*id, SubscriptionRef{adapter, adapter->subscribe(subscription, *filter, receipt)});
+  live_.emplace(*id, SubscriptionRef{adapter, adapter->subscribe(subscription, *filter, receipt, options->change)});
   return Step::done;
 }
 
@@ -124,6 +128,8 @@ Result<Step> Subscriptions::replace(SubscriptionRef ref, const Frame& frame, con
       return Error{Code::quota_exceeded, "too many changes of this subscription are waiting for its ACKs"};
     return Step::wait;
   }
+  const auto options = read_subscribe_options(frame, ref.adapter->is_durable());
+  if (!options) return options.error();
   const Bytes destination = frame.find(kDestination).value_or(current.destination);
   const auto filter = filter_for(destination, frame.find("selector").value_or(""));
   if (!filter) return filter.error();
@@ -131,7 +137,7 @@ Result<Step> Subscriptions::replace(SubscriptionRef ref, const Frame& frame, con
     const Error error = client_.environment.check_room_to_keep(destination.size() - current.destination.size());
     if (error.code != Code::ok) return error;
   }
-  ref.adapter->replace(ref.number, std::string(destination), *filter, receipt);
+  ref.adapter->replace(ref.number, std::string(destination), *filter, receipt, options->change);
   return Step::done;
 }
 

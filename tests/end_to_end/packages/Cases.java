@@ -168,6 +168,22 @@ public class Cases {
         same(standby.publish(numbered(8)).join().equals(EventId.DUPLICATE), false);
     }
 
+    static void keys(Client client) throws Exception {
+        Publisher feed = client.publisher("quotes").key("symbol").sequence("n").resumeAfter(4).open();
+        same(feed.publish(Event.builder().set("symbol", "AAB").set("n", 4).build()).join(), EventId.DUPLICATE);
+        EventId first = feed.publish(Event.builder().set("symbol", "AAB").set("n", 5).build()).join();
+        CompletableFuture<Boolean> isWhole = new CompletableFuture<>();
+        client.session("").leaves().conflate(Duration.ofMillis(5)).onSnapshotEnd((id, why) -> isWhole.complete(why.isEmpty()))
+            .open(got::add).subscribe(1, "symbol = 'AAB' AND n < 6", Session.Option.SNAPSHOT, Session.Option.LEAVES);
+        same(isWhole.join(), true);
+        feed.publish(Event.builder().set("symbol", "AAB").set("n", 6).build());
+        Delivery row = got.take(), left = got.take();
+        same(List.of(row.kind(), row.id()), List.of(Delivery.Kind.SNAPSHOT, first));
+        same(List.of(left.kind(), left.event().get("symbol")), List.of(Delivery.Kind.LEFT, "AAB"));
+        client.session("").replayFrom(left.time(), 1).open(got::add).subscribe(1, "symbol = 'AAB'");
+        same(next(), 6L);
+    }
+
     /** It prints its broker's name, and goes on publishing until it is told that this has been killed. */
     static void failover(Client client) throws Exception {
         AtomicLong last = new AtomicLong();

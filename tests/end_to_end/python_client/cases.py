@@ -61,7 +61,7 @@ class OneCluster(WeirTest):
     """These share a cluster, to save starting one each. They keep apart by their attributes."""
 
     def test_client(self):
-        self.up("--brokers", 2)
+        self.up("--brokers", 2, "--set", "keep=1h")
         self.server = self.brokers["a1"]["client"]
         for name in dir(self):
             if name.startswith("check_that_"):
@@ -663,17 +663,28 @@ class OneCluster(WeirTest):
             session.flush(self.fail, timeout=PATIENCE)
 
     def check_that_the_example_follows_the_market(self):
-        example = self.spawn(sys.executable, PACKAGE / "examples" / "follow_the_market.py", "AAB", "--server", self.server,
-                             "--patience", PATIENCE, stdout=subprocess.PIPE)
-        self.addCleanup(example.stdout.close)
-        self.assertIn("BETWEEN 99.0000 AND 101.0000", example.stdout.readline())
-        with weir.Publisher(self.server) as market:
-            for price in 100.8, 101.6, 102.4:
-                for each in price + 5, price:
-                    market.publish({"symbol": "AAB", "price": each})
-                trade, band = islice(example.stdout, 2)
-                self.assertEqual(trade.split()[::2], ["trade", str(price)])
-                self.assertIn(f"BETWEEN {price * 0.99:.4f}", band)
+        with weir.Publisher(self.server, "market", key="symbol") as market:
+            market.publish({"symbol": "AAB", "price": 100.0})
+            market.flush()
+            example = self.spawn(sys.executable, PACKAGE / "examples" / "follow_the_market.py", "AAB", "--server", self.server, stdout=subprocess.PIPE)
+            self.addCleanup(example.stdout.close)
+            self.assertEqual(example.stdout.readline().split()[-1], "100.0")
+            for price in 100.8, 101.6, 101.7, 150.0, 20.0, 20.01:
+                market.publish({"symbol": "AAB", "price": price})
+                self.assertEqual(example.stdout.readline().split()[-1], str(price))
+
+    def check_that_a_snapshot_and_a_leave_can_be_replayed_as_events(self):
+        with weir.Publisher(self.server, "rooms", key="room") as sensors, weir.Session(self.server, conflate=0.01) as session:
+            first = sensors.publish({"room": "attic", "lux": 9})
+            sensors.flush()
+            session.subscribe(1, "lux > 5", snapshot=True, leaves=True)
+            self.assertEqual([type(session.receive(timeout=PATIENCE)) for _ in range(3)], [weir.Answer, weir.Snapshot, weir.SnapshotEnd])
+            sensors.publish({"room": "attic", "lux": 1})
+            left = session.next_event(timeout=PATIENCE)
+            self.assertEqual((type(left), left.attributes), (weir.Left, {"room": "attic"}))
+        for start, lux in (first.id, 9), (left.time, 1):
+            with weir.Session(self.server, replay=weir.Replay(start, {1: "lux > 5", 2: "lux <= 5"})) as session:
+                self.assertEqual(session.next_event(timeout=PATIENCE)["lux"], lux)
 
     def check_that_the_programs_in_the_readme_run(self):
         programs = re.findall(r"```python\n(.*?)```", (PACKAGE / "README.md").read_text(), re.DOTALL)

@@ -44,14 +44,16 @@ final class Native {
     static native byte[] deleteSession(long client, byte[] name, long timeoutMs);
 
     static native long newPublisher(long client, Publisher listener, byte[] name, byte[] advertisement, byte[] sequence,
-                                    boolean isStandby);
-    static native long newSession(long client, Session listener, byte[] name, int mode, boolean acceptGap);
+                                    boolean isStandby, boolean resumes, long resumeAfter, byte[] key);
+    static native long newSession(long client, Session listener, byte[] name, int mode, boolean acceptGap,
+                                  boolean wantsTimes, boolean takesLeaves, long conflateMs, int replayed, long fromNs,
+                                  byte[] fromPublisher, long fromNumber);
     static native byte[] name(long channel);
     static native void close(long channel);
     static native void free(long channel);
 
     static native int publish(long publisher, byte[] bytes, long[] layout);
-    static native int change(long session, int op, long id, byte[] filter);
+    static native int change(long session, int op, long id, byte[] filter, int flags);
     static native void erase(long session);
 
     static native long[] layout(byte[] event);

@@ -29,8 +29,9 @@ public final class Publisher extends Channel<EventId> {
     public static final class Builder {
         private final Client client;
         private final byte[] name;
-        private byte[] advertisement = {}, sequence = {};
-        private boolean isStandby;
+        private byte[] advertisement = {}, sequence = {}, key = {};
+        private boolean isStandby, resumes;
+        private long resumeAfter;
         private Consumer<Status> statusListener = status -> {};
 
         Builder(Client client, String name) {
@@ -50,6 +51,19 @@ public final class Publisher extends Channel<EventId> {
             return this;
         }
 
+        /** Gives the name's last sequence number, if a recovery of its stream may have lost that. */
+        public Builder resumeAfter(long number) {
+            resumes = true;
+            resumeAfter = number;
+            return this;
+        }
+
+        /** Has the brokers keep the last event for each value of these attributes. */
+        public Builder key(String... attributes) {
+            key = Utf8.encode(String.join(",", attributes));
+            return this;
+        }
+
         /** Has it wait until no living process has the name, instead of fencing that one out. */
         public Builder standby() {
             isStandby = true;
@@ -65,7 +79,8 @@ public final class Publisher extends Channel<EventId> {
         /** {@return the publisher, without waiting for a broker} */
         public Publisher open() {
             Publisher publisher = new Publisher(this);
-            client.open(publisher, handle -> Native.newPublisher(handle, publisher, name, advertisement, sequence, isStandby));
+            client.open(publisher, handle -> Native.newPublisher(handle, publisher, name, advertisement, sequence, isStandby,
+                                                                 resumes, resumeAfter, key));
             return publisher;
         }
     }

@@ -1,8 +1,12 @@
 package weir;
 
 import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -23,27 +27,39 @@ public final class Session extends Channel<Void> {
         RESUME
     }
 
+    /** What a change may ask for, of publishers that have a key. */
+    public enum Option {
+        /** Its answer is followed by the last values that the filter accepts, and then by exactly the later events. */
+        SNAPSHOT,
+        /** Until its next change, the subscription is told of each key that leaves it. This needs {@link Builder#leaves()}. */
+        LEAVES
+    }
+
+    private static final Delivery.Kind[] KINDS = Delivery.Kind.values();
+
     private final Consumer<Delivery> handler;
+    private final BiConsumer<Long, Optional<WeirException>> snapshotEndListener;
     private String lastPublisher;
 
     private Session(Builder options, Consumer<Delivery> handler) {
         super(options.client, options.statusListener);
         this.handler = Objects.requireNonNull(handler);
+        snapshotEndListener = options.snapshotEndListener;
     }
 
     /** Adds a subscription, under an id that the application chooses. */
-    public CompletableFuture<Void> subscribe(long id, String filter) {
-        return change(Native.SUBSCRIBE, id, filter);
+    public CompletableFuture<Void> subscribe(long id, String filter, Option... options) {
+        return change(Native.SUBSCRIBE, id, filter, options);
     }
 
     /** Swaps a subscription's filter, with no gap and no overlap. */
-    public CompletableFuture<Void> modify(long id, String filter) {
-        return change(Native.MODIFY, id, filter);
+    public CompletableFuture<Void> modify(long id, String filter, Option... options) {
+        return change(Native.MODIFY, id, filter, options);
     }
 
     /** Subscribes, or modifies if a resumed session has that id already. */
-    public CompletableFuture<Void> ensure(long id, String filter) {
-        return change(Native.ENSURE, id, filter);
+    public CompletableFuture<Void> ensure(long id, String filter, Option... options) {
+        return change(Native.ENSURE, id, filter, options);
     }
 
     /** Removes a subscription. */
@@ -70,9 +86,15 @@ public final class Session extends Channel<Void> {
         return null;
     }
 
-    private CompletableFuture<Void> change(int op, long id, String filter) {
+    private CompletableFuture<Void> change(int op, long id, String filter, Option... options) {
         byte[] text = Utf8.encode(filter);
-        return request(handle -> Native.change(handle, op, id, text));
+        return request(handle -> Native.change(handle, op, id, text, flagsOf(options)));
+    }
+
+    private static int flagsOf(Option[] options) {
+        int flags = 0;
+        for (Option option : options) flags |= 1 << option.ordinal();
+        return flags;
     }
 
     // The native library calls these.
@@ -83,11 +105,22 @@ public final class Session extends Channel<Void> {
     }
 
     /** The publisher is null if it is the same as the last event's. */
-    private void onEvent(byte[] publisher, long number, byte[] event, long[] subscriptions) {
+    private void onEvent(byte[] publisher, long number, byte[] event, long[] subscriptions, int kind, long timeNs) {
         try {
             if (publisher != null) lastPublisher = Utf8.decode(publisher);
             if (hasEnded()) return;
-            handler.accept(new Delivery(this, new EventId(lastPublisher, number), new Event(event), subscriptions));
+            handler.accept(new Delivery(this, new EventId(lastPublisher, number), new Event(event), subscriptions,
+                                        KINDS[kind], timeNs));
+        } catch (Throwable thrown) {
+            fail(thrown);
+        }
+    }
+
+    private void onSnapshotEnd(long id, byte[] code, byte[] message) {
+        try {
+            if (hasEnded()) return;
+            WeirException why = code == null ? null : new WeirException.Refused(Utf8.decode(code), Utf8.decode(message));
+            snapshotEndListener.accept(id, Optional.ofNullable(why));
         } catch (Throwable thrown) {
             fail(thrown);
         }
@@ -98,7 +131,12 @@ public final class Session extends Channel<Void> {
         private final Client client;
         private final byte[] name;
         private Mode mode = Mode.CREATE_OR_RESUME;
-        private boolean acceptsGap;
+        private boolean acceptsGap, wantsTimes, takesLeaves;
+        private long conflateMs, fromNs;
+        private EventId fromEvent = new EventId("", 0);
+        private int replayed;
+        private BiConsumer<Long, Optional<WeirException>> snapshotEndListener = (id, why) -> why.ifPresent(
+            cause -> Client.LOG.log(Level.WARNING, "a snapshot may be incomplete: {0}", cause.getMessage()));
         private Consumer<Status> statusListener = status -> {};
 
         Builder(Client client, String name) {
@@ -118,6 +156,44 @@ public final class Session extends Channel<Void> {
             return this;
         }
 
+        /** Has each delivery say when its event was saved. */
+        public Builder times() {
+            wantsTimes = true;
+            return this;
+        }
+
+        /** Says that the handler understands {@link Delivery.Kind#LEFT}. */
+        public Builder leaves() {
+            takesLeaves = true;
+            return this;
+        }
+
+        /** Has it get only the latest event for each publisher and key in so long a time. */
+        public Builder conflate(Duration interval) {
+            conflateMs = interval.plusNanos(999_999).toMillis();
+            return this;
+        }
+
+        /** Has a new session replay what has been kept since then, for so many of its first subscribes. */
+        public Builder replayFrom(Instant time, int subscriptions) {
+            fromNs = Duration.between(Instant.EPOCH, time).toNanos();
+            return replayFrom(new EventId("", 0), subscriptions);
+        }
+
+        /** Has a new session replay from that event on, for so many of its first subscribes. */
+        public Builder replayFrom(EventId event, int subscriptions) {
+            if (subscriptions < 1) throw new IllegalArgumentException("a replay needs at least one subscription");
+            fromEvent = Objects.requireNonNull(event);
+            replayed = subscriptions;
+            return this;
+        }
+
+        /** Sets who is told of the end of a subscription's snapshot, and why if some values may be missing. */
+        public Builder onSnapshotEnd(BiConsumer<Long, Optional<WeirException>> listener) {
+            snapshotEndListener = Objects.requireNonNull(listener);
+            return this;
+        }
+
         /** Sets who is told when it connects or is disconnected. */
         public Builder onStatus(Consumer<Status> listener) {
             statusListener = Objects.requireNonNull(listener);
@@ -127,7 +203,9 @@ public final class Session extends Channel<Void> {
         /** {@return the session, without waiting for a broker} The client's thread gives its events to the handler. */
         public Session open(Consumer<Delivery> handler) {
             Session session = new Session(this, handler);
-            client.open(session, handle -> Native.newSession(handle, session, name, mode.ordinal(), acceptsGap));
+            client.open(session, handle -> Native.newSession(handle, session, name, mode.ordinal(), acceptsGap,
+                                                             wantsTimes, takesLeaves, conflateMs, replayed, fromNs,
+                                                             Utf8.encode(fromEvent.publisher()), fromEvent.number()));
             return session;
         }
     }

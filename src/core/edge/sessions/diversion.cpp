@@ -15,7 +15,7 @@ void Diversion::set_leaves(wire::SubscriptionId id, bool are_wanted) {
 
 void Diversion::take(Bytes frames, Buffer& out) {
   std::string joined;
-  for (Bytes frame; wire::split_frame(frames, frame, frames.size()) == wire::Split::frame;) {
+  for (Bytes frame, rest = frames; wire::split_frame(rest, frame, rest.size()) == wire::Split::frame;) {
     std::uint64_t bytes_to_follow = 0;
     const bool is_part = wire::dispatch<wire::Part>(frame, [&](const wire::Part& part) {
       joined += part.bytes;
@@ -26,30 +26,33 @@ void Diversion::take(Bytes frames, Buffer& out) {
     wire::DeltaDecoder event;
     const bool is_readable = event.read_next(in) && in.varint() == channel_;
     WEIR_CHECK(is_readable);
-    Update update{.source = std::string(event.publisher), .number = event.number};
-    update.event.reserve(event.shape.size() + event.values.size());
-    update.event.append(event.shape).append(event.values);
-    decode(in, update.ids);
-    take(std::move(update), out);
+    decode(in, ids_);
+    take(event, frames.substr(0, frames.size() - rest.size()), out);
+    frames = rest;
     joined.clear();
   }
-  reservation_ = MemoryReservation(tenants_bytes_, queue_.bytes());
+  if (conflate_ > 0s) reservation_ = MemoryReservation(tenants_bytes_, queue_.bytes());
 }
 
-void Diversion::take(Update update, Buffer& out) {
-  const wire::Source source(update.source);
-  if (source.kind() == wire::Source::Kind::value && !wanting_leaves_.empty()) {
-    last_value_.source = source.name();
-    last_value_.number = update.number;
-    last_value_.ids = update.ids;
-  } else if (source.kind() == wire::Source::Kind::replaced) {
-    const bool has_new_value = last_value_.number == update.number && last_value_.source == source.name();
-    std::erase_if(update.ids, [&](wire::SubscriptionId id) {
+/// `frames` are those of this event alone.
+void Diversion::take(const wire::DeltaDecoder& event, Bytes frames, Buffer& out) {
+  const wire::Source source(event.publisher);
+  const bool is_leave = source.kind() == wire::Source::Kind::replaced;
+  if (is_leave) {
+    const bool has_new_value = last_value_.number == event.number && last_value_.source == source.name();
+    std::erase_if(ids_, [&](wire::SubscriptionId id) {
       return (has_new_value && std::ranges::binary_search(last_value_.ids, id)) || !wanting_leaves_.contains(id);
     });
-    if (update.ids.empty()) return;
-    update.is_leave = true;
+    if (ids_.empty()) return;
+  } else if (source.kind() == wire::Source::Kind::value && !wanting_leaves_.empty()) {
+    last_value_.source = source.name();
+    last_value_.number = event.number;
+    last_value_.ids = ids_;
   }
+  if (conflate_ == 0s && !is_leave) return out.append(frames);
+  Update update{is_leave, std::string(event.publisher), event.number, {}, ids_};
+  update.event.reserve(event.shape.size() + event.values.size());
+  update.event.append(event.shape).append(event.values);
   if (conflate_ == 0s) return write(update, out);
   if (!is_repeat(update)) queue_.push(std::move(update));
 }

@@ -36,7 +36,7 @@ class Diversion {
   OffsetVector take_confirmable(OffsetVector reached);
 
  private:
-  void take(Update update, Buffer& out);
+  void take(const wire::DeltaDecoder& event, Bytes frames, Buffer& out);
   bool is_repeat(const Update& update);
   void write(const Update& update, Buffer& out) const;
 
@@ -44,7 +44,8 @@ class Diversion {
   const Duration conflate_;
   std::uint64_t& tenants_bytes_;
   std::set<wire::SubscriptionId> wanting_leaves_;
-  Update last_value_;  ///< Without its event.
+  std::vector<wire::SubscriptionId> ids_;  ///< Of the event that is being taken.
+  Update last_value_;                      ///< With only a name as its source, and no event.
 
   ConflationQueue queue_;
   MemoryReservation reservation_;
