@@ -18,6 +18,9 @@ struct Options {
   /// and it has no journal entry. It is off because clients need not advertise. Turn it on to model those that do.
   std::vector<std::string> firm_credentials;  ///< See RunState.
   bool advertise = false;
+  /// These measure what keys and leaves cost (journal/leaves-and-conflation.md). Leaves are not verified.
+  std::string key;
+  bool leaves = false;
   /// The share of sessions to audit. If negative, all in a small run and 2% in a large one.
   double check_share = -1;
 

@@ -80,6 +80,8 @@ ShardRun::ShardRun(const Options& options, const Workload& workload, ShardGroup&
              .budget_bytes = os::available_memory() / kShareOfMemoryForEachBudget / group.count(),
              .publishers = assignment_.publishers.size(),
              .advertise = options.advertise,
+             .key = options.key,
+             .leaves = options.leaves,
              .live_audit = group.count() == 1 && workload.length > kLongestWithoutLiveAudit,
              .ack_logs = std::vector<AckLog>(workload.publishers.size()),
              .end = workload.length},

@@ -4,7 +4,7 @@ import json
 import unittest
 from datetime import UTC, datetime
 
-from harness import PATIENCE, Subscriber, WeirTest, weir
+from harness import PATIENCE, Subscriber, WeirTest, stop, weir
 from secure_harness import SecureTest
 from stomp_socket import StompSocket
 
@@ -45,6 +45,10 @@ class Keys(WeirTest):
         self.assertEqual(desk.next(), {"type": "left", "id": fall["id"], "subscriptions": [1], "key": {"symbol": "AAB"}})
         self.assertEqual(desk.next()["id"], rise["id"])
         self.assertEqual(desk.next(), {"type": "left", "id": deletion["id"], "subscriptions": [1], "key": {"symbol": "ZZZ"}})
+        stop(desk.process)
+        desk = self.resume(next(name for name in self.brokers if name != edge), "desk")
+        self.quote({"symbol": "MMM", "price": 101}, {"symbol": "MMM", "price": 1})
+        self.assertEqual([desk.next()["type"] for _ in range(2)], ["event", "left"])
         print(json.dumps({"op": "modify", "id": 1, "filter": "symbol IN ('AAB', 'ZZZ')", "snapshot": True}), file=desk.process.stdin, flush=True)
         self.assertEqual(self.snapshot(desk, 1), {fall["id"]: {"symbol": "AAB", "price": 99}})
 

@@ -45,6 +45,7 @@ LoadPublisher::LoadPublisher(RunState& state, Tally& tally, Client& client, std:
             tally_.findings.note(Wrong::failed, "{} ended: {}: {}", state_.publisher_name(index_),
                                  name_of(ending.error.code), ending.error.message);
           },
+      .key = state.key,
   });
 }
 

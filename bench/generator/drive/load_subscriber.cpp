@@ -36,6 +36,7 @@ LoadSubscriber::LoadSubscriber(Shared& shared, const DeliveryRecorder::SessionSe
             }
           },
       .on_ended = [this](const Ending& ending) { on_ended(ending); },
+      .on_left = shared.state.leaves ? std::function([](const Delivery&) {}) : nullptr,
   });
 }
 
@@ -59,7 +60,8 @@ Predicate LoadSubscriber::parse(std::string_view selector) {
 void LoadSubscriber::send(Change change, std::string_view selector, Micros now) {
   if (ended_ || (change.op != ChangeOp::unsubscribe && !change.filter)) return;  // Either has failed the run already.
   if (change.due != kStanding && change.id != kMarker) shared_.tally.lateness.record(now - change.due);
-  if (session_.try_change(change.op, change.id, selector, static_cast<Tag>(change.due)) != Queued::yes)
+  if (session_.try_change(change.op, change.id, selector, static_cast<Tag>(change.due),
+                          {.leaves = shared_.state.leaves}) != Queued::yes)
     return shared_.tally.findings.note(Wrong::failed, "{} would not take a change", name());
   session_set_.transcript.sent(number_, {change.id, std::move(change.filter), change.due, now});
   ++unanswered_;

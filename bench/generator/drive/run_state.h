@@ -29,6 +29,8 @@ struct RunState {
   /// If there are any, each firm's subscribers take one of these in turn, in place of the process's own.
   std::vector<std::string> firm_credentials;
   bool advertise = false;
+  std::string key;
+  bool leaves = false;
   bool live_audit = false;
 
   std::vector<std::unique_ptr<SessionHistory>> histories;  ///< By subscriber. Null if it is not audited.

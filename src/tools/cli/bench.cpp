@@ -165,6 +165,8 @@ const Registration registration("bench", "Load a cluster, verify what arrives, a
   command.option("--firm-credentials", arguments.firm_credentials, "Firms subscribe as these tenants, one on each line")
       .value_name("FILE");
   command.flag("--advertise", options.advertise, "Publishers advertise what they publish");
+  command.option("--key", options.key, "Publishers have this key").value_name("ATTRIBUTE,...");
+  command.flag("--leaves", options.leaves, "Every subscription asks to be told of leaves");
   command.flag("--check-all", arguments.check_all, "Audit every session for missing events");
   command.option("--check", options.check_share, "The share to audit; -1 is all in a small run, else 0.02")
       .range(-1, 1);

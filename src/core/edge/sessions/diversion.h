@@ -7,6 +7,7 @@
 #include "core/edge/sessions/conflation_queue.h"
 #include "core/edge/sessions/offset_vector.h"
 #include "core/tenant/memory_reservation.h"
+#include "protocol/delta_encoding.h"
 
 namespace weir {
 

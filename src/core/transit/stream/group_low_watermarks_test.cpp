@@ -23,5 +23,15 @@ TEST(GroupLowWatermarks, ALowWatermarkOnlyRises) {
   EXPECT_EQ(low_watermarks.lowest(), 50);
 }
 
+TEST(GroupLowWatermarks, FallsOnlyByALaterReport) {
+  GroupLowWatermarks low_watermarks;
+  low_watermarks.set_groups(2, 3);
+  low_watermarks.note({LogId{2}, 0, 50, 8});
+  low_watermarks.note({LogId{2}, 0, 10, 7});
+  EXPECT_EQ(low_watermarks.lowest(), 50);
+  low_watermarks.note({LogId{2}, 0, 20, 9});
+  EXPECT_EQ(low_watermarks.lowest(), 20);
+}
+
 }  // namespace
 }  // namespace weir

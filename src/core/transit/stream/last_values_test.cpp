@@ -1,0 +1,97 @@
+#include "core/transit/stream/last_values.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "core/transit/stream/value_scan.h"
+#include "matching/filter/untyped.h"
+
+namespace weir {
+namespace {
+
+class LastValuesTest : public testing::Test {
+ protected:
+  /// Applies an entry with one event, whose first attribute is its key. Its number is its offset.
+  void put(Bytes publisher, const Event& event, wire::Source::Kind kind = wire::Source::Kind::value) {
+    std::string source;
+    values.advance_to(++offset * 100'000'000);
+    values.apply(offset, {wire::Source::write(source, publisher, 1, kind, Bytes("\0", 1)), offset, event.bytes()});
+  }
+  ValueScan scan_of(const Filter& filter) const {
+    Buffer filters;
+    filters.append_varint(filter.encoded_terms().size());
+    filters.append(filter.encoded_terms());
+    return {offset, filters.view()};
+  }
+  static std::multiset<std::uint64_t> numbers_in(const Buffer& rows, const Filter& filter) {
+    std::multiset<std::uint64_t> numbers;
+    for (Reader in(rows.view()); !in.empty();) {
+      in.varint();
+      const auto row = wire::Publication::read(in.sized_bytes());
+      if (filter.accepts(row.event)) numbers.insert(row.number);
+    }
+    return numbers;
+  }
+
+  LastValues values;
+  Offset offset = 0;
+};
+
+TEST_F(LastValuesTest, AScanInSlicesAgreesWithACopyTakenAtItsOffset) {
+  std::mt19937 random(1);
+  std::map<std::pair<std::string, int>, std::pair<Offset, Event>> model;
+  const auto change_one = [&] {
+    const std::string publisher = random() % 2 ? "typed" : "untyped";
+    const int key = random() % 60;
+    Event event;
+    if (key % 3 == 0)
+      event.set("k", fmt::format("a long name {}", key));
+    else if (publisher == "untyped")
+      set_untyped(event, "k", std::to_string(key));
+    else
+      event.set("k", random() % 2 ? Value(std::int64_t{key}) : Value(1.0 * key));
+    event.set("v", std::int64_t(random() % 10)).set_payload(std::string(2000, 'x'));
+    const bool deletes = random() % 4 == 0;
+    put(publisher, event, deletes ? wire::Source::Kind::deletion : wire::Source::Kind::value);
+    model[{publisher, key}] = {offset, event};
+    if (deletes) model.erase({publisher, key});
+  };
+  for (int round = 0; round < 60; ++round) {
+    for (const char* selector :
+         {"v > 3", "k IN (1, 2, 7) OR k = 2 AND v = 1", "k IN ('4', 'a long name 6')", "k = 5 OR v = 0"}) {
+      const Filter filter = *Filter::parse(selector);
+      std::multiset<std::uint64_t> expected;
+      for (const auto& [key, value] : model)
+        if (filter.accepts(value.second.view())) expected.insert(value.first);
+      ValueScan scan = scan_of(filter);
+      values.pin(offset);
+      Buffer rows;
+      for (std::int64_t budget = 1; !scan.run(values, rows, SIZE_MAX, budget); budget = 1) change_one();
+      ASSERT_EQ(numbers_in(rows, filter), expected) << selector;
+      change_one();
+    }
+  }
+  EXPECT_FALSE(values.can_read_at(1));
+}
+
+TEST_F(LastValuesTest, AFilterThatNamesItsKeyReadsNoOthers) {
+  for (std::int64_t key = 0; key < 10'000; ++key) put("feed", Event().set("k", key));
+  const Filter filter = *Filter::parse("k = 77");
+  Buffer rows;
+  std::int64_t budget = 10'000;
+  EXPECT_TRUE(scan_of(filter).run(values, rows, SIZE_MAX, budget));
+  EXPECT_EQ(numbers_in(rows, filter), std::multiset<std::uint64_t>{78});
+}
+
+TEST_F(LastValuesTest, DeletedKeysTakeNoMemoryOnceTheirHistoryIsForgotten) {
+  for (const auto kind : {wire::Source::Kind::value, wire::Source::Kind::deletion})
+    for (std::int64_t key = 0; key < 1000; ++key) put("gone", Event().set("k", key), kind);
+  EXPECT_EQ(values.bytes(), 0u);
+  for (int entry = 0; entry < 2000; ++entry) put("feed", Event().set("k", 1));
+  EXPECT_FALSE(values.tables().contains("gone"));
+}
+
+}  // namespace
+}  // namespace weir
