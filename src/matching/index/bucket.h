@@ -1,65 +1,74 @@
 #pragma once
 
-#include <algorithm>
 #include <span>
+#include <vector>
 
 #include "matching/index/node.h"
 
 namespace weir::match {
 
-/// The trees of one key, one for each layout. Most often there is just one, which is then stored inline. A bucket is
-/// trivially copyable so that hash tables can move it, and so its owner must call destroy().
-class Bucket {
- public:
-  Bucket() = default;
-  explicit Bucket(Key key) : only_{.key = key} {}
+/// An array of rows in no order. A removed row leaves a hole for the next, so rows move only when the array shrinks.
+struct Page {
+  static constexpr std::size_t kMaxRows = 256;
 
-  Key key() const { return only_.key; }
-  bool empty() const { return !only_.root; }
-  bool has_several() const { return only_.layout == kSeveral; }
-  std::span<Tree> trees() { return has_several() ? several() : std::span(&only_, !empty()); }
-  std::span<const Tree> trees() const { return const_cast<Bucket*>(this)->trees(); }
+  Pool::Line line;
+  std::uint16_t capacity, size;
+  std::uint16_t holes, first_hole;
 
-  /// If there is no such tree, makes one with no root, which the caller must give it at once.
-  Tree& tree(LayoutId layout) {
-    for (Tree& tree : trees())
-      if (tree.layout == layout) return tree;
-    if (empty()) {
-      only_.layout = layout;
-      return only_;
-    }
-    resize(trees().size() + 1);
-    return several().back() = {key(), 0, layout};
-  }
-
-  /// Forgets a tree that has lost its root.
-  void drop(Tree& tree) {
-    if (!has_several()) return;
-    tree = several().back();
-    resize(several().size() - 1);
-  }
-
-  void destroy() {
-    if (has_several()) delete[] several().data();
-  }
+  Row* rows(const Pool& pool) const { return reinterpret_cast<Row*>(pool[line]); }
+  bool is_full() const { return size - holes == kMaxRows; }
+  /// Where add() will put a row.
+  std::size_t next_position() const { return holes > 0 ? first_hole : size; }
+  std::size_t add(Pool& pool, const Row& row);
+  /// Removes and returns a row that has the same link. It is at `position` unless it has moved.
+  Row remove(Pool& pool, const Row& like, std::size_t position);
 
  private:
-  static constexpr LayoutId kSeveral = (1 << 27) - 1;
+  void reallocate(Pool& pool, std::size_t room);
+};
 
-  /// With several trees, their span is stored in the bytes of the inline tree's box.
-  std::span<Tree> several() const { return std::bit_cast<std::span<Tree>>(only_.box); }
+/// The rows of one key. They are in a tree if the table has boxes, and otherwise in pages.
+struct Bucket {
+  std::uint64_t key = 0;
+  union {
+    Tree tree{};
+    Page page;  ///< If there are several, this has no capacity, and its line says where Pages keeps them.
+  };
 
-  void resize(std::size_t count) {
-    Bucket old = *this;
-    if (count > 1)
-      only_ = {key(), ~NodeId{}, kSeveral, 0, std::bit_cast<decltype(Tree::box)>(std::span(new Tree[count], count))};
-    std::copy_n(old.trees().begin(), std::min(count, old.trees().size()), count > 1 ? several().data() : &only_);
-    old.destroy();
-  }
-
-  Tree only_;
+  /// This reads the line of a page too.
+  bool empty() const { return tree.root == 0; }
+  bool has_several_pages() const { return page.capacity < page.size; }
 };
 
 static_assert(sizeof(Bucket) == 32);
+
+/// Adds rows to the pages of one table's buckets and removes them, in a time that does not depend on a bucket's size.
+class Pages {
+ public:
+  explicit Pages(Pool& pool) : pool_(pool) {}
+
+  /// Returns the row's position.
+  std::uint32_t add(Bucket& bucket, const Row& row);
+  Row remove(Bucket& bucket, const Row& like, std::uint32_t position);
+  /// Prefetches the row at that position, and the place for the next one.
+  void prefetch(const Bucket& bucket, std::uint32_t position) const;
+
+  std::span<const Page> of(const Bucket& bucket) const {
+    return bucket.has_several_pages() ? std::span(lists_[bucket.page.line].pages) : std::span(&bucket.page, 1);
+  }
+
+ private:
+  struct PageList {
+    std::vector<Page> pages;
+    std::vector<std::uint32_t> with_room;
+    std::size_t rows = 0;
+  };
+
+  void begin_list(Bucket& bucket);
+
+  Pool& pool_;
+  std::vector<PageList> lists_;  ///< The first is not used.
+  std::vector<std::uint32_t> unused_lists_;
+};
 
 }  // namespace weir::match

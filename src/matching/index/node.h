@@ -1,125 +1,124 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
+#include <bit>
 #include <cstdint>
+#include <limits>
 
 #include "base/prefetch.h"
-#include "matching/filter/dimension.h"
 #include "matching/index/pool.h"
 #include "matching/index/row.h"
 
 namespace weir::match {
 
-inline constexpr std::size_t kFanout = 16, kBoxColumns = 4;
+inline constexpr std::size_t kFanout = 16, kMaxSides = 4;
 
-using LayoutId = std::uint32_t;
+/// A number, rounded. An upper bound is negated, and compared with the negated value, so an event passes any side of a
+/// box if its word is at least the box's. Only a tie leaves that in doubt.
+using Word = float;
+using Box = std::array<Word, kMaxSides>;
+using FourWords [[gnu::vector_size(16)]] = Word;
+/// No event passes this, so a search need not know how many slots of a node are in use.
+inline constexpr Word kUnusedWord = std::numeric_limits<Word>::infinity();
 
-/// The line at which a node's columns begin, and below that a bit that is set for a leaf. Zero is no node.
+/// This never reverses the order of two numbers. It rounds to odd, so that `x > 100` does not tie with 100.
+inline Word word_of(double number) {
+  constexpr std::uint64_t kDropped = (1 << 29) - 1, kSign = 1ull << 63;
+  constexpr auto kLeast = std::bit_cast<std::uint64_t>(0x1p-100), kMost = std::bit_cast<std::uint64_t>(0x1p100);
+  const auto bits = std::bit_cast<std::uint64_t>(number);
+  const std::uint64_t size = (bits | ((bits & kDropped) + kDropped)) & ~kDropped & ~kSign;
+  return Word(std::bit_cast<double>((bits & kSign) | std::min(std::max(size, (size > 0) * kLeast), kMost)));
+}
+
+/// The line at which a node's sides begin, and below that a bit that is set for a leaf. Zero is no node.
 using NodeId = std::uint32_t;
 inline bool is_leaf(NodeId id) { return id & 1; }
 
-/// The only word of a slot, besides its row, that a search reads. In an inner node it is the child's id. In a leaf it
-/// is the filter's tag if the row decides the match. Otherwise it has kCandidate set, and leads to a Check.
-using Link = std::uint32_t;
-inline constexpr Link kCandidate = 1u << 31;
+/// Stands for the tag of a filter that its key and box do not decide.
+inline constexpr std::uint32_t kUndecided = 1u << 31;
 
-/// Whose row a leaf's slot holds: the handle, and the index at which its Record lists this leaf.
+/// Whose row a leaf's slot holds: the handle, and the index of the row's Location in its Record.
 struct Owner {
-  std::uint32_t handle, place;
+  std::uint32_t handle, index;
 };
 
-/// All that one slot holds. An inner node keeps only the words and the link.
+/// All that one slot holds. An inner node keeps only the first two.
 struct Slot {
-  ExactRow row;
-  Link link;
+  Box box;
+  std::uint32_t target;  ///< A child's id, or in a leaf a tag or kUndecided.
+  Row row;
   Owner owner;
 };
 
-/// The header of an R-tree node, which has `capacity` slots and stores them by column. A search reads only what follows
-/// the header: each column's words and then the links, which in a full-sized node take one cache line apiece. Before
-/// the header, a leaf keeps its owners' handles, and before those each slot's *details*: its place and its exact
-/// bounds.
+/// The header of an R-tree node, which has `capacity` slots and stores them field by field. It is followed by the words
+/// of each side and by the targets, which in a full-sized node take one cache line apiece. A leaf has its rows after
+/// those, and its owners before the header.
 struct Node {
-  Key key;  ///< With `layout`, says which tree this is.
   NodeId id, parent;
-  LayoutId layout;
-  Width width;
-  std::uint8_t capacity, count;
-  std::uint8_t height;  ///< Zero in a leaf.
+  std::uint8_t sides, capacity, count;
 
-  static constexpr std::size_t searched_bytes(std::size_t columns, std::size_t capacity) {
-    return (columns + 1) * capacity * sizeof(Word);
+  static constexpr std::size_t searched_bytes(std::size_t sides, std::size_t capacity) {
+    return (sides + 1) * capacity * sizeof(Word);
   }
-  static constexpr std::size_t detail_bytes(std::size_t bounds) { return (1 + bounds) * sizeof(double); }
-  static constexpr std::size_t lines_before(Width width, std::size_t capacity, bool leaf) {
-    return Pool::lines_for(sizeof(Node) + leaf * capacity * (sizeof(std::uint32_t) + detail_bytes(width.bounds)));
+  static constexpr std::size_t lines_before(std::size_t capacity, bool leaf) {
+    return Pool::lines_for(sizeof(Node) + leaf * capacity * sizeof(Owner));
+  }
+  static constexpr std::size_t lines(std::size_t sides, std::size_t capacity, bool leaf) {
+    return lines_before(capacity, leaf) +
+           Pool::lines_for(searched_bytes(sides, capacity) + leaf * capacity * sizeof(Row));
   }
 
-  Word* column(std::size_t index) { return reinterpret_cast<Word*>(this + 1) + index * capacity; }
-  Link* links() { return reinterpret_cast<Link*>(column(width.columns)); }
+  Word* side(std::size_t index) { return reinterpret_cast<Word*>(this + 1) + index * capacity; }
+  std::uint32_t* targets() { return reinterpret_cast<std::uint32_t*>(side(sides)); }
+  Row* rows() { return reinterpret_cast<Row*>(targets() + capacity); }
   std::uint32_t* handles() { return reinterpret_cast<std::uint32_t*>(this) - capacity; }
-  double* bounds(std::size_t slot) { return reinterpret_cast<double*>(handles()) - (slot + 1) * (1 + width.bounds); }
-  std::uint32_t& place(std::size_t slot) { return *reinterpret_cast<std::uint32_t*>(bounds(slot) + width.bounds); }
-  /// Of the slots from `first` and before `end`.
-  void prefetch_details(std::size_t first, std::size_t end) {
-    prefetch(bounds(end - 1), (end - first) * detail_bytes(width.bounds));
-  }
+  std::uint32_t* indexes() { return handles() - capacity; }
 
-  void read(std::size_t at, Row& row) {
-    for (std::size_t c = 0, end = width.columns; c < end; ++c) row[c] = column(c)[at];
+  Box box(std::size_t at) {
+    Box box{};
+    for (std::size_t s = 0, end = sides; s < end; ++s) box[s] = side(s)[at];
+    return box;
   }
-  void read(std::size_t at, Slot& slot) {
-    read(at, slot.row.words);
-    slot.link = links()[at];
-    if (height > 0) return;
-    for (std::size_t c = 0, end = width.bounds; c < end; ++c) slot.row.bounds[c] = bounds(at)[c];
-    slot.owner = {handles()[at], place(at)};
+  void set_box(std::size_t at, const Box& box) {
+    for (std::size_t s = 0, end = sides; s < end; ++s) side(s)[at] = box[s];
+  }
+  Slot read(std::size_t at) {
+    if (!is_leaf(id)) return {box(at), targets()[at]};
+    return {box(at), targets()[at], rows()[at], {handles()[at], indexes()[at]}};
   }
   void write(std::size_t at, const Slot& slot) {
-    for (std::size_t c = 0, end = width.columns; c < end; ++c) column(c)[at] = slot.row.words[c];
-    links()[at] = slot.link;
-    if (height > 0) return;
-    for (std::size_t c = 0, end = width.bounds; c < end; ++c) bounds(at)[c] = slot.row.bounds[c];
+    set_box(at, slot.box);
+    targets()[at] = slot.target;
+    if (!is_leaf(id)) return;
+    rows()[at] = slot.row;
     handles()[at] = slot.owner.handle;
-    place(at) = slot.owner.place;
+    indexes()[at] = slot.owner.index;
   }
   void append(const Slot& slot) { write(count++, slot); }
   void remove(std::size_t at) {
-    Slot last;
-    read(--count, last);
-    write(at, last);
-    for (std::size_t c = 0; c < width.columns; ++c) column(c)[count] = width.unused(c);
+    write(at, read(--count));
+    set_box(count, {kUnusedWord, kUnusedWord, kUnusedWord, kUnusedWord});
   }
   void clear() {
     count = 0;
-    std::fill(column(0), column(width.bounds), kUnusedBound);
-    std::fill(column(width.bounds), column(width.columns), kUnusedMask);
+    std::fill(side(0), side(sides), kUnusedWord);
   }
 };
 
-inline const Word* columns_of(const Pool& pool, NodeId id) { return reinterpret_cast<const Word*>(pool[id / 2]); }
 inline Node& node_at(const Pool& pool, NodeId id) { return reinterpret_cast<Node*>(pool[id / 2])[-1]; }
 
-/// As Node::bounds(), without reading the header.
-inline const double* bounds_of(const Word* columns, std::size_t bounds, std::size_t capacity, std::size_t slot) {
-  const auto* handles = reinterpret_cast<const std::uint32_t*>(reinterpret_cast<const Node*>(columns) - 1) - capacity;
-  return reinterpret_cast<const double*>(handles) - (slot + 1) * (1 + bounds);
-}
-
 /// Starts to load what a change to the node needs.
-inline void prefetch_node(const Pool& pool, NodeId id, std::size_t columns, std::size_t capacity = kFanout) {
-  const std::size_t before = sizeof(Node) + is_leaf(id) * capacity * sizeof(std::uint32_t);
-  prefetch(pool[id / 2] - before, before + Node::searched_bytes(columns, capacity));
+inline void prefetch_node(const Pool& pool, NodeId id, std::size_t sides, std::size_t capacity = kFanout) {
+  prefetch_to_write(pool[id / 2] - Node::lines_before(capacity, is_leaf(id)) * Pool::kLineBytes,
+                    Node::lines(sides, capacity, is_leaf(id)) * Pool::kLineBytes);
 }
 
-/// The R-tree of the rows that share a key and a layout. This struct takes half a cache line in the hash table itself,
-/// so that its box rejects most events at the cost of a single cache miss.
-struct alignas(32) Tree {
-  Key key = 0;
-  NodeId root = 0;
-  LayoutId layout : 27 = 0;
-  std::uint32_t root_capacity : 5 = 0;  ///< A root that is a leaf may be smaller than other nodes.
-  std::array<Word, kBoxColumns> box{};  ///< The start of a row that covers all of the tree's.
+/// An R-tree. This lies in the hash table itself, so that its box rejects most events at the cost of one cache miss.
+struct Tree {
+  NodeId root;
+  std::uint32_t capacity;  ///< Of every node. A root that is a leaf may be smaller than kFanout.
+  Box box;                 ///< Covers all of the tree's.
 };
 
 }  // namespace weir::match
