@@ -30,6 +30,9 @@ The table is an ordered map, whose keys begin with the matching key of their fir
 
 A batch of changes makes one query for each stream. The primary runs only the terms, within a budget for each turn, and the edge runs the whole filter with the entitlement.
 
+A snapshot first waited until its session was live, since an older offset may have been forgotten. A session at the end of a long path then never got one (`weir_sim --keys --seed 699`). It now tries where any change would take effect, and tries again if
+that is too old.
+
 ## Checks
 
 `snapshot.pml` holds in 1.4 million states, and each of its 7 shortcuts breaks it. `weir_sim --keys` is a mode of its own, so that the other seeds keep their workloads.

@@ -26,3 +26,9 @@ Conflating in the client would still carry every tick.
 
 - **Counting repeated leaves apart from repeated events.** After a failover, an event that had been conflated away comes after all, and the leave that replaced it is dropped as a repeat. The key then stays in for ever.
 - **Queueing what a replay repeats.** A session that falls behind keeps its queue. An old event then replaces a newer one, and the client drops the newer one when it comes again.
+
+The model has neither deletions nor series, and `weir_sim --keys` found a fault in each, in 4 of 850 seeds:
+
+- **An event that deletes its key can match a filter.** It then replaced a queued leave as if it had brought the key back, and was itself replaced (seed 339).
+- **A client tells repeats apart within each series of IDs.** After a power cut had begun a new series, a failover brought a value of the old one that had been conflated away, after the value that had replaced it (seed 393).
+  A conflating session now drops keyed events of an older series.

@@ -40,6 +40,7 @@ struct Delivery {
   std::span<const SubscriptionId> subscriptions;  ///< The session's subscriptions whose filters accept the event.
   /// When its stream saved it, if SessionOptions::wants_times is set. It is zero if version 0.1.0 did.
   Time time{};
+  bool has_key = false;  ///< This is known when the time is.
 };
 
 /// `Code::ok` means that the event is saved. Anything else means that it will never be delivered.

@@ -170,6 +170,7 @@ bool Inbox::deliver(Link& link, Bytes body) {
     const wire::Source source({event.publisher, event.publisher_bytes});
     delivery.publisher = source.name();
     delivery.time = Time(source.time() * 1ns);
+    delivery.has_key = source.kind() != wire::Source::Kind::unkeyed;
 
     for (; recipient < first + event.last_recipient; ++recipient) {
       const Listener& listener = *recipient->listener;

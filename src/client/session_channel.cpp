@@ -28,7 +28,7 @@ OnDelivery starting_at(const std::optional<ReplayStart>& from, OnDelivery on_del
 }
 
 Delivery delivery_of(Bytes source, std::uint64_t number, Bytes event, std::span<const SubscriptionId> ids) {
-  return {wire::Source(source).name(), number, event, ids, Time(wire::Source(source).time() * 1ns)};
+  return {wire::Source(source).name(), number, event, ids, Time(wire::Source(source).time() * 1ns), /*has_key=*/true};
 }
 
 }  // namespace
@@ -36,7 +36,8 @@ Delivery delivery_of(Bytes source, std::uint64_t number, Bytes event, std::span<
 SessionChannel::SessionChannel(SessionOptions options, bool temporary, Inbox& inbox, Identity identity,
                                DirtyChannels& dirty_channels)
     : Channel(options, options.window_changes, identity, dirty_channels),
-      listener_(inbox.add(starting_at(options.from, std::move(options.on_event)))),
+      listener_(inbox.add(
+          without_older_series(options.conflate > 0s, starting_at(options.from, std::move(options.on_event))))),
       temporary_(temporary),
       mode_(options.from && options.mode == OpenMode::either ? OpenMode::create : options.mode),
       accept_gap_(options.accept_gap),
@@ -66,12 +67,31 @@ void SessionChannel::on(const wire::SnapshotIncomplete& notice) {
   snapshots_[notice.change].incomplete = {notice.code, std::string(notice.message)};
 }
 
+/// Repeats are told apart within each series. After a failover, that would let through a value of an older one that was
+/// conflated away the first time, and it would then pass for its key's last.
+bool SessionChannel::is_of_an_older_series(const Delivery& delivery) {
+  auto newest = newest_series_.find(delivery.publisher);
+  if (newest == newest_series_.end()) newest = newest_series_.emplace(delivery.publisher, 0).first;
+  newest->second = std::max(newest->second, wire::series_of(delivery.number));
+  return wire::series_of(delivery.number) < newest->second;
+}
+
+OnDelivery SessionChannel::without_older_series(bool conflates, OnDelivery on_event) {
+  if (!conflates || !on_event) return on_event;
+  return [this, on_event = std::move(on_event)](const Delivery& delivery) {
+    if (!delivery.has_key || !is_of_an_older_series(delivery)) on_event(delivery);
+  };
+}
+
 /// A leave has its place directly after its event, whether or not that was delivered.
 void SessionChannel::on(const wire::Left& left) {
   const Delivery delivery = delivery_of(left.source, left.number, left.key, left.subscriptions);
   std::uint64_t& highest = inbox_.highest(listener_, delivery.publisher, left.number);
-  if (left.number < highest || std::exchange(last_left_[std::string(delivery.publisher)], left.number) == left.number)
+  if (left.number < highest || (conflate_ > 0s && is_of_an_older_series(delivery))) return;
+  if (std::exchange(last_left_[{std::string(delivery.publisher), wire::series_of(left.number)}], left.number) ==
+      left.number)
     return;
+
   highest = left.number;
   if (on_left_) on_left_(delivery);
 }

@@ -60,6 +60,9 @@ class SessionChannel final : public Channel {
     Error incomplete;
   };
 
+  bool is_of_an_older_series(const Delivery& delivery);
+  std::function<void(const Delivery&)> without_older_series(bool conflates,
+                                                            std::function<void(const Delivery&)> on_event);
   void give_snapshot(SubscriptionId id, std::uint64_t change);
   void answer(const Request& request, std::uint64_t number, Code code, Bytes message) override;
 
@@ -81,8 +84,9 @@ class SessionChannel final : public Channel {
   std::optional<ReplayStart> from_;
   std::function<void(const Delivery&)> on_snapshot_, on_left_;
   std::function<void(SubscriptionId, const Error&)> on_snapshot_end_;
-  std::map<std::uint64_t, Snapshot> snapshots_;                  ///< By the numbers of unanswered changes.
-  std::map<std::string, std::uint64_t, std::less<>> last_left_;  ///< By publisher.
+  std::map<std::uint64_t, Snapshot> snapshots_;                               ///< By the numbers of unanswered changes.
+  std::map<std::pair<std::string, std::uint16_t>, std::uint64_t> last_left_;  ///< By publisher and series.
+  std::map<std::string, std::uint16_t, std::less<>> newest_series_;           ///< By publisher, if it conflates.
 };
 
 }  // namespace weir::client

@@ -165,7 +165,6 @@ void ChangeCommitter::open_batch_behind(Session& session, int& budget) {
   const Session::Changes& changes = session.changes();
   const OffsetVector at = catch_up_.check_barrier(session, changes.admitted ? changes.pending.front()->fence : 0);
   if (!at || !changes.admitted || !filters_.is_indexed(changes.pending.front()->index_ticket)) return;
-  if (changes.pending.front()->wants_snapshot) return;  // It waits until the session is live.
   catch_up_.prepare_for_change(session);
   context_.telemetry.notice("change_applied_in_catch_up", session.record().name);
   open_batch(session, session.progress().barrier.fence, at, budget);

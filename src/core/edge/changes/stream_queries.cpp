@@ -46,8 +46,7 @@ std::size_t StreamQueries::openable(Session& session, std::size_t most, flow::Fe
     if (last.fence > passed || !dispatcher_.filters().is_indexed(last.index_ticket)) return 0;
   } else {
     while (without_queries < most && !wants_a_snapshot(*pending[without_queries])) ++without_queries;
-    // The streams soon forget the values that a session which is behind would need.
-    if (without_queries == most || session.state != Session::State::live) return without_queries;
+    if (without_queries == most) return most;
   }
   if (has_place_for(session.account)) return most;
   if (all_waiting_.insert(&session).second) waiting_[tenant_of(session.account)].push_back(&session);

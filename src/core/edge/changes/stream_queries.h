@@ -13,7 +13,8 @@ namespace weir {
 ///
 /// For a change that wants a *snapshot*, it sends the client the last values as of those offsets. The confirmation of
 /// the checkpoint then proves that the client has them all, so nothing about a snapshot is logged. If a stream fails,
-/// the session is redirected, and its client sends the change again. tests/model/snapshot.pml checks this.
+/// or has forgotten those values, the session is redirected, and its client sends the change again.
+/// tests/model/snapshot.pml checks this.
 ///
 /// For the first batch of a session that is to *replay* the past, it finds where that starts in each stream. The batch
 /// is logged with those offsets. The session is then opened again, and catches up like any that has been away.

@@ -12,6 +12,7 @@ std::size_t bytes_of_update(const Update& update) {
 /// Takes from an earlier update of the same key what the later one makes obsolete. Returns true if nothing is left.
 bool supersede(Update& earlier, const Update& later) {
   if (!earlier.is_leave) return !later.is_leave || std::ranges::includes(later.ids, earlier.ids);
+  if (wire::Source(later.source).kind() == wire::Source::Kind::deletion) return false;  // It brings no key back.
   std::erase_if(earlier.ids, [&](wire::SubscriptionId id) { return std::ranges::binary_search(later.ids, id); });
   return earlier.ids.empty();
 }

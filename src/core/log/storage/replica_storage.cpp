@@ -181,8 +181,8 @@ void ReplicaStorage::begin_draft_if_it_fits() {
   // stay full for ever if it asked for more.
   const std::uint64_t most_margin = services_.context.settings[setting::disk_reserve_bytes] / 4;
   const auto with_margin = [&](std::uint64_t bytes) { return bytes + std::min(bytes / 8, most_margin); };
-  std::uint64_t bytes = 0;  // A stream's snapshot is small, and its history is not freed without it.
-  if (journal.is_session_group(id_)) {
+  std::uint64_t bytes = 0;  // A stream's snapshot is usually small, and its history is not freed without it.
+  if (journal.is_session_group(id_) || !state_machine_->is_small()) {
     bytes = local_log_->snapshot_bytes() + local_log_->bytes_since_snapshot();
     if (with_margin(bytes) > journal.unclaimed_bytes()) {
       const std::optional<std::uint64_t> measured = size_meter_.measure(*state_machine_, local_log_->head());

@@ -44,6 +44,8 @@ class StateMachine {
   /// a machine with a placeholder has one.
   virtual std::string snapshot_after_loss() const { return {}; }
 
+  /// Whether its snapshot is sure to fit in the reserve of a disk.
+  virtual bool is_small() const { return true; }
   /// Adds the next part of a snapshot to `out`, and returns true after the last.
   virtual bool write_snapshot_part(Buffer& out, Cursor& cursor) const = 0;
   /// Adds an entry that has been applied since the snapshot's first part was written.
