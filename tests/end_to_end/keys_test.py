@@ -74,6 +74,7 @@ class Keys(WeirTest):
         start = datetime.now(UTC)
         ids = [answer["id"] for answer in self.quote(*({"n": n} for n in range(1, 101)), key="")]
         self.kill("a1")
+        self.assertEqual(self.resume("a3", "by-id", "--from", "feed:99999999999", "n >= 0").next()["code"], "data_lost")
         by_time = self.resume("a2", "by-time", "--from", start.isoformat(), "n < 50", "n >= 50")
         by_id = self.resume("a3", "by-id", "--from", ids[89], "n >= 0")
         self.assertEqual([subscriber.next()["type"] for subscriber in (by_time, by_time, by_id)], ["ack"] * 3)

@@ -207,7 +207,7 @@ class SessionChannel : public Channel {
       : Channel({servers, credential, ca}, /*holds_checkpoints=*/!name.empty()) {
     const auto post_as = [this](Delivered::Kind kind) {
       return [this, kind](const Delivery& delivery) {
-        const auto& [publisher, number, event, ids, time] = delivery;
+        const auto& [publisher, number, event, ids, time, has_key] = delivery;
         mailbox_.post(
             Delivered{kind, time, std::string(publisher), number, std::string(event.bytes()), {ids.begin(), ids.end()}},
             event.bytes().size() + ids.size_bytes());

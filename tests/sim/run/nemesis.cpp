@@ -245,10 +245,6 @@ Nemesis::Undo Nemesis::power_cut() {
     constexpr Duration kErrors[] = {0s, 0s, 0s, 20s, -20s, 24h, -1'800'000'000s};
     machine->time_of_day_error = kErrors[(world_.now() / 1us + undos_.size()) % std::size(kErrors)];
     cluster_.history().clock_was_wrong |= machine->time_of_day_error != 0s;
-    for (SessionLife& life : cluster_.history().sessions)
-      if (cluster_.history().clock_was_wrong && life.replays_from != kNotYet &&
-          !life.incarnations[0].changes[0].acknowledged())
-        life.may_end_with = Code::data_lost;  // Its start may now seem to be too old.
     undo_later([machine] { machine->start(); });
   }
   return {};

@@ -144,6 +144,13 @@ bool Run::events_may_await_room() {
 
 bool Run::events_must_wait(LogicalTime sent_by) {
   if (!waiting_publishers_were_told_to_await_room(sent_by)) return false;
+  // An event with a sequence number waits where any other would be refused, which counts as progress.
+  const History& history = cluster.history();
+  const auto needs_another_excuse = [&](const Publication& event) {
+    return !event.content.sequence && event.answered == kNotYet && event.sent <= sent_by &&
+           history.publishers.at(event.publisher)[event.incarnation].left == kNotYet;
+  };
+  if (std::ranges::none_of(history.events, needs_another_excuse)) return true;
   // A session that is away can neither return nor expire while etcd is down.
   if (cluster.etcd().is_down() && !workload.all_subscribers_present()) return true;
   return filters_fill_a_broker(cluster.report());
