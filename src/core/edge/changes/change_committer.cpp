@@ -13,11 +13,16 @@ namespace {
 using Phase = FilterTable::Phase;
 using State = Session::State;
 
+/// The cost of an opening, for its Linger. Changes may wait longer than events, so it is counted dearly. The limit
+/// keeps the wait below that of a client that has changes and no checkpoint (journal/pace-of-changes.md).
+constexpr std::size_t kWritesForAClient = 24, kMostWritesOfAnOpening = 1024;
 /// Opening so many changes takes about a millisecond.
 constexpr int kMostOpenedAtOnce = 4096;
 /// A session that is behind must then be summarised again for its replay.
 constexpr int kWeightOfAChangeBehind = 7;
 constexpr std::size_t kMostChangesInABatch = 256;
+/// Each change of a later batch is compared with all that are open already.
+constexpr std::size_t kMostChangesOverlapped = 32;
 /// A batch is logged in one entry, which has to fit in a frame.
 constexpr std::size_t kMostBytesInABatch = 1 << 20;
 /// A record keeps each refusal until the client has heard it. A batch adds about this many bytes of them at most, and
@@ -28,6 +33,26 @@ std::size_t refusal_bytes(const std::string& message) { return sizeof(Refusal) +
 
 bool must_prove_refusals_heard(const Session& session) {
   return session.changes().unheard_refusal_bytes >= kMostRefusalBytes;
+}
+
+/// The open batch that begins with that pending change.
+std::span<const ChangePtr> batch_from(const Session& session, std::size_t first) {
+  WEIR_CHECK(first < session.batch_size() && session.batch_size() <= session.changes().admitted);
+  const ChangePtr* const begin = session.changes().pending.data() + first;
+  std::size_t count = 1;
+  while (!begin[count - 1]->ends_batch) ++count;
+  return {begin, count};
+}
+
+bool may_open_another(const Session& session) {
+  if (session.is_diverted() || session.changes().may_need_queries) return false;
+  return session.state == State::live && !session.is_holding() && session.logged() &&
+         session.batch_size() <= kMostChangesOverlapped && session.changes().unheard_refusal_bytes == 0;
+}
+
+/// The count of unheard refusals must not change while a batch is open, so none opens behind a refusal.
+bool may_overlap(std::span<const ChangePtr> open, const Change& next) {
+  return std::ranges::none_of(open, [&](const ChangePtr& change) { return change->id == next.id || change->refusal; });
 }
 
 /// Opening a session says which answers the client has, so one that is slow to confirm is asked to open it again.
@@ -65,7 +90,8 @@ ChangeCommitter::ChangeCommitter(Context& context, Network& network, Upstream& u
       pool_(pool),
       admitter_(admitter),
       queries_(upstream.flows(), network, sessions, dispatcher, checkpoints,
-               std::bind_front(&ChangeCommitter::queue, this)) {}
+               std::bind_front(&ChangeCommitter::queue, this)),
+      linger_(context.settings[setting::linger]) {}
 
 void ChangeCommitter::start(Session& session, std::uint64_t client_has) {
   Session::Changes& changes = changes_of(session);
@@ -100,26 +126,48 @@ void ChangeCommitter::mark_queues(const SessionRef& marker) {
 // ---- Step 3: open a batch ----
 
 void ChangeCommitter::open_batches() {
-  constexpr std::size_t kSessionsTogether = 256;
   sweeper_.collect();
   queries_.work();
   if (admitter_.admitted().empty() && to_open_.empty()) return;
   passed_ = offsets_.passed();
-  take_fenced();
+  opened_ = 0;
+  const bool has_lingered = take_fenced();
+  advance_queued();
+  const std::size_t clients = std::min(opened_, sessions_.connections().size());
+  if (has_lingered) linger_.on_batch(context_.clock.now, std::min(kWritesForAClient * clients, kMostWritesOfAnOpening));
+}
+
+bool ChangeCommitter::take_fenced() {
+  auto& admitted = admitter_.admitted();
+  const auto has_fenced = [&] { return !admitted.empty() && admitted.front().fence <= passed_; };
+  if (!has_fenced() || !context_.clock.due(linger_.next())) return false;
+  for (; has_fenced() && filters_.is_indexed(admitted.front().ticket); admitted.pop_front())
+    std::ranges::move(admitted.front().sessions, std::back_inserter(to_open_));
+  if (has_fenced() && !filters_.has_update_under_way()) context_.clock.wake_at(context_.clock.now);
+  return !to_open_.empty();
+}
+
+void ChangeCommitter::advance_queued() {
+  constexpr std::size_t kSessionsTogether = 256;
   for (int budget = kMostOpenedAtOnce; !to_open_.empty() && budget > 0;) {
     std::size_t done = 0;
     boost::container::static_vector<Session*, kSessionsTogether> next;
     for (std::size_t at = 0; at < std::min(to_open_.size(), kSessionsTogether); ++at)
       next.push_back(to_open_[at].get());
     for_each_pipelined(
-        next, [](const Session* session) { session->prefetch(); },
+        next,
+        [](const Session* session) {
+          session->prefetch();
+          prefetch(&session->progress().sent);
+        },
         [](const Session* session) { session->prefetch_pending(); },
-        [](const Session* session) { session->prefetch_changes(); },
+        [](const Session* session) { session->prefetch_changes(session->batch_size()); },
         [this](const Session* session) {
-          if (!session->is_active() || session->batch_size()) return;
+          if (!session->is_active()) return;
           Checkpoints::prefetch_for_adding(*session->connection);
-          const std::size_t count = std::min<std::size_t>(session->changes().admitted, Session::kChangesPrefetched);
-          for (const ChangePtr& change : first_pending(*session, count)) {
+          const std::size_t end =
+              std::min<std::size_t>(session->changes().admitted, session->batch_size() + Session::kChangesPrefetched);
+          for (const ChangePtr& change : first_pending(*session, end).subspan(session->batch_size())) {
             filters_.prefetch_phase(change->adds);
             filters_.prefetch_phase(change->replaces);
           }
@@ -133,20 +181,10 @@ void ChangeCommitter::open_batches() {
   }
 }
 
-void ChangeCommitter::take_fenced() {
-  for (auto& admitted = admitter_.admitted(); !admitted.empty() && admitted.front().fence <= passed_;
-       admitted.pop_front()) {
-    if (!filters_.is_indexed(admitted.front().ticket)) {
-      if (!filters_.has_update_under_way()) context_.clock.wake_at(context_.clock.now);
-      return;
-    }
-    std::ranges::move(admitted.front().sessions, std::back_inserter(to_open_));
-  }
-}
-
-/// A session that has a batch open, or is within a batch of events, is queued again when that ends.
+/// A session that must wait for an open batch, or is within a batch of events, is queued again when that ends.
 void ChangeCommitter::advance(Session& session, int& budget) {
-  if (!session.is_active() || session.state == State::opening || session.batch_size()) return;
+  if (!session.is_active() || session.state == State::opening) return;
+  if (session.batch_size() && !may_open_another(session)) return;
   if (session.state != State::live && session.progress().is_within_batch) return;
   if (has_met_a_gap(session)) {
     if (session.is_behind()) end_after_gap(session);
@@ -173,7 +211,8 @@ void ChangeCommitter::open_batch_behind(Session& session, int& budget) {
 void ChangeCommitter::open_batch(Session& session, flow::FenceNumber passed, const OffsetVector& at, int& budget) {
   Session::Changes& changes = changes_of(session);
   std::uint16_t& batch_size = batch_size_of(session);
-  WEIR_CHECK(batch_size == 0 && changes.admitted <= changes.pending.size());
+  const std::size_t open_before = batch_size;
+  WEIR_CHECK(open_before <= changes.admitted && changes.admitted <= changes.pending.size());
   WEIR_CHECK(session.state == State::live || session.is_behind());
   std::size_t most = std::min<std::size_t>(changes.admitted, kMostChangesInABatch);
   if (changes.may_need_queries) most = queries_.openable(session, most, passed);
@@ -181,6 +220,7 @@ void ChangeCommitter::open_batch(Session& session, flow::FenceNumber passed, con
   while (batch_size < most && bytes < kMostBytesInABatch && refused_bytes < kMostRefusalBytes) {
     Change& change = *changes.pending[batch_size];
     if (change.fence > passed || !filters_.is_indexed(change.index_ticket)) break;
+    if (!may_overlap(first_pending(session, open_before), change)) break;
     ++batch_size;
     bytes += change.bytes_to_log();
     if (change.refusal) refused_bytes += refusal_bytes(change.refusal->message);
@@ -195,10 +235,13 @@ void ChangeCommitter::open_batch(Session& session, flow::FenceNumber passed, con
       filters_.set_phase(change.replaces, Phase::leaving);
     }
   }
-  if (batch_size == 0) return;
-  context_.telemetry.timings[metric::change_opened].record(context_.clock.now - changes.pending.front()->arrived,
-                                                           batch_size);
-  budget -= batch_size * (session.state == State::live ? 1 : kWeightOfAChangeBehind);
+  const std::size_t count = batch_size - open_before;
+  if (count == 0) return;
+  changes.pending[batch_size - 1]->ends_batch = true;
+  context_.telemetry.timings[metric::change_opened].record(context_.clock.now - changes.pending[open_before]->arrived,
+                                                           count);
+  ++opened_;
+  budget -= count * (session.state == State::live ? 1 : kWeightOfAChangeBehind);
   if (!session.logged()) changes.first_batch_at = at;
   catch_up_.note_sent(session, at);
   if (changes.may_need_queries && queries_.begin(session, at, changes.snapshot_filters)) return;
@@ -233,16 +276,17 @@ void ChangeCommitter::end_after_gap(Session& session) {
 // ---- Step 5: log the batch ----
 
 void ChangeCommitter::log_batch(Session& session, const OffsetVector& offsets) {
-  const Session::Changes& changes = session.changes();
-  WEIR_CHECK(session.batch_size() > 0 && session.batch_size() <= changes.admitted);
+  Session::Changes& changes = changes_of(session);
+  const std::span<const ChangePtr> batch = batch_from(session, changes.logged);
   SessionGroup& group = *session.group;
   const SessionTable::Number number = session.number();
   group.write_offsets(session, offsets);
-  context_.telemetry.timings[metric::change_confirmed].record(context_.clock.now - changes.pending.front()->arrived,
-                                                              session.batch_size());
-  std::uint64_t request = changes.answered;
+  context_.telemetry.timings[metric::change_confirmed].record(context_.clock.now - batch.front()->arrived,
+                                                              batch.size());
+  std::uint64_t request = changes.answered + changes.logged;
+  changes.logged += batch.size();
   Cost cost = session.logged_cost();
-  for (const ChangePtr& logged : first_pending(session, session.batch_size())) {
+  for (const ChangePtr& logged : batch) {
     const Change& change = *logged;
     ++request;
     cost += change.cost_growth;
@@ -291,9 +335,10 @@ void ChangeCommitter::acknowledge() {
 void ChangeCommitter::acknowledge(Session& session) {
   if (!session.is_active()) return;
   Session::Changes& changes = changes_of(session);
-  const std::size_t count = session.batch_size();
-  WEIR_CHECK(count > 0 && count <= changes.admitted && session.logged());
-  batch_size_of(session) = 0;
+  const std::size_t count = batch_from(session, 0).size();
+  WEIR_CHECK(count <= changes.logged && session.logged());
+  batch_size_of(session) -= count;
+  changes.logged -= count;
   changes.admitted -= count;
   const std::uint64_t answered_before = changes.answered;
   Outcomes outcomes;
@@ -321,7 +366,7 @@ void ChangeCommitter::acknowledge(Session& session) {
   // Its events from the present were held, and must not come before those from the past.
   if (changes.may_need_queries && StreamQueries::starts_replay(session, answered_before))
     return sessions_.redirect(session);
-  writer_.release(session);
+  if (session.batch_size() == 0) writer_.release(session);
   admitter_.queue(session);
   queue(session);
 }
