@@ -151,12 +151,13 @@ std::optional<Error> Plan::write() const {
       if (founding.contains(machine)) files.emplace_back(host.founders_file(), founders);
     }
   }
-  files.emplace_back(folder_ / kInventoryFile, to_toml(inventory_));  // Last, since it marks the plan as made.
+  os::NewFiles to_write;
   for (const auto& [file, contents] : files) {
     if (auto error = os::make_folder(file.parent_path())) return error;
-    if (auto error = os::replace_file(file, contents)) return error;
+    to_write[file] = {contents};
   }
-  return std::nullopt;
+  if (auto error = os::replace_files(to_write)) return error;
+  return os::replace_file(folder_ / kInventoryFile, to_toml(inventory_));  // Last, since it marks the plan as made.
 }
 
 /// A host's folder must not keep the key of a process that now runs elsewhere.
@@ -226,8 +227,9 @@ std::string Plan::broker_file(const server::BrokerSpec& broker, bool may_found,
   const auto neighbours = std::ranges::count_if(
       inventory_.brokers, [&](const server::BrokerSpec& other) { return share_memory(other, broker); });
   if (neighbours > 1) settings.try_emplace("brokers_on_host", std::to_string(neighbours));
-  return fmt::format("name = {}\nsite = {}\nhost = {}\nport = {}\nlisten = {}\n", quote(broker.name), broker.site,
-                     quote(broker.address.host), broker.address.port, quote(to_listen_on(broker.address).host)) +
+  return fmt::format("name = {}\nsite = {}\nsite_name = {}\nhost = {}\nport = {}\nlisten = {}\n", quote(broker.name),
+                     broker.site, quote(inventory_.sites[broker.site]), quote(broker.address.host), broker.address.port,
+                     quote(to_listen_on(broker.address).host)) +
          fmt::format("machine = {}\ndata = {}\ncluster = {}\netcd = {}\n", quote(broker.machine),
                      quote((inventory_.data / broker.name).string()), quote(inventory_.cluster), quote_all(etcd)) +
          (may_found ? fmt::format("founders = \"../{}\"\n", kFoundersFile) : "") +
@@ -237,8 +239,9 @@ std::string Plan::broker_file(const server::BrokerSpec& broker, bool may_found,
 std::string Plan::founders_file() const {
   std::string text = "brokers = [\n";
   for (const server::BrokerSpec& broker : inventory_.brokers) {
-    text += fmt::format("  {{name = {}, site = {}, host = {}, port = {}, machine = {}}},\n", quote(broker.name),
-                        broker.site, quote(broker.address.host), broker.address.port, quote(broker.machine));
+    text += fmt::format("  {{name = {}, site = {}, site_name = {}, host = {}, port = {}, machine = {}}},\n",
+                        quote(broker.name), broker.site, quote(inventory_.sites[broker.site]),
+                        quote(broker.address.host), broker.address.port, quote(broker.machine));
   }
   return text + "]\n" + to_toml(inventory_.shape);
 }
