@@ -77,7 +77,14 @@ of random load 12 from 1.7 s to 0.8.
 | Generator's cores before | 4.9 to 6.5 in three runs | | 4.3, over 2 s | | | |
 | Now | 3.5 | 4.3 | 3.3 | 3.3 | 3.4, with the brokers behind | 3.1 |
 
-For 20 s of `payments`, it took 6 s before the run, 11 s after it, and 4.8 GB. No thread was over 58% busy in any tenth of a second, yet lateness had a p99 of 25 ms there, probably from waiting for a core.
+| Quiet machine | Tidewater | `double` | `payments` | `adverts` | `telemetry` |
+|---|--:|--:|--:|--:|--:|
+| Generator's cores | 5.9 | 6.7 | 5.5 | 5.1 | 4.9 |
+| Lateness p99, ms | 2.2 | 1.9 | 1.4 | 2.0 | 1.8 |
+
+With a connection for each session it still took 12.1 cores there, against about 13 before.
+
+For 20 s of `payments` on the busy machine, it took 6 s before the run, 11 s after it, and 4.8 GB. No thread was over 58% busy in any tenth of a second, yet lateness had a p99 of 25 ms there, probably from waiting for a core.
 A run of 210 s at a twentieth of the scale, with slow readers, was checked as it went and took 0.9 GB.
 
 Of Tidewater's 3.5 cores, 1.5 are the kernel's, for 86,000 sends and 140,000 reads a second. The edges' rounds decide the reads, and the generator's quantum most of the sends.
