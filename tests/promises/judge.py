@@ -4,14 +4,15 @@ import collections
 import json
 import math
 
+from keyed_judge import KeyedJudge
 from selector import accepts, number_of, view
 
 NEVER = math.inf
 # Each rule, and the promises of PROMISES.md that a breach of it breaks.
 RULES = {
-    "missing": "B1 B2 B7 B8 B9 B13 B14 B15 D2 D7 D13 D20 D21 D22 D24 D35 D41",
+    "missing": "B1 B2 B7 B8 B9 B13 B14 B15 D2 D7 D13 D20 D21 D22 D24 D35 D41 D48 D49",
     "late": "B9 B13 D7",
-    "hole": "B2 B9 B13 B15 D15",
+    "hole": "B2 B9 B13 B15 D15 D48",
     "repeat": "B3 B13 D10",
     "repeat_after_close": "B3 D12",
     "gave_up_closing": "D12",
@@ -26,9 +27,9 @@ RULES = {
     "answer": "B7 B13 D1 D38",
     "ids": "B3 B13 B14 D4 D24",
     "fencing": "D5 D14",
-    "needless_end": "B7 B8 B13 B15 D16",
+    "needless_end": "B7 B8 B13 B15 D16 D48",
     "end_forgotten": "D15",
-    "entitlement": "D31 D32",
+    "entitlement": "D31 D32 D48",
     "revocation": "B15 D24 D30",
     "pseudonym": "D33",
     "status": "D27",
@@ -45,6 +46,13 @@ RULES = {
     "bench": "B2 B3 B4 B5 B6 B9 D43",
     "stomp": "D36 D37",
     "python": "D40",
+    "site_failure": "D49",
+    "snapshot": "B13 D50",
+    "keyed_event": "B2 B3 B4 B5 B13 D50 D53",
+    "leave": "B13 D51",
+    "conflation": "B13 D52",
+    "replay": "D53",
+    "time": "D54",
 }
 
 
@@ -75,7 +83,9 @@ class Judge:
                 head, _, tail = line.partition('"attributes":')  # It comes last, and is read once for all who got that event.
                 try:
                     time, number, kind, data = parse(head + '"attributes":0}]' if tail else line)[0]
-                    if tail:
+                    if tail and number and self.processes[number].role == "screen":
+                        data = parse(line)[0][3]
+                    elif tail:
                         data["attributes"] = shared.get(tail) or shared.setdefault(tail, parse(tail.lstrip())[0])
                 except ValueError:
                     continue  # The last line of a run that was interrupted.
@@ -116,7 +126,11 @@ class Judge:
             self.names[process.role, process.tenant, process.name, process.client == "stomp-plain" and process.life].append(process)
             process.role == "sub" and self.lives[process.life].append(process)
         self.revoked = {order["revokes"]: order["time"] for order in self.notes["order"] if "revokes" in order and order["code"] == 0}
-        self.judge_publishers(), self.judge_ends(), self.judge_cluster()
+        self.widenings = collections.defaultdict(list)
+        for order in self.notes["order"]:
+            "widens" in order and self.widenings[order["widens"]].append(order)
+            self.counts["widenings"] += "widens" in order and order["code"] == 0
+        self.judge_publishers(), self.judge_ends(), self.judge_cluster(), KeyedJudge(self).run()
         ids = {}
         for breaches, admitted, counts, seen_ids in (Life(self, life).run() for life in only_lives or list(self.lives)):
             self.breaches += breaches
@@ -134,6 +148,11 @@ class Judge:
         orders = [order for order in self.notes["order"] if order.get("tenant") == tenant]
         done = max((order["began"] for order in orders if order["code"] == 0 and order["time"] < since), default=0)
         return {order["entitlement"] for order in orders if done <= order["began"] <= until}
+
+    def may_be_entitled(self, base, event):
+        """A widening does not reach what was acknowledged before it began."""
+        begun = [order["entitlement"] for order in self.widenings[base] if order["began"] <= event.acked]
+        return accepts(begun[-1] if begun else base)(*event.view)
 
     def is_disk_full(self, since, until):
         fills = [fault["time"] for fault in self.notes["fault"] if fault["what"] == "fill"]
@@ -222,6 +241,7 @@ class Judge:
                           or code == "session_deleted" and any(order.get("deletes") == process.life and order["began"] < time for order in orders)
                           or code == "unauthenticated" and any(order.get("revokes") == process.credential and order["began"] < time for order in orders)
                           or code == "entitlement_changed" and len(self.entitlements(process.tenant, first.began, time)) > 1
+                          or code == "data_lost" and process.role == "screen"  # The rule `replay` judges that.
                           or code == "session_expired" and process.tenant == "hurried" and self.may_have_lagged(process, time)
                           or any(allow["code"] == code and allow["time"] < time and allow.get("life", process.life) == process.life
                                  for allow in self.notes["allow"])):
@@ -271,6 +291,10 @@ class Judge:
                     sum(time <= deadline for time, _ in process.answers()) < sent and waiting.append(str(process))
             if waiting:
                 self.broke(note["rule"], note["began"], f"{note['why']}: {len(waiting)} clients had no answer for {note['limit']} s, such as {waiting[:3]}")
+        for note in self.notes["isolated"]:
+            for event in self.acked[bisect.bisect_right(self.acked_times, note["began"]):]:
+                if event.acked < note["time"] and event.process.host.startswith(note["network"]):
+                    self.broke("site_failure", event.acked, f"u={event.u} was acknowledged in a site that was cut off", event.process)
         out, outages = {}, []
         for fault in self.notes["fault"]:
             if fault["what"] in ("kill", "stop", "pause"):
@@ -317,10 +341,10 @@ class World:
         change["op"] == "unsubscribe" and filters.pop(change["id"])
         return World(filters, self.entitlement, *(self.sure | {key}, self.maybe | {key}) if key else (self.sure, self.maybe))
 
-    def matches(self, event):
+    def matches(self, event, is_entitled):
         numbers, strings, booleans = event.view
         found = [id for id, test in self.tests if test(numbers, strings, booleans)]
-        return found if not found or accepts(self.entitlement)(*event.view) else []
+        return found if not found or is_entitled(self.entitlement, event) else []
 
 
 def merged(worlds):
@@ -351,6 +375,18 @@ class Life(Judge):
         self.first_seen = {}  # For each event, its place among all the lines that this session's processes printed.
         self.changes = []     # (subscription, filter or None, when it was sent, when it was answered, the answer's place, key if unanswered)
         self.lossy = []       # STOMP connections with ack:auto that broke, each with the newest events that had come by then.
+        self.widened = {}     # For each wider entitlement and publisher, the rank of the first event that came and needed it.
+
+    def note_widening(self, base, event):
+        if self.judge.widenings[base] and not accepts(base)(*event.view):
+            needed = next(order["entitlement"] for order in self.judge.widenings[base] if accepts(order["entitlement"])(*event.view))
+            self.widened[needed, event.source] = min(event.rank, self.widened.get((needed, event.source), NEVER))
+
+    def is_surely_entitled(self, base, event):
+        """A widening reaches what is published after it has succeeded, and all that follows an event that it has reached."""
+        reached = [order["entitlement"] for order in self.judge.widenings[base]
+                   if order["code"] == 0 and order["time"] < event.sent or self.widened.get((order["entitlement"], event.source), NEVER) < event.rank]
+        return accepts(reached[-1] if reached else base)(*event.view)
 
     def run(self):
         if self.follow():
@@ -414,12 +450,15 @@ class Life(Judge):
                     had[event.source] = max(event.rank, had.get(event.source, event.rank))
                     if event.rank >= newest.get(event.source, event).rank:
                         newest[event.source] = event
-                    fitting = [world for world in worlds if world.matches(event) == sorted(line["subscriptions"]) != []]
+                    fitting = [world for world in worlds if world.matches(event, judge.may_be_entitled) == sorted(line["subscriptions"]) != []]
                     if not fitting:
-                        is_entitled = any(accepts(world.entitlement)(*event.view) for world in worlds)
-                        self.broke("exact" if is_entitled else "entitlement", time, f"got {name} for {line['subscriptions']}, not {worlds[0].matches(event)}; "
+                        is_entitled = any(judge.may_be_entitled(world.entitlement, event) for world in worlds)
+                        due = worlds[0].matches(event, judge.may_be_entitled)
+                        self.broke("exact" if is_entitled else "entitlement", time, f"got {name} for {line['subscriptions']}, not {due}; "
                                    f"{ {k: v for k, v in event.attributes.items() if k != '$payload'} } "
                                    f"under {worlds[0].filters} ({len(worlds)} possible)", process)
+                    for base in {world.entitlement for world in fitting}:
+                        self.note_widening(base, event)
                     worlds = fitting or worlds
                     if before and len(worlds) == 1:
                         self.find_hole(process, time, before, event, worlds[0])
@@ -475,7 +514,7 @@ class Life(Judge):
         earlier, old, count = before
         for between in self.judge.of_source[event.source][earlier.rank + 1:event.rank] if old else []:
             if between.acked < NEVER and between.u not in self.first_seen:
-                for id in world.matches(between):
+                for id in world.matches(between, self.is_surely_entitled):
                     versions = [old.filters.get(id)] + [change[1] for change in self.changes[count:] if change[0] == id]
                     if all(text and accepts(text)(*between.view) for text in versions):
                         return self.broke("hole", time, f"got u={earlier.u} and u={event.u}, but not {between.id} (u={between.u}) between them", process)
@@ -484,7 +523,7 @@ class Life(Judge):
         """An acknowledged event is owed if one subscription accepts it in every version that may have been in force meanwhile."""
         judge, last = self.judge, self.processes[-1]
         sure, maybe = frozenset.intersection(*(world.sure for world in self.worlds)), frozenset.union(*(world.maybe for world in self.worlds))
-        entitlements = [accepts(text) for text in {world.entitlement for world in self.worlds} - {"TRUE"}]
+        entitlements = {world.entitlement for world in self.worlds} - {"TRUE"}
         is_complete = last.is_finished and not self.counts["sessions not followed to their end"]
         faults = collections.defaultdict(list)
         for id in {change[0] for change in self.changes}:
@@ -496,7 +535,7 @@ class Life(Judge):
                 later = versions[index + 1:]
                 until = next((version[2] for version in later if version[4]), NEVER)
                 for event in judge.acked[bisect.bisect_right(judge.acked_times, since):bisect.bisect_right(judge.acked_times, until)]:
-                    if not test(*event.view) or entitlements and not all(entitlement(*event.view) for entitlement in entitlements):
+                    if not test(*event.view) or entitlements and not all(self.is_surely_entitled(base, event) for base in entitlements):
                         continue
                     deadline = NEVER if is_complete else None
                     for next_test, sent, _, place, _ in later:

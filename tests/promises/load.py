@@ -1,4 +1,5 @@
 """The recorded clients. Each is a real process. A thread feeds it, and now and then kills, pauses, replaces or deletes it."""
+import collections
 import fcntl
 import hashlib
 import itertools
@@ -22,7 +23,10 @@ TENANTS = {"feeds": ["--rights", "publish,public-names"],
            "tight": ["--max-changes", "8", "--max-subscriptions", "9"],
            "hurried": ["--max-lag", "5"],
            "rotating": ["--rights", "publish,subscribe"],
-           "moving": ["--entitlement", "qty < 700"]}
+           "moving": ["--entitlement", "qty < 700"],
+           "growing": ["--entitlement", "qty < 100 AND u > 0"],
+           "private": ["--rights", "publish"],
+           "tiered": ["--entitlement", "tier < 7"]}
 ENDS_FOR_GOOD = ("entitlement_changed", "data_lost", "session_expired")
 
 
@@ -64,27 +68,35 @@ def make_filter(rng):
     return f"u > 0 AND ({text})" if accepts(text)(*view({})) else text  # Never the events of `weir bench`.
 
 
+def flags(options):
+    """The words for `weir pub` or `weir sub` that ask for keys, conflation or a replay."""
+    words = [f"--{name}={options[name]}" for name in ("key", "from") if name in options] + ["--leaves"] * options.get("leaves", False)
+    return words + ([f"--conflate={options['conflate'] * 1000:.0f}ms"] if options.get("conflate") else []) + options.get("filters", [])
+
+
 class Process:
     numbers = itertools.count(1)
 
-    def __init__(self, actor):
-        load, cluster = actor.load, actor.load.cluster
+    def __init__(self, actor, replay=None):
+        load, cluster, options = actor.load, actor.load.cluster, actor.options | (replay or {})
+        role = "pub" if actor.role in ("pub", "quoter") else "sub"
         self.number, self.record, self.credential = next(self.numbers), cluster.record, load.credentials[actor.tenant]
         self.sent = self.answered = 0
         self.fatal, self.is_open, self.broker, self.is_paused = None, False, None, False
         self.deaf_until, self.acknowledged, self.refused_for_room = 0, 0, 0
+        self.latest_ids = collections.deque(maxlen=1000)
         at = actor.rng.choice(cluster.site(actor.site) or cluster.brokers)
         if actor.kind == "cli":
             words = ["pub", "--name", actor.name, *["--advertise", actor.advertisement] * bool(actor.advertisement)] \
-                if actor.role == "pub" else ["sub", "--session", actor.name, "--stdin"]
-            command = [cluster.weir, *words, "--json", "--server", cluster.servers(at)]
+                if role == "pub" else ["sub", "--session", actor.name, "--stdin"]
+            command = [cluster.weir, *words, *flags(options), "--json", "--server", cluster.servers(at)]
         elif actor.is_stomp:
             command = [sys.executable, "-SB", HERE / "stomp_client.py", actor.kind[6:], cluster.of[at]["stomp"], actor.name]
         else:
-            command = [load.python, "-B", HERE / "python_client.py", "aio" if actor.kind == "aio" else actor.role, cluster.servers(at),
-                       actor.name, actor.advertisement]
+            command = [load.python, "-B", HERE / "python_client.py", "aio" if actor.kind == "aio" else role, cluster.servers(at),
+                       actor.name, actor.advertisement, json.dumps(options)]
         self.record.note("start", self.number, role=actor.role, client=actor.kind, tenant=actor.tenant, name=actor.name, life=actor.life,
-                         credential=identify(self.credential), advertisement=actor.advertisement, at=at, host=actor.host)
+                         credential=identify(self.credential), advertisement=actor.advertisement, at=at, host=actor.host, options=options)
         with open(cluster.logs / "clients.log", "ab") as log:
             self.child = subprocess.Popen(command, stdin=-1, stdout=-1, stderr=log, env=os.environ | cluster.preload | {
                 "SOURCE_HOST": actor.host, "WEIR_CREDENTIAL": self.credential})
@@ -107,6 +119,7 @@ class Process:
                     self.answered += 1
                     self.is_open |= message["type"] == "ack"
                     self.acknowledged += message["type"] == "ack"
+                    message["type"] == "ack" and self.latest_ids.append(message.get("id"))
                     self.refused_for_room += message.get("code") == "disk_full"
                 elif message["type"] == "fatal":
                     self.fatal = message["code"]
@@ -147,7 +160,7 @@ def identify(credential):
 
 class Actor:
     """One name, and one process after another under it. A session's `life` lasts until it is deleted."""
-    lives = itertools.count(1)
+    lives, options = itertools.count(1), {}
 
     def __init__(self, load, role, kind, tenant, name, site, is_steady=False, advertisement=""):
         self.load, self.role, self.kind, self.tenant, self.name, self.site = load, role, kind, tenant, name, site
@@ -307,7 +320,7 @@ class Load:
     def __init__(self, cluster, rng, python):
         self.cluster, self.rng, self.python = cluster, rng, python
         self.actors, self.serials, self.is_ending, self.credentials = [], itertools.count(1), False, {}
-        self.revoked, self.tenant_lock = [], threading.Lock()
+        self.revoked, self.tenant_lock, self.keyed = [], threading.Lock(), []
         for tenant, options in TENANTS.items():
             entitlement = options[options.index("--entitlement") + 1] if "--entitlement" in options else "TRUE"
             done = cluster.order("tenant", "add", tenant, *options, tenant=tenant, entitlement=entitlement)
@@ -322,13 +335,15 @@ class Load:
         kinds = [("cli", "main", True)] * 5 + [("cli", "main", False)] * 7 + [(py, "main", False), (aio, "main", False), (py, "north", True)] \
             + [("cli", tenant, False) for tenant in ("north", "tight", "rotating", "moving", "hurried") for _ in range(2)] \
             + [("cli", "tight", True), ("cli", "hurried", True)] \
-            + [(f"stomp-{mode}", "main", False) for mode in ("client", "client-individual", "auto", "plain")] + [("stomp-client", "main", True)]
+            + [(f"stomp-{mode}", "main", False) for mode in ("client", "client-individual", "auto", "plain")] + [("stomp-client", "main", True)] \
+            + [("cli", "growing", True), ("cli", "growing", False), ("cli", "growing", False), (py, "growing", False)]
         for n, (kind, tenant, is_steady) in enumerate(kinds):  # Tenants use the same names, which must not meet.
             Actor(self, "sub", kind, tenant, f"algo{sum(other[1] == tenant for other in kinds[:n])}", next(sites), is_steady)
+        cluster.record.spawn(self.keep_widening, random.Random(rng.random()))
 
     def expect_progress(self, rule, limit, why, among=lambda actor: True):
         """Whatever the native clients that are left alone have sent so far must be answered within the limit."""
-        marks = [(actor.process, actor.process.sent) for actor in list(self.actors) if actor.process and not actor.is_stomp and among(actor)]
+        marks = [(actor.process, actor.process.sent) for actor in self.actors + self.keyed if actor.process and not actor.is_stomp and among(actor)]
         marks = [(process, sent) for process, sent in marks if process.is_alive() and not process.is_paused]
         began = self.cluster.record.time()
         is_met = wait(lambda: all(process.answered >= sent or not process.is_alive() or process.is_paused for process, sent in marks), limit, 0.05)
@@ -360,6 +375,25 @@ class Load:
         with self.tenant_lock:
             text = f"qty {self.rng.choice('<>')} {self.rng.randrange(300, 700)} OR u = -{next(self.serials)}"
             self.insist("tenant", "set", "moving", "--entitlement", text, tenant="moving", entitlement=text)
+
+    def keep_widening(self, rng):
+        """Widens one entitlement in steps, often just as a fault comes. Then it is made narrow again, which ends its sessions."""
+        base, floor = TENANTS["growing"][1], 0
+        while True:
+            for step in range(1, 14):
+                sleep(1), wait(lambda: now() < self.cluster.heat, rng.uniform(1, 8), 0.02)
+                if self.is_ending:
+                    return
+                if step == 13:
+                    base = f"qty < 100 AND u > {(floor := floor - 1)}"
+                    if not self.insist("tenant", "set", "growing", "--entitlement", base, tenant="growing", entitlement=base):
+                        return
+                    continue
+                if step < 7:
+                    text = f"qty < {100 + 70 * step} AND u > {floor}"
+                else:
+                    text += f" OR qty BETWEEN {30 + 70 * step} AND {100 + 70 * step}"
+                self.insist("tenant", "set", "growing", "--entitlement", text, widens=base, entitlement=text)
 
     def try_revoked(self, count=2):
         """Offers the latest credentials that were revoked to every broker that is up."""

@@ -5,7 +5,8 @@ from scenarios import ORDINARY
 
 STAGED = ["stranded_deletes", "stranded_orders", "replaced_broker_returns", "io_errors_at_start", "damage_on_both_holders"]
 OF_HOSTS = ["host_stays_out", "host_is_replaced"]
-ALL = ORDINARY + STAGED + OF_HOSTS + ["disks_really_fill"]
+OF_SITES = ["site_is_lost", "site_is_isolated"]
+ALL = ORDINARY + STAGED + OF_HOSTS + OF_SITES + ["disks_really_fill", "successive_primaries"]
 # A cut parts addresses, so on a shared host it is several failures at once. These scenarios count on its being one, or add hosts.
 NEED_OWN_HOSTS = ["broken_link_and_its_proxy", "proxied_clients", "large_packets_lost", "etcd_member", "etcd_is_founded_again",
                   "replace_a_broker", "replaced_broker_returns"]
@@ -16,6 +17,7 @@ class Shape(NamedTuple):
     deck: list                  # Its scenarios.
     is_in_memory: bool = False  # Whether every broker's disk is one that can be made small. Otherwise the first site has real ones.
     hosts: int = 0              # How many machines a site's brokers share, if they do.
+    settings: dict = {}         # With `keep`, in seconds, the clients of keys and replay run too.
 
 
 SHAPES = {
@@ -27,4 +29,7 @@ SHAPES = {
     "shared-hosts": Shape([6], [name for name in ORDINARY + STAGED if name not in NEED_OWN_HOSTS] + OF_HOSTS * 4, True, hosts=3),
     # The first machine has two brokers and the only etcd member, so the cluster waits while it is away.
     "two-hosts": Shape([3], ["host_is_replaced"], True, hosts=2),
+    "keys": Shape([5], ORDINARY + STAGED + ["successive_primaries"] * 6, True,
+                  settings={"keep": "25s", "threads": "4", "third_copy_bytes": "0", "warm_backup_bytes": "0"}),
+    "copies-in-two-sites": Shape([2, 2, 2], ORDINARY + STAGED + OF_SITES * 5, settings={"keep": "25s", "copies": "two-sites"}),
 }

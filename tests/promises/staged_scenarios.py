@@ -126,6 +126,45 @@ class StagedScenarios(Scenarios):
         is_held_up and cluster.pause(*(name for name in cluster.brokers if name not in names))
         cluster.start(*names), self.call_sessions_back(), self.bounce_clients(), sleep(self.rng.uniform(6, 12) if is_held_up else 1)
 
+    def successive_primaries(self):
+        """A log loses its primary, and then the next. A third broker, which may hold a third copy, has just been stalled or lost its disk."""
+        cluster, log = self.cluster, self.rng.choice(sorted(self.cluster.holders()))
+        for _ in range(2):
+            primary, backup = cluster.holders()[log]
+            site = cluster.site(cluster.of[backup]["site"])
+            others = [name for name in site if name not in (primary, backup)] or [self.anyone(primary, backup)]
+            how = self.rng.choice(["sound", "stalled", "empty", "old"])
+            if how == "stalled":
+                cluster.pause(*others), sleep(self.rng.uniform(0.2, 1.5))
+            elif how != "sound":
+                cluster.snapshot(third := self.rng.choice(others)), sleep(1), self.come_back(third, how), self.moment()
+            self.strike(primary, self.rng.choice(["kill", "kill", "pause"])), cluster.resume(*others)
+            sleep(self.rng.choice([0.03, 0.1, 0.3, 1, 2]))
+            self.strike(backup, self.rng.choice(["kill", "kill", "pause"])), self.moment()
+            self.come_back(self.rng.choice([primary, backup])), self.moment(), self.mend_all()
+            if not wait(lambda: cluster.status() and log in cluster.holders(), 30):
+                return
+            self.has_lost_disk = False
+
+    # ---- Sites, with `copies=two-sites` ----
+
+    def site_is_lost(self):
+        """All its brokers and its etcd member go at once. The others carry on, and it comes back with empty disks."""
+        cluster, site = self.cluster, self.rng.randrange(3)
+        names = [name for name in cluster.brokers + cluster.etcd if cluster.of[name]["site"] == site]
+        self.send_sessions_away(), sleep(2), self.power_off(*names)
+        self.flows("site_failure", f"the loss of {names}"), self.call_sessions_back(), self.bounce_clients(), self.moment()
+        for name in names:
+            cluster.change_disk(name, "empty")
+
+    def site_is_isolated(self):
+        """It is cut off with its clients, and must acknowledge nothing, while the others carry on."""
+        cluster, site = self.cluster, self.rng.randrange(3)
+        cluster.cut([f"127.{site + 1}.0.0/16"], [f"127.{other + 1}.0.0/16" for other in range(3) if other != site])
+        began = self.record.time()
+        self.flows("site_failure", f"site {site} is cut off", among=lambda actor: actor.site != site), sleep(2)
+        self.record.note("isolated", network=f"127.{site + 1}.", began=began)
+
     # ---- Disks ----
 
     def io_errors_at_start(self):
