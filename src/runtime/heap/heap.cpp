@@ -24,7 +24,8 @@
 #include "runtime/os/memory.h"
 #include "runtime/os/process.h"
 
-const char* malloc_conf = "thp:always,narenas:2,oversize_threshold:0,dirty_decay_ms:30000";
+// There is one arena, so that every thread gets the memory that has been faulted in.
+const char* malloc_conf = "thp:always,narenas:1,oversize_threshold:0,dirty_decay_ms:30000";
 
 // Null in a build with sanitizers, which bring their own allocator.
 #pragma weak mallocx
@@ -35,7 +36,7 @@ namespace weir::heap {
 namespace {
 
 constexpr std::size_t kPageBytes = 4096, kHugePageBytes = 2 << 20;
-constexpr std::size_t kPrefaultBlockBytes = 4 << 20, kPrefaultBlocks = 6;
+constexpr std::size_t kPrefaultBlockBytes = 4 << 20, kPrefaultBlocks = 6, kMostPrefaultBlocks = 32;
 constexpr std::size_t kSpareBlockBytes = 16 << 20, kSpareBlocksKept = 2;
 constexpr int kFlags = MALLOCX_LG_ALIGN(12) | MALLOCX_TCACHE_NONE | MALLOCX_ARENA(0);
 constexpr Duration kWhileBusy = 50ms, kWhileIdle = 1s, kBetweenGivingBack = 30s;
@@ -77,10 +78,12 @@ bool is_resident(void* block) {
          std::ranges::all_of(pages, [](auto page) { return page & 1; });
 }
 
-/// jemalloc gives this thread the blocks that the main thread would get next, so it is enough to allocate them, fault
-/// them in and free them.
+/// jemalloc gives this thread the blocks that the others would get next, so it is enough to allocate them, fault
+/// them in and free them. A larger broker has larger bursts.
 void prefault() {
-  std::array<void*, kPrefaultBlocks> blocks;
+  const std::size_t wanted =
+      std::min<std::size_t>(os::allocated_bytes() / 8, std::max<std::int64_t>(room_for_spare, 0) / 2);
+  std::vector<void*> blocks(std::clamp(wanted / kPrefaultBlockBytes, kPrefaultBlocks, kMostPrefaultBlocks));
   for (void*& block : blocks) block = mallocx(kPrefaultBlockBytes, kFlags);
   for (void*& block : blocks)
     if (block && is_resident(block)) dallocx(std::exchange(block, nullptr), kFlags);

@@ -5,7 +5,7 @@
 /// Controls which of jemalloc's free memory is resident. In a build with sanitizers these functions do nothing.
 namespace weir::heap {
 
-/// From now on the main thread's free memory stays resident until give_back_spare() is called.
+/// From now on free memory stays resident until give_back_spare() is called.
 void keep_what_is_freed();
 
 /// From now on, while about this much memory is resident without being allocated, whatever is freed goes straight back
