@@ -84,6 +84,10 @@ class Network {
   /// What this turn writes to that port has lingered already, or is the last, so it leaves when the turn ends.
   virtual void end_batch(Port) {}
 
+  /// Sends the peers' output as the end of the turn would, so that it need not wait for the rest of the turn's work.
+  /// References to that output are no longer good.
+  virtual void send_to_peers() {}
+
   /// Sends what it can without waiting, and closes. Nothing more is reported of the connection, not even the close.
   virtual void close(ConnectionId connection) = 0;
 };

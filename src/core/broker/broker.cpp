@@ -89,6 +89,36 @@ struct Broker::Parts {
     return nullptr;
   }
 
+  /// Delivers the messages between this broker's own roles, and returns whether there were any.
+  bool deliver_loopback() {
+    loopback.clear();
+    peers.take_loopback(loopback);
+    for (Bytes frames = loopback.view(), frame; wire::split_frame(frames, frame, frames.size()) == wire::Split::frame;)
+      roles->on_peer_frame(peers.self(), frame);
+    return !loopback.empty();
+  }
+
+  /// Events go to the disk and to other brokers before the edge and the rest begin their work.
+  void run_roles() {
+    constexpr int kMostPasses = 4;
+    roles->work_in_transit();
+    const bool is_housekeeping = std::exchange(context.clock.housekeeping, false);
+    if (deliver_loopback()) roles->work_in_transit();  // A stream may have sent events to a relay here.
+    network.send_to_peers();
+    journal.work();
+
+    bool has_news = deliver_loopback();
+    context.clock.housekeeping = is_housekeeping;
+    for (int pass = 1;; ++pass) {
+      roles->work();
+      context.clock.housekeeping = false;
+      has_news |= deliver_loopback();
+      if (!std::exchange(has_news, false)) return;
+      if (pass == kMostPasses) return context.clock.wake_at(context.clock.now);
+      roles->work_in_transit();
+    }
+  }
+
   Context context;
   const std::string own_name;
   Network& network;
@@ -169,21 +199,7 @@ Instant Broker::end_turn() {
   parts.peers.work();
   if (parts.roles && context.clock.housekeeping) parts.mark_writer.work(parts.directory.generation());
 
-  // Messages between this broker's own roles are delivered within the turn, for up to four passes.
-  for (int pass = 0; parts.roles; ++pass) {
-    parts.roles->work();
-    context.clock.housekeeping = false;
-    parts.loopback.clear();
-    parts.peers.take_loopback(parts.loopback);
-    Bytes frames = parts.loopback.view();
-    if (frames.empty()) break;
-    for (Bytes frame; wire::split_frame(frames, frame, frames.size()) == wire::Split::frame;)
-      parts.roles->on_peer_frame(parts.peers.self(), frame);
-    if (pass == 3) {
-      context.clock.wake_at(context.clock.now);
-      break;
-    }
-  }
+  if (parts.roles) parts.run_roles();
   context.clock.housekeeping = false;
   if (parts.roles) parts.roles->edge.end_turn();
   // Until this broker has enrolled, its data folder may yet turn out to be another cluster's.

@@ -41,6 +41,7 @@ void FrontEnd::on_frame(ConnectionId connection, Bytes frame) {
 void FrontEnd::on_closed(ConnectionId connection) { connections_.on_closed(connection); }
 
 void FrontEnd::on(ConnectionId connection, const wire::Publish& publish) {
+  connections_.note_publishing(connection);
   for (auto& [log, stream] : logs_.streams())
     if (stream.stream_writer.publish({connection, publish.channel}, publish)) return;
 }

@@ -19,6 +19,9 @@ struct Roles {
         Logs::Found found, FrontEnd::Ask ask, InspectDirectory inspect_directory, CheckGateway check_gateway);
 
   void on_peer_frame(Link from, Bytes frame);
+  /// The work of streams, logs and relays. It comes first in a turn, since the events of other brokers wait for it.
+  void work_in_transit();
+  /// All other work.
   void work();
 
   LogServices& services;

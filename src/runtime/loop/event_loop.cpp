@@ -32,6 +32,7 @@ Instant EventLoop::turn(Protocol& protocol, Instant due) {
   const bool has_tasks = network_.wait(due);
   if (has_tasks) inbox_.clear_notification();
   const Instant start = Instant::clock::now();
+  Stopwatch stopwatch(&work_clock_);
   protocol.begin_turn(start);
   if (has_tasks) inbox_.run_all();
   network_.report_input(protocol);
@@ -41,7 +42,7 @@ Instant EventLoop::turn(Protocol& protocol, Instant due) {
   network_.send_output(worked);
   const Instant end = Instant::clock::now();
   const Duration taken = end - start;
-  network_.balance(end, taken);
+  network_.balance(end, taken, stopwatch.lap() * 1ns);
   last_turn_ended_ = end;
   linger_.on_batch(start);
   turns_.record(taken);

@@ -2,6 +2,7 @@
 
 // What the event loop and a SocketSet send each other. Everything is moved, so they share no state.
 
+#include <boost/container/small_vector.hpp>
 #include <variant>
 #include <vector>
 
@@ -25,26 +26,25 @@ struct Output {
   };
 
   Buffer own;
-  std::vector<Splice> splices;
+  boost::container::small_vector<Splice, 1> splices;
   std::size_t spliced_bytes = 0;
   Instant began;  ///< The start of the turn that wrote its first byte.
 
   std::size_t size() const { return own.size() + spliced_bytes; }
 
-  /// Copies the shared bytes into `own`, and lets go of them.
-  void gather() {
-    if (splices.empty()) return;
-    std::size_t unmoved = own.size();
-    own.room(spliced_bytes);
-    own.commit(spliced_bytes);
-    for (; !splices.empty(); splices.pop_back()) {
-      const Splice& last = splices.back();
-      char* const at = own.data() + last.at;
-      std::memmove(at + spliced_bytes, at, unmoved - last.at);
-      spliced_bytes -= last.bytes.size();
-      std::memcpy(at + spliced_bytes, last.bytes.data(), last.bytes.size());
-      unmoved = last.at;
+  /// Moves all the bytes to the end of `into`, and lets go of the shared ones. `own` keeps its memory.
+  void move_to(Buffer& into) {
+    into.room(size());
+    std::size_t moved = 0;
+    for (const Splice& splice : splices) {
+      into.append(own.view().substr(moved, splice.at - moved));
+      into.append(splice.bytes);
+      moved = splice.at;
     }
+    into.append(own.view().substr(moved));
+    own.clear();
+    splices.clear();
+    spliced_bytes = 0;
   }
 };
 

@@ -15,6 +15,7 @@ constexpr std::size_t kLeastRead = 4 << 10, kMostRead = 256 << 10;
 constexpr std::size_t kRoomForRecords = 32 << 10;
 /// Input up to this size is copied out of the shared buffer. More takes the buffer with it.
 constexpr std::size_t kMostCopiedBytes = 64 << 10;
+constexpr std::size_t kMostKeptBytes = 4 << 20;
 /// The core may be waiting for a write as large as this to leave before it produces more.
 constexpr std::size_t kLargeWriteBytes = 16 << 10;
 /// A link must keep up with its sender even when the loop, which may be running this, takes milliseconds for a turn.
@@ -46,9 +47,10 @@ SocketSet::Socket* SocketSet::find(ConnectionId id) const {
 void SocketSet::report(const Socket& socket, Reports& reports, Buffer frames, Buffer spare) const {
   SocketStatus status{.received = socket.received,
                       .taken = socket.taken,
-                      .unsent = socket.unsent.size(),
+                      .unsent = socket.unsent.size() + socket.next.size(),
                       .partial_bytes = socket.partial_frame.size(),
-                      .bytes_held = socket.partial_frame.capacity() + socket.unsent.capacity(),
+                      .bytes_held = socket.partial_frame.capacity() + socket.unsent.capacity() +
+                                    socket.next.own.capacity() + socket.next.spliced_bytes,
                       .has_ended = socket.has_ended,
                       .is_broken = socket.is_broken};
   if (socket.tls) {
@@ -85,14 +87,10 @@ void SocketSet::apply(ConnectionId id, command::Open& open, Reports& reports) {
 
 void SocketSet::apply(ConnectionId id, Output& output, Reports&) {
   Socket& socket = *find(id);
-  output.gather();
-  socket.taken += output.own.size();
-  if (socket.unsent.empty()) {
-    socket.unsent.swap(output.own);
-    socket.unsent_since = output.began;
-  } else {
-    socket.unsent.append(output.own.view());
-  }
+  socket.taken += output.size();
+  if (socket.next.size() > 0) socket.next.move_to(socket.unsent);
+  if (socket.unsent.empty()) socket.unsent_since = output.began;
+  socket.next = std::move(output);
   queue_to_write(socket);
 }
 
@@ -238,8 +236,8 @@ void SocketSet::write(Socket& socket, Reports& reports) {
     reports.in_output.push_back({Instant::clock::now() - socket.unsent_since, sent});
   reports.is_urgent |= sent >= kLargeWriteBytes || (sent > 0 && socket.was_full);
   socket.was_full = socket.has_to_send();
-  Buffer spare;
-  if (socket.unsent.empty()) spare.swap(socket.unsent);
+  Buffer spare = std::move(socket.next.own);
+  if (socket.unsent.empty()) socket.unsent.release();
   if (port_ == Port::client) {
     socket.unsent.release_spare();
     if (socket.tls) socket.tls->outgoing().release_spare();
@@ -248,15 +246,29 @@ void SocketSet::write(Socket& socket, Reports& reports) {
   report(socket, reports, {}, std::move(spare));
 }
 
+/// The kernel nearly always takes everything, so the bytes are put together in one buffer that stays in the cache.
 std::size_t SocketSet::send(Socket& socket, Reports& reports) {
-  Buffer& unsent = socket.unsent;
-  if (socket.is_broken) unsent.clear();
-  if (socket.is_broken || !socket.is_writable || !socket.has_to_send()) return 0;
-  const ssize_t count = socket.tls ? socket.tls->send(*socket.descriptor, unsent)
-                                   : ::send(*socket.descriptor, unsent.data(), unsent.size(), MSG_NOSIGNAL);
+  Output& next = socket.next;
+  if (!socket.unsent.empty()) {
+    next.move_to(socket.unsent);
+    return send(socket, socket.unsent, reports);
+  }
+  Buffer& bytes = next.splices.empty() ? next.own : shared_output_;
+  if (!next.splices.empty()) next.move_to(bytes);
+  const std::size_t sent = send(socket, bytes, reports);
+  if (!bytes.empty()) socket.unsent.swap(bytes);
+  if (shared_output_.capacity() > kMostKeptBytes) shared_output_.release();
+  return sent;
+}
+
+std::size_t SocketSet::send(Socket& socket, Buffer& bytes, Reports& reports) {
+  if (socket.is_broken) bytes.clear();
+  if (socket.is_broken || !socket.is_writable || !socket.has_to_send(bytes)) return 0;
+  const ssize_t count = socket.tls ? socket.tls->send(*socket.descriptor, bytes)
+                                   : ::send(*socket.descriptor, bytes.data(), bytes.size(), MSG_NOSIGNAL);
   if (count < 0 && (socket.tls || errno != EAGAIN)) socket.is_broken = socket.is_readable = true;
-  if (count > 0 && !socket.tls) unsent.consume(count);
-  socket.is_writable = !socket.has_to_send();
+  if (count > 0 && !socket.tls) bytes.consume(count);
+  socket.is_writable = !socket.has_to_send(bytes);
   if (count <= 0) return 0;
   ++reports.counters.writes;
   reports.counters.bytes_written += count;

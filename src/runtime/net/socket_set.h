@@ -42,6 +42,7 @@ class SocketSet {
     os::Descriptor descriptor;
     std::unique_ptr<tls::Stream> tls;
     Buffer partial_frame, unsent;
+    Output next;  ///< It follows `unsent`, and waits here only until the socket's turn to write.
     std::uint64_t received = 0, read_up_to = 0, taken = 0;
     InputGroup group = 0;
     Instant queued_to_read_at, unsent_since;
@@ -54,7 +55,8 @@ class SocketSet {
     bool was_full = false;  ///< The last write left something unsent.
 
     bool can_be_read() const { return is_readable && !has_ended && received < read_up_to; }
-    bool has_to_send() const { return tls ? tls->has_to_send(unsent) : !unsent.empty(); }
+    bool has_to_send(const Buffer& bytes) const { return tls ? tls->has_to_send(bytes) : !bytes.empty(); }
+    bool has_to_send() const { return has_to_send(unsent); }
   };
 
   /// Returns null if the socket has been closed.
@@ -73,6 +75,7 @@ class SocketSet {
   void write(Socket& socket, Reports& reports);
   /// Writes as much as the kernel takes, and returns the number of bytes.
   std::size_t send(Socket& socket, Reports& reports);
+  static std::size_t send(Socket& socket, Buffer& bytes, Reports& reports);
   void report(const Socket& socket, Reports& reports, Buffer frames = {}, Buffer spare = {}) const;
 
   const Port port_;
@@ -82,7 +85,7 @@ class SocketSet {
   std::vector<std::unique_ptr<Socket>> slots_;  ///< Null where a slot is free or is another set's.
   ReadQueue to_read_;
   std::deque<ConnectionId> to_write_;
-  Buffer shared_input_;
+  Buffer shared_input_, shared_output_;
   std::uint64_t reads_ = 0, writes_ = 0;
   os::LogLimiter tls_log_limiter_;
 };

@@ -73,8 +73,8 @@ class TcpNetwork final : public Network {
   void report_input(Receiver& receiver);
   /// Sends the output that need not linger.
   void send_output(Instant now);
-  /// Moves I/O to threads or back, given the length of the turn that has just ended.
-  void balance(Instant now, Duration turn);
+  /// Moves I/O to threads or back, given the length of the turn that has just ended and its processor time.
+  void balance(Instant now, Duration turn, Duration worked);
 
   /// Returns when a turn is needed even if nothing arrives. That is in the past if input or output is left over.
   Instant due() const;
@@ -99,6 +99,7 @@ class TcpNetwork final : public Network {
   void set_input_group(ConnectionId connection, InputGroup group) override;
   Duration input_delay(ConnectionId connection) const override;
   void end_batch(Port port) override { state_of(port).has_batch_ended = true; }
+  void send_to_peers() override;
   void close(ConnectionId connection) override;
 
  private:

@@ -65,10 +65,11 @@ void TcpNetwork::collect_reports(Port which) {
 
 /// Clients leave first, because an event crosses more links between brokers. Peers count only by their bytes, since a
 /// busier loop makes fewer calls for those, and a thread would make more.
-void TcpNetwork::balance(Instant now, Duration turn) {
+void TcpNetwork::balance(Instant now, Duration turn, Duration worked) {
   constexpr Duration kCostOfAByte = 1ns;
   PortState &peers = state_of(Port::peer), &clients = state_of(Port::client);
-  const Duration without_io = turn - peers.on_loop.busy - clients.on_loop.busy;
+  // More threads would not help a loop that is waiting for a processor.
+  const Duration without_io = std::min(turn, worked) - std::min(peers.on_loop.busy + clients.on_loop.busy, worked);
   peers.on_loop += peers.on_threads;
   clients.on_loop += clients.on_threads;
   const Duration with_peers =

@@ -70,6 +70,13 @@ void TcpNetwork::send_output(Instant now) {
   for (const Port port : {Port::peer, Port::client}) send_output(port, now);
 }
 
+void TcpNetwork::send_to_peers() {
+  const Instant now = Instant::clock::now();
+  // The next turn would come too late for a deadline as near as this.
+  if (Instant& deadline = state_of(Port::peer).deadline; deadline <= now + options_.linger) deadline = now;
+  send_output(Port::peer, now);
+}
+
 /// A port's connections share one deadline. Each of thousands may be nearly idle while the writes to all of them fill
 /// several processors.
 void TcpNetwork::send_output(Port which, Instant now) {

@@ -38,8 +38,16 @@ ConnectionTable::Client& ConnectionTable::admit(ConnectionId connection, Identit
   client.identity = std::move(identity);
   client.is_admitted = true;
   if (const Account* account = client.identity.account)
-    network_.set_input_group(connection, input_groups_.try_emplace(account, input_groups_.size() + 1).first->second);
+    network_.set_input_group(connection,
+                             input_groups_.try_emplace(account, 2 * input_groups_.size() + 2).first->second);
   return client;
+}
+
+void ConnectionTable::note_publishing(ConnectionId connection) {
+  Client& client = clients_.at(connection);
+  if (std::exchange(client.has_published, true)) return;
+  const Account* account = client.identity.account;
+  network_.set_input_group(connection, (account ? input_groups_.at(account) : 0) + 1);
 }
 
 void ConnectionTable::welcome(ConnectionId connection, Identity identity) {

@@ -22,7 +22,7 @@ class ConnectionTable {
   };
   struct Client {
     Identity identity;  ///< Empty until it is admitted.
-    bool is_admitted = false;
+    bool is_admitted = false, has_published = false;
     /// Its frames are copied to and from another broker. It has no channels here, and gets no frames of our own.
     bool is_proxied = false;
     bool skips_heartbeat = false;                         ///< At the next call of send_heartbeats().
@@ -48,6 +48,9 @@ class ConnectionTable {
   void welcome(ConnectionId connection, Identity identity);
   /// Admits a client that wants to reach `target` through this broker, or rejects it if the proxy has no room.
   void start_proxying(ConnectionId connection, Identity identity, BrokerId target, Bytes credential);
+
+  /// A tenant's publishers are read apart from its subscribers, so that events do not wait behind their requests.
+  void note_publishing(ConnectionId connection);
 
   /// Tells the client why, and closes the connection. This invalidates iterators and pointers into the table.
   void close(ConnectionId connection, const Error& why);
@@ -90,7 +93,7 @@ class ConnectionTable {
   Network& network_;
   const OnClosed on_closed_;
   Table clients_;
-  std::map<const Account*, InputGroup> input_groups_;  ///< Each tenant has its own.
+  std::map<const Account*, InputGroup> input_groups_;  ///< Each tenant has an even one, and the next.
   ClientProxy proxy_;
   std::vector<std::string> neighbours_;    ///< Those that clients were last told of.
   std::uint64_t neighbours_revision_ = 0;  ///< The revision of the membership that they were last compared with.
