@@ -157,6 +157,7 @@ void Links::note_failure(const Link& link, std::string_view reason, bool was_ref
 
 Buffer& Links::output(Link& link) {
   Buffer& output = network_.output(link.connection);
+  link.has_written = true;
   if (link.waiting_until == kNever) return output;
   link.waiting_until = kNever;
   if (link.waiting_change.channel) link.unanswered_change = std::exchange(link.waiting_change, {});
@@ -184,18 +185,27 @@ Buffer& Links::output_for_events(Link& link, Instant now) {
 /// An unanswered change is about to bring a checkpoint, and later ones can leave with its confirmation. So a link makes
 /// about one packet for each round of changes, however long the broker's load makes those.
 Buffer& Links::output_for_changes(Link& link, Instant now) {
-  return output_by(link, link.unanswered_change.channel ? link.unanswered_change.at + kLongestWaitForAnAnswer : now,
+  if (!link.unanswered_change.channel) return output(link);
+  return output_by(link, std::max(link.unanswered_change.at + kLongestWaitForAnAnswer, link.change_spacing.next()),
                    now);
+}
+
+/// Each confirmation takes the waiting changes with it, and those bring another checkpoint. Without spacing, a busy
+/// link would have several such rounds under way at once.
+Buffer& Links::output_for_confirmation(Link& link, Instant now) {
+  return output_by(link, link.unanswered_change.channel ? link.change_spacing.next() : now, now);
 }
 
 void Links::on_changes_added(Link& link, Link::SentChange last) {
   (link.waiting_until == kNever ? link.unanswered_change : link.waiting_change) = last;
+  link.change_spacing.on_request(last.channel, last.number, last.at);
 }
 
 void Links::on_answered(Link& link, wire::Channel channel, std::uint64_t through, Instant now) {
+  link.change_spacing.on_answered(channel, through, now);
   if (channel != link.unanswered_change.channel || through < link.unanswered_change.number) return;
   link.unanswered_change = {};
-  if (link.waiting_change.channel) link.waiting_until = now;
+  if (link.waiting_change.channel) link.waiting_until = std::min(link.waiting_until, link.change_spacing.next());
 }
 
 void Links::on_welcome(Link& link, const wire::Welcome& welcome, Instant now) {
@@ -275,6 +285,7 @@ Instant Links::end_turn(Instant now) {
   for (std::size_t index = links_.size(); index-- > 0;) {
     Link& link = *links_[index];
     if (now >= link.waiting_until || link.waiting.size() > kMostWaitingBytes) output(link);
+    if (std::exchange(link.has_written, false)) link.change_spacing.on_packet(now);
     // While reading is paused, a trial can neither succeed nor time out, so it is closed like any unused link.
     const bool is_live_trial = link.is_trial && !paused_;
     const bool used = !link.channels.empty() || link.admin_requests > 0 || is_live_trial;
@@ -285,14 +296,19 @@ Instant Links::end_turn(Instant now) {
     if (now >= close_at) {
       remove(link);
     } else {
-      due = std::min(
-          {due, close_at, link.waiting_until, paused_ ? kNever : std::min(link.liveness_timer.due(), link.overdue_at)});
+      due = std::min({due, close_at, paused_ ? kNever : std::min(link.liveness_timer.due(), link.overdue_at)});
     }
   }
   if (!links_.empty() && !paused_ && std::ranges::none_of(links_, &Link::welcomed) &&
       !std::ranges::all_of(links_, &Link::is_waiting_to_dial))
     due = std::min(due, proxy_policy_.note_outage(book_.given(0), now));
   return due;
+}
+
+Instant Links::lingers_until() const {
+  Instant first = kNever;
+  for (const auto& link : links_) first = std::min(first, link->waiting_until);
+  return first;
 }
 
 void Links::pause(bool paused, Instant now) {
