@@ -2,6 +2,7 @@
 
 #include "client/channel.h"
 #include "protocol/delta_encoding.h"
+#include "protocol/source.h"
 
 namespace weir::client {
 namespace {
@@ -118,7 +119,7 @@ bool Inbox::deliver(Link& link, Bytes body) {
     const std::uint16_t last_series = wire::series_of(decoder.number);
     if (!decoder.read_next(in)) return false;
     if (decoder.has_new_publisher || wire::series_of(decoder.number) != last_series)
-      batch.first_cell = dedup_table_.first_cell_of(decoder.publisher, decoder.number);
+      batch.first_cell = dedup_table_.first_cell_of(wire::Source(decoder.publisher).name(), decoder.number);
 
     while (const std::uint64_t number = in.varint()) {
       const auto channel = static_cast<wire::Channel>(number);
@@ -166,7 +167,9 @@ bool Inbox::deliver(Link& link, Bytes body) {
     }
     delivery.event = Bytes(whole, store_bytes(whole + event.shape_bytes, {event.values, event.values_bytes}));
     delivery.number = event.number;
-    delivery.publisher = {event.publisher, event.publisher_bytes};
+    const wire::Source source({event.publisher, event.publisher_bytes});
+    delivery.publisher = source.name();
+    delivery.time = Time(source.time() * 1ns);
 
     for (; recipient < first + event.last_recipient; ++recipient) {
       const Listener& listener = *recipient->listener;

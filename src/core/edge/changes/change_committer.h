@@ -3,6 +3,7 @@
 #include "core/edge/catch_up/catch_up.h"
 #include "core/edge/changes/change_admitter.h"
 #include "core/edge/changes/change_pool.h"
+#include "core/edge/changes/stream_queries.h"
 #include "core/edge/delivery/checkpoints.h"
 
 namespace weir {
@@ -62,6 +63,7 @@ class ChangeCommitter : ChangeStep {
   QuotaKeeper& quotas_;
   ChangePool& pool_;
   ChangeAdmitter& admitter_;
+  StreamQueries queries_;
 
   flow::FenceNumber passed_ = 0;  ///< LiveOffsets::passed(), during open_batches().
   std::deque<SessionRef> to_open_;
