@@ -9,7 +9,7 @@
 
 namespace weir::match {
 
-inline constexpr std::int64_t kWorkOfAVisit = 15;
+inline constexpr std::int64_t kWorkOfAVisit = 10;
 
 /// Counts the work of walking through the index, which may be great even if nothing matches. It tells a CheckObserver
 /// whose filters the walk reached, by sampling, and says when a group of events is too much to walk at once. Without
@@ -31,47 +31,55 @@ class WalkMeter {
     return !has_given_up();
   }
 
-  /// Counts testing the trees' boxes against so many events. Returns false if it has given up.
-  bool add_trees(std::span<const Tree> trees, std::size_t events) {
-    const std::int64_t each = kWorkOfATree + events / kEventsTestedInANanosecond;
-    left_ -= each * std::ssize(trees);
-    if (has_given_up()) return false;
-    sample(trees.size(), each, [&](std::size_t index) { return trees[index].root; });
-    return true;
+  /// Counts looking for so many keys in a table.
+  void add_table(const Table& table, std::size_t keys) {
+    const std::int64_t work = kWorkOfATable + kWorkOfAKey * keys;
+    left_ -= work;
+    sample(work, [&] {
+      const Bucket& bucket = table.keys.near(random_.next());
+      if (table.has_trees()) return some_row_below(bucket.tree.root);
+      const std::span<const Page> pages = table.pages.of(bucket);
+      const Page& page = pages[random_.next() % pages.size()];
+      return page.size > 0 ? &std::as_const(page.rows(pool_)[random_.next() % page.size]) : nullptr;
+    });
   }
   void add_visits(const Search& search) {
-    for (const WorkList<Visit>* visits : {&search.inner, &search.leaves})
-      sample(visits->size(), kWorkOfAVisit, [&](std::size_t index) { return visits->begin()[index].node; });
-  }
-  /// Counts the leaves in which some rows must be compared again as doubles.
-  void add_ties(std::span<Hit* const> hits) {
-    sample(hits.size(), kWorkOfBreakingTies, [&](std::size_t index) { return hits[index]->visit.node; });
+    for (const WorkList<NodeVisit>* visits : {&search.inner, &search.leaves})
+      sample(kWorkOfANode * visits->size(),
+             [&] { return some_row_below((*visits)[random_.next() % visits->size()].node); });
+    sample(kWorkOfAVisit * search.visits.size(), [&] {
+      const Visit& visit = search.visits[random_.next() % search.visits.size()];
+      std::size_t row = 0;
+      do row = random_.next() % Visit::kMaxRows;
+      while (!(visit.wanted >> row & 1));
+      return visit.rows + row;
+    });
   }
 
  private:
-  static constexpr std::int64_t kWorkOfATree = 3, kWorkOfBreakingTies = 40;
-  static constexpr std::size_t kEventsTestedInANanosecond = 2;
+  static constexpr std::int64_t kWorkOfATable = 20, kWorkOfAKey = 2, kWorkOfANode = 15;
   static constexpr std::int64_t kMostWork = 2'000'000;
   static constexpr std::int64_t kWorkBetweenSamples = 20'000;
 
   /// The gaps and the places are random, so that no order of filters can get one tenant's work charged to another.
-  template <class NodeAt>
-  void sample(std::size_t count, std::int64_t each, NodeAt node_at_index) {
+  void sample(std::int64_t work, auto some_row) {
     if (!observer_) return;
-    until_sample_ -= static_cast<std::int64_t>(count) * each;
+    until_sample_ -= work;
     while (until_sample_ < 0) {
       until_sample_ += kWorkBetweenSamples / 2 + random_.next() % kWorkBetweenSamples;
-      observer_->on_walk(some_tag_below(node_at_index(random_.next() % count)), kWorkBetweenSamples);
+      if (const Row* row = some_row(); row && !row->is_hole())
+        observer_->on_walk(row->has_tag() ? row->link : check_at(pool_, row->link).tag, kWorkBetweenSamples);
     }
   }
 
-  std::uint32_t some_tag_below(NodeId id) {
-    for (;;) {
+  const Row* some_row_below(NodeId id) {
+    while (id != 0) {
       Node& node = node_at(pool_, id);
-      const std::uint32_t link = node.links()[random_.next() % node.count];
-      if (is_leaf(id)) return link < kCandidate ? link : check_at(pool_, link).tag;
-      id = link;
+      const std::size_t slot = random_.next() % node.count;
+      if (is_leaf(id)) return node.rows() + slot;
+      id = node.targets()[slot];
     }
+    return nullptr;
   }
 
   const Pool& pool_;
