@@ -57,7 +57,7 @@ std::string totals_of(const admin::Overview& overview) {
                      both(total.fence), both(total.round), both(total.change), both(total.flush));
 }
 
-std::string broker_table(const admin::Overview& overview, std::size_t most) {
+std::string broker_table(const admin::Overview& overview, std::size_t most, std::size_t width) {
   std::vector<admin::BrokerOverview> brokers = overview.brokers;
   if (brokers.size() > most)
     std::ranges::stable_sort(
@@ -76,7 +76,15 @@ std::string broker_table(const admin::Overview& overview, std::size_t most) {
          broker.limit.empty() ? "-" : fmt::format("{} {:.0f}%", broker.limit, 100 * broker.limit_busy),
          fmt::format("{} ms", broker.behind_ms)});
   }
-  return lay_out("<><>>>>>>>>>>><>", std::move(rows), most);
+  std::string alignment = "<><>>>>>>>>>>><>";
+  for (const char* heading : {"relays", "streams", "busy", "filters", "sessions", "changes/s", "site", "backlog"}) {
+    if (lay_out(alignment, rows, most).find('\n') <= width) break;
+    const auto column = std::ranges::find(rows.front(), heading) - rows.front().begin();
+    alignment.erase(column, 1);
+    for (Row& row : rows)
+      if (column < std::ssize(row)) row.erase(row.begin() + column);
+  }
+  return lay_out(alignment, std::move(rows), most);
 }
 
 std::string stream_table(const admin::Overview& overview, std::size_t most) {

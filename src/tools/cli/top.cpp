@@ -4,10 +4,10 @@
 
 #include <boost/json/serialize.hpp>
 #include <sstream>
-#include <thread>
 
 #include "admin/status/observer.h"
 #include "tools/cli/client_flags.h"
+#include "tools/cli/keyboard.h"
 #include "tools/cli/tables.h"
 
 namespace weir::cli {
@@ -24,19 +24,19 @@ std::string paragraph(const std::string& text) { return text.empty() ? text : '\
 std::size_t lines_in(const std::string& text) { return std::ranges::count(text, '\n'); }
 
 /// The table of brokers gets whatever lines the other parts leave.
-std::string page(const admin::Overview& overview, std::size_t lines) {
+std::string page(const admin::Overview& overview, std::size_t lines, std::size_t width) {
   const std::size_t few = std::max<std::size_t>(lines / 10, 2);
   const std::string head = totals_of(overview);
   const std::string foot = paragraph(stream_table(overview, few + few / 2)) +
                            paragraph(slow_session_table(overview, few)) + paragraph(notice_lines(overview, few));
   const std::size_t taken = lines_in(head) + lines_in(foot) + 3;
-  return head + paragraph(broker_table(overview, std::max(lines, taken + few) - taken)) + foot;
+  return head + paragraph(broker_table(overview, std::max(lines, taken + few) - taken, width)) + foot;
 }
 
 /// Writes over the last page without clearing the screen first, which would flicker.
 void repaint(const admin::Overview& overview, const winsize& window) {
   const std::size_t lines = window.ws_row - 1;
-  std::istringstream text(page(overview, lines));
+  std::istringstream text(page(overview, lines, window.ws_col - 1));
   std::string screen = "\x1b[H", line;
   for (std::size_t shown = 0; shown < lines && std::getline(text, line); ++shown)
     screen.append(line, 0, window.ws_col - 1).append("\x1b[K\n");
@@ -50,7 +50,7 @@ void show(const admin::Overview& overview, bool json) {
   else if (ioctl(STDOUT_FILENO, TIOCGWINSZ, &window) == 0 && window.ws_row > 1 && window.ws_col > 1)
     repaint(overview, window);
   else
-    fmt::print("{}\n", page(overview, kAll));
+    fmt::print("{}\n", page(overview, kAll, kAll));
   std::fflush(stdout);
 }
 
@@ -58,10 +58,11 @@ int run(const TopFlags& flags) {
   const Timeout interval = seconds(flags.interval_s);
   admin::Observer cluster(flags.options(), std::clamp(interval, seconds(1), seconds(2)));
   if (const Error error = cluster.refresh_membership(); error.code != Code::ok) return fail(error);
+  Keyboard keyboard;
   auto polled = std::chrono::steady_clock::now();
   admin::Health before = cluster.poll();
   for (std::uint64_t shown = 0; flags.count == 0 || shown < flags.count; ++shown) {
-    std::this_thread::sleep_until(polled + interval);
+    if (keyboard.wait_for('q', polled + interval)) break;
     polled = std::chrono::steady_clock::now();
     admin::Health now = cluster.poll();
     show(admin::Overview::between(before, now), flags.json);
@@ -74,7 +75,7 @@ const Registration top("top", "Watch rates, latency, logs and the slowest sessio
   auto& flags = command.state<TopFlags>();
   flags.declare(command);
   command.option("--interval", flags.interval_s, "Seconds between updates").range(0.1, 3600);
-  command.option("-n,--count", flags.count, "Stop after this many updates; 0 goes on until interrupted");
+  command.option("-n,--count", flags.count, "Stop after this many updates; 0 goes on until q is pressed");
   command.examples("weir top\nweir top -n 1 --interval 10 --json | jq .total");
   command.run([&] { return run(flags); });
 });
