@@ -125,8 +125,7 @@ void ReplicaStorage::work() {
     if (is_idle && !services_.journal.is_exhausted()) local_log_->write_saved();
   }
   // A partner that reconnects is sent the unsaved entries at once, and that must not have to wait for the disk.
-  local_log_->evict(context.cluster.membership.is_stream(id_) ? context.settings[setting::cache_bytes] : 0,
-                    2 * context.settings[setting::unsaved_bytes]);
+  local_log_->evict(cache_bytes(), 2 * context.settings[setting::unsaved_bytes]);
   if (context.cluster.membership.is_stream(id_)) assess_shortage();
   if (incoming_) return;
   // A draft's first part must be written in the turn that begins it, before any entry joins it.
@@ -138,6 +137,12 @@ void ReplicaStorage::work() {
   repairer_.work();
   cleaner_.work();
   state_machine_->work(context.workers);
+}
+
+std::size_t ReplicaStorage::cache_bytes() const {
+  constexpr std::uint64_t kShareForAGroup = 16;
+  const std::uint64_t of_a_stream = services_.context.settings[setting::cache_bytes];
+  return services_.context.cluster.membership.is_stream(id_) ? of_a_stream : of_a_stream / kShareForAGroup;
 }
 
 bool ReplicaStorage::wants_snapshot() {
@@ -181,8 +186,8 @@ void ReplicaStorage::begin_draft_if_it_fits() {
   // stay full for ever if it asked for more.
   const std::uint64_t most_margin = services_.context.settings[setting::disk_reserve_bytes] / 4;
   const auto with_margin = [&](std::uint64_t bytes) { return bytes + std::min(bytes / 8, most_margin); };
-  std::uint64_t bytes = 0;  // A stream's snapshot is small, and its history is not freed without it.
-  if (journal.is_session_group(id_)) {
+  std::uint64_t bytes = 0;  // A stream's snapshot is usually small, and its history is not freed without it.
+  if (journal.is_session_group(id_) || !state_machine_->is_small()) {
     bytes = local_log_->snapshot_bytes() + local_log_->bytes_since_snapshot();
     if (with_margin(bytes) > journal.unclaimed_bytes()) {
       const std::optional<std::uint64_t> measured = size_meter_.measure(*state_machine_, local_log_->head());

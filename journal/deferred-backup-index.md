@@ -1,0 +1,21 @@
+# What a warm backup costs when nothing fails
+
+**Status: stands.**
+
+**Problem.** A [warm backup](failover-at-peak-load.md) parsed and indexed every change. In a profile of Tidewater on 9 brokers that was 4 of the 15 µs
+that a change costs all brokers together, or 0.6 cores: 2.3 µs in the index, with nothing prefetched, and 0.6 in the parser.
+
+| Option | Verdict |
+|---|---|
+| Coalesce the changes of a second | Not built. Even a busy filter changes only every 3.6 s, so by calculation it saves a tenth |
+| Leave the busiest sessions out until the takeover | Not built. It needs a measure of how busy each is, and moving a session in or out costs as much as several seconds of its changes |
+| **Defer each new selector in a queue of bounded work** | Built. A later change to the same filter drops the earlier one, so the queue keeps whichever filters change most, with no measuring |
+
+The queue holds 30 ms of estimated work, which is about 16,000 of Tidewater's filters. A group has 60,000, of which 12,000 get four fifths of the changes. By calculation a selector
+then stays for 7 s, and 70% of changes are never compiled. A run of under 10 s flatters it, since the queue is still filling. With evenly spread changes it would save a
+quarter. The rest are indexed 16 at a time, with their cache misses overlapped.
+
+A worker indexes the queue while the broker takes over, which takes about as long, and the sessions wait for it if need be. A backup that is due to be handed the group empties
+the queue first. So does one whose group has been quiet for 10 s.
+
+A crash or a hang in this work is blamed on the session, as in the edge's own index. The report goes to the primary, which quarantines the session, and no backup then compiles it.
