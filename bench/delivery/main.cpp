@@ -78,7 +78,7 @@ std::vector<flow::EventWriter> make_batches(matching::Workload& load) {
 }
 
 void run(const std::string& shape, int edges, std::size_t threads, std::size_t events_in_a_round, bool is_algo) {
-  workers::Pool pool({.threads = threads - 1, .wake_loop = [] {}});
+  workers::Pool pool({.threads = threads - 1, .wake_loop = [](Workers::Priority) {}});
   Context context{.workers = pool};
   CountingNetwork network;
   const std::unique_ptr<Summary> summary = make_summary("flood");

@@ -84,10 +84,10 @@ net::TcpNetwork::Options network_options(const Settings& tuning, const os::Descr
           .client_writes = {time_between_client_writes(tuning),
                             std::min<Duration>(tuning[setting::heartbeat_timeout] / 4, 100ms)},
           .peer_threads = threads > 1 ? std::min<std::size_t>((threads + 3) / 4, 4) : 0,
-          .client_threads = threads > 1 ? std::min<std::size_t>(threads * 2 / 3, 8) : 0,
+          .client_threads = threads > 1 ? std::min<std::size_t>({threads * 2 / 3, 2 + threads / 5, 8}) : 0,
           // Each of an event's hops between brokers would wait for two more threads, so peers stay for longer.
           .peer_offload = {.least_share = tuning[setting::io_offload_percent] / 100.0},
-          .client_offload = {.least_share = tuning[setting::io_offload_percent] / 150.0},
+          .client_offload = {.least_share = tuning[setting::io_offload_percent] / 250.0},
           .most_unread_bytes = 2 * tuning[setting::client_backlog_bytes],
           .tls = std::move(tls)};
 }
@@ -231,7 +231,7 @@ class BrokerProcess final : public loop::Protocol {
         loop_(network),
         pool_({.threads = threads_of(config.tuning) - 1,
                .own_clock = &loop_.work_clock(),
-               .wake_loop = [this] { eventfd_write(loop_.event_fd(), 1); },
+               .wake_loop = std::bind_front(&BrokerProcess::on_job_ended, this),
                .longest_part = config.tuning[setting::heartbeat_timeout] / 4}),
         disk_(std::move(resources.folder), {.event_fd = loop_.event_fd(),
                                             .segment_bytes = config.tuning[setting::segment_bytes],
@@ -295,6 +295,14 @@ class BrokerProcess final : public loop::Protocol {
     all.push_back(gateway_.listener(std::move(resources.stomp)));
     all.push_back(http_.listener(std::move(resources.http), tls.for_clients));
     return all;
+  }
+
+  /// Runs on a worker's thread. Events are waiting for a live job, so the loop does not linger.
+  void on_job_ended(Workers::Priority priority) {
+    if (priority == Workers::Priority::live)
+      eventfd_write(loop_.event_fd(), 1);
+    else
+      loop_.network().notify();
   }
 
   /// Runs on the HTTP server's thread. The request is never copied, since an unauthenticated client may have made it

@@ -4,9 +4,9 @@
 
 namespace weir::setting {
 
-inline const Count io_offload_percent("io_offload_percent", 60, {0, 1000},
+inline const Count io_offload_percent("io_offload_percent", 100, {0, 1000},
                                       "Peers' sockets move to I/O threads when the event loop would be this busy with "
-                                      "them, and clients' at two thirds of that.",
+                                      "them, and clients' at 40% of that.",
                                       Audience::tests);
 
 inline const Size stomp_bytes("stomp_bytes", kGiB, {32 * kMiB, kMaxMemory},

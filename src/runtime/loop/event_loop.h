@@ -36,7 +36,7 @@ class EventLoop {
 
   /// Any thread may call this. The task runs within a turn.
   void post(os::Inbox::Task task) { inbox_.post(std::move(task)); }
-  /// An eventfd. Writing to it causes a turn.
+  /// An eventfd. Writing to it causes a turn, without lingering.
   int event_fd() const { return inbox_.event_fd(); }
   /// Any thread or signal handler may call this.
   void stop();
@@ -49,6 +49,7 @@ class EventLoop {
   os::Inbox inbox_;
   net::TcpNetwork network_;
   Linger linger_;
+  const std::size_t most_cost_of_a_turn_;
   ThreadWorkClock work_clock_;
   Instant last_turn_ended_ = Instant::clock::now();
   DurationHistogram turns_, turns_by_time_;

@@ -14,7 +14,7 @@ class Offload {
  public:
   struct Options {
     double least_share = 0.25;  ///< The work leaves if the loop would be busy for this part of the time with it.
-    Duration averaged_over = 10ms;
+    Duration averaged_over = 25ms;
     Duration calm_time = 100ms;  ///< It comes back when that share has been a fifth lower for this long.
   };
 

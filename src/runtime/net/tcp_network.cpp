@@ -36,7 +36,7 @@ TcpNetwork::TcpNetwork(os::Inbox& inbox, Options options)
     PortState& state = state_of(port);
     state.has_threads = threads > 0;
     while (state.agents.size() < std::max<std::size_t>(threads, 1))
-      state.agents.push_back(std::make_unique<IoAgent>(port, connections_, inbox_, options_.linger));
+      state.agents.push_back(std::make_unique<IoAgent>(port, connections_, news_, options_.linger));
   }
 }
 

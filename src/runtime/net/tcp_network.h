@@ -81,6 +81,11 @@ class TcpNetwork final : public Network {
   /// Returns when a turn is needed even if nothing arrives. That is in the past if input or output is left over.
   Instant due() const;
 
+  /// Ends the next wait(), as input would. Any thread may call this.
+  void notify() { news_.notify(); }
+  /// How many reads and writes there have been on links to peers.
+  std::uint64_t calls_for_peers() const { return calls_for_peers_; }
+
   /// How many threads are doing I/O just now, besides the loop's.
   std::size_t threads_in_use() const;
   const Counters& counters() const { return counters_; }
@@ -158,6 +163,7 @@ class TcpNetwork final : public Network {
   void destroy(Connection& connection);
 
   os::Inbox& inbox_;
+  os::Inbox news_;  ///< It is notified of what may wait while the loop lingers, such as agents' reports.
   const Options options_;
   os::Resolver resolver_;
 
@@ -174,6 +180,7 @@ class TcpNetwork final : public Network {
   Buffer discarded_;
   BufferPool pool_;
   Counters counters_;
+  std::uint64_t calls_for_peers_ = 0;
   metric::Values<DurationHistogram> timings_;
   Instant turn_began_;
   std::array<PortState, 2> ports_;  ///< Last, so that the agents' threads end first.

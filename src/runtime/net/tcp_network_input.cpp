@@ -28,11 +28,12 @@ void record(std::vector<Wait>& waits, DurationHistogram& histogram) {
 }  // namespace
 
 bool TcpNetwork::wait(Instant deadline) {
-  awaited_.assign({{inbox_.event_fd(), POLLIN}});
+  awaited_.assign({{inbox_.event_fd(), POLLIN}, {news_.event_fd(), POLLIN}});
   for (const PortState& port : ports_)
     for (const auto& agent : port.agents)
       if (!agent->is_on_thread()) awaited_.push_back({agent->descriptor(), POLLIN});
   os::wait_for_any(awaited_, deadline);
+  if (awaited_[1].revents) news_.clear_notification();
   return awaited_.front().revents != 0;
 }
 
@@ -57,6 +58,7 @@ void TcpNetwork::collect_reports(Port which) {
     record(reports.in_sockets, timings_[is_peer ? metric::peer_socket : metric::client_socket]);
     record(reports.in_output, timings_[is_peer ? metric::peer_output : metric::client_output]);
     counters_ += reports.counters;
+    if (is_peer) calls_for_peers_ += reports.counters.reads + reports.counters.writes;
     if (agent->is_on_thread()) counters_.busy_on_threads += reports.counters.busy;
     (agent->is_on_thread() ? port.on_threads : port.on_loop) += reports.counters;
     port.input_delay = std::max(port.input_delay, reports.input_delay);

@@ -178,9 +178,10 @@ void Pool::work(Thread& self, std::size_t index) {
     ++self.progress;
     --running;
     const bool is_awaited = job->is_awaited;
+    const Priority priority = job->priority;
     if (!end_part(*job) || is_awaited) continue;
     lock.unlock();
-    wake_loop_();
+    wake_loop_(priority);
     lock.lock();
   }
 }

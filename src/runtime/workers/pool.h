@@ -22,7 +22,7 @@ class Pool final : public Workers {
     std::size_t threads = 0;
     WorkClock* own_clock = nullptr;  ///< That of the broker's thread.
     /// Called on the pool's thread that ends a job, to cause a turn.
-    std::function<void()> wake_loop;
+    std::function<void(Priority)> wake_loop;
     Duration longest_part = 1h;  ///< See wait_for_stuck_parts().
   };
 
@@ -32,7 +32,7 @@ class Pool final : public Workers {
   std::size_t count() const override { return 1 + threads_.size(); }
   std::unique_ptr<Job> start(Priority priority, Stages stages, Task task) override;
   Worker own_thread() const override { return inline_.own_thread(); }
-  void wake_loop() override { wake_loop_(); }
+  void wake_loop() override { wake_loop_(Priority::live); }
 #ifdef WEIR_SANITIZED
   /// Tests are too small to be worth a thread, and a sanitizer would then see none.
   Duration least_part() const override { return 1ns; }
@@ -69,7 +69,7 @@ class Pool final : public Workers {
   template <class Condition>
   void wait_on_own_thread(Lock& lock, Condition condition);
 
-  const std::function<void()> wake_loop_;
+  const std::function<void(Priority)> wake_loop_;
   const Duration longest_part_;
   InlineWorkers inline_;
   std::vector<std::unique_ptr<Thread>> threads_;

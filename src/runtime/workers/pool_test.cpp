@@ -13,7 +13,7 @@ using testing::Each;
 using testing::ElementsAre;
 
 Pool::Options with_threads(std::size_t threads) {
-  return {.threads = threads, .wake_loop = [] {}};
+  return {.threads = threads, .wake_loop = [](Workers::Priority) {}};
 }
 
 void poll_until_done(const Job& job) {
@@ -68,7 +68,7 @@ TEST(Pool, BeginsTheSecondStageWhenTheFirstHasEnded) {
 }
 
 TEST(Pool, StopsItsOwnerForAPartThatHasRunTooLong) {
-  Pool pool({.threads = 1, .wake_loop = [] {}, .longest_part = 1s});
+  Pool pool({.threads = 1, .wake_loop = [](Workers::Priority) {}, .longest_part = 1s});
   Blocker blocker(pool, background);
   pool.wait_for_stuck_parts(Instant(1h));
   pool.wait_for_stuck_parts(Instant(1h + 999ms));
@@ -89,7 +89,7 @@ TEST(Pool, WithoutThreadsRunsAJobAtOnce) {
 
 TEST(Pool, WakesTheLoopOnceAJobIsDone) {
   std::promise<void> woken;
-  Pool pool({.threads = 2, .wake_loop = [&] { woken.set_value(); }});
+  Pool pool({.threads = 2, .wake_loop = [&](Workers::Priority) { woken.set_value(); }});
   const auto job = pool.start(live, 5, [](std::size_t, Worker) {});
   woken.get_future().wait();
   EXPECT_TRUE(job->is_done());
