@@ -104,7 +104,7 @@ void ShardEncoder::cut_short(std::size_t most_bytes) {
   if (share == SIZE_MAX) return;
   for (Output& output : outputs_) output.most_bytes = 0;
   std::vector<bool> is_cut(outputs_.size());
-  boost::unordered_flat_set<Address> overflowed;
+  boost::unordered_flat_set<Address, KeyedHash> overflowed;
   std::size_t total = 0, next = 0, kept = 0;
   for (std::size_t slice = 0; slice < slices_.size(); picked_ends_[slice++] = kept) {
     const DeliveryList& list = slices_[slice].deliveries();
@@ -116,7 +116,7 @@ void ShardEncoder::cut_short(std::size_t most_bytes) {
       if (is_cut[number] || output.most_bytes + (total > most_bytes ? bytes : 0) > share) {
         is_cut[number] = true;
         const auto report = [&](wire::Channel channel, Bytes) {
-          if (overflowed.emplace(output.slot, channel).second)
+          if (overflowed.insert({output.slot, channel}).second)
             shard_->overflowed.emplace_back(output.session->connection, channel);
         };
         report(list.items[index].session->channel, {});

@@ -57,7 +57,13 @@ class alignas(64) ShardEncoder {
     Session* session;
     bool is_dropped;  ///< If not, it has begun to hold its events.
   };
-  using Address = std::pair<std::uint32_t, wire::Channel>;  ///< A connection's slot, and a channel of it.
+  struct Address {
+    std::uint32_t slot;
+    wire::Channel channel;
+
+    bool operator==(const Address&) const = default;
+    std::size_t hash() const { return keyed_hash(slot, channel); }
+  };
 
   void pick_items(std::size_t index, std::size_t shards, std::size_t all_items);
   std::span<std::uint32_t> picked_from(std::size_t slice) const;
@@ -79,7 +85,7 @@ class alignas(64) ShardEncoder {
   std::vector<std::size_t> picked_ends_;  ///< By slice.
   std::vector<Output> outputs_;
   std::vector<std::uint32_t> output_of_;  ///< By slot, one more than its index in `outputs_`. Zero between rounds.
-  boost::unordered_flat_map<Address, Withheld> withheld_;
+  boost::unordered_flat_map<Address, Withheld, KeyedHash> withheld_;
 };
 
 }  // namespace weir
