@@ -17,6 +17,7 @@ bool LedLogs::is_taking_over(LogId log) const {
   const auto found = replicas_.find(log);
   if (found == replicas_.end()) return false;
   const Replica& replica = *found->second;
+  if (replica.is_trusted() && detector_.is_about_to_time_out(replica.placement().primary)) return true;
   return !replica.is_leading() && replica.learner() != kNoBroker && is_down(replica.placement().primary);
 }
 

@@ -22,7 +22,9 @@ class LedLogs final : public NameResolver::Logs, public NameLimits::Counts, publ
   bool leads(LogId log) const override;
   bool is_accepting(LogId log) const override;
   bool is_taking_over(LogId log) const override;
-  bool is_down(BrokerId broker) const override { return detector_.is_down(broker); }
+  bool is_down(BrokerId broker) const override {
+    return detector_.is_down(broker) || detector_.is_about_to_time_out(broker);
+  }
   bool knows(LogId log, std::string_view name) const override;
   std::optional<std::uint64_t> taken_from(LogId stream, std::string_view name, std::uint64_t instance) const override;
   LogId find(wire::Role role, std::string_view name) const override;

@@ -3,6 +3,7 @@
 #include "core/broker/binding_audit.h"
 #include "core/broker/clients/rank_issuer.h"
 #include "core/broker/front_end.h"
+#include "core/broker/group_balancer.h"
 #include "core/broker/health_check.h"
 #include "core/broker/listing_watcher.h"
 #include "core/broker/offset_queries.h"
@@ -33,6 +34,7 @@ struct Roles {
   BindingAudit binding_audit;
   ListingWatcher listing_watcher;
   SiteSurvey site_survey;
+  GroupBalancer group_balancer;
   OffsetQueries offset_queries{services.context, edge};
   UsageAggregator usage_aggregator{services.context, services.peers, services.placements};
   RankIssuer rank_issuer{directory, services.context.cluster.membership[services.context.cluster.self].name,

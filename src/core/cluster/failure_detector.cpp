@@ -37,6 +37,13 @@ bool FailureDetector::is_silent(BrokerId peer) const {
          context_.clock.now - links_.direct[raw(peer)].heard_at >= context_.settings[setting::heartbeat_timeout];
 }
 
+bool FailureDetector::is_about_to_time_out(BrokerId peer) const {
+  if (peer == context_.cluster.self || raw(peer) >= links_.direct.size()) return false;
+  const PathState& state = links_.direct[raw(peer)];
+  return raw(state.established) &&
+         context_.clock.now - state.heard_at - state.own_delay >= context_.settings[setting::heartbeat_timeout] * 3 / 4;
+}
+
 bool FailureDetector::is_steady(BrokerId peer) const {
   if (peer == context_.cluster.self) return true;
   if (raw(peer) >= links_.direct.size()) return false;

@@ -26,6 +26,8 @@ class FailureDetector {
   /// Whether nothing has been heard from it for `heartbeat_timeout`. One that was killed is known to be down long
   /// before that.
   bool is_silent(BrokerId peer) const;
+  /// Whether it is linked, but has been silent for so long that a client may have given it up already.
+  bool is_about_to_time_out(BrokerId peer) const;
   /// Whether it closed its link just after a stall of this broker, and is being dialled again. That is no sign that it
   /// failed.
   bool is_being_redialled(BrokerId peer) const {

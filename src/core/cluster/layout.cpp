@@ -21,7 +21,11 @@ bool Layout::may_fail_together(BrokerId one, BrokerId other) const {
 }
 
 BrokerId Layout::home_of(LogId group) const {
-  return BrokerId{(raw(group) - rings_.membership().shape.streams) / rings_.membership().shape.groups_per_broker};
+  const Membership& membership = rings_.membership();
+  const auto [origin, nth] = membership.origin_of(group);
+  if (!membership.has(origin) || nth >= membership[origin].group_homes.size()) return origin;
+  const BrokerId home{membership[origin].group_homes[nth]};
+  return membership.has(home) && membership[home].is_in_service() ? home : origin;
 }
 
 bool Layout::is_dedicated_relay(BrokerId broker) const {

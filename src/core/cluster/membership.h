@@ -9,7 +9,7 @@
 namespace weir {
 
 struct Member {
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18};
   std::string name;
   std::uint32_t site = 0;
   std::string peer_address;    ///< HOST:PORT at which other brokers reach it.
@@ -34,6 +34,8 @@ struct Member {
   /// To each site, or zero where it is not known. Only the one broker of a site that measures them has any.
   std::vector<std::uint32_t> round_trips_us = {};
   std::string site_name = {};  ///< See Membership::name_of_site().
+  /// For each of its session groups, the broker that it has been given to. It is empty if none has been given away.
+  std::vector<std::uint32_t> group_homes = {};
 
   bool is_in_service() const { return !draining && !retired; }
 };
@@ -89,9 +91,14 @@ struct Membership {
 
   std::uint32_t log_count() const { return shape.streams + members.size() * shape.groups_per_broker; }
   bool is_stream(LogId log) const { return raw(log) < shape.streams; }
+  /// The broker with which the session group was added to the cluster, and which of that broker's groups it is.
+  std::pair<BrokerId, std::uint32_t> origin_of(LogId group) const {
+    return {BrokerId{(raw(group) - shape.streams) / shape.groups_per_broker},
+            (raw(group) - shape.streams) % shape.groups_per_broker};
+  }
   /// The generation of the directory in which the log was added to the cluster.
   std::uint64_t first_generation_of(LogId log) const {
-    return is_stream(log) ? 0 : members[(raw(log) - shape.streams) / shape.groups_per_broker].joined_in_generation;
+    return is_stream(log) ? 0 : (*this)[origin_of(log).first].joined_in_generation;
   }
   /// The first name that one of its members gives it, or else its number.
   std::string name_of_site(std::uint32_t site) const;

@@ -1,5 +1,6 @@
 // What an operator lives through: crashes, partitions, lost disks, full disks, and planned work.
 
+#include "core/broker/clients/settings.h"
 #include "core/cluster/settings.h"
 #include "ports/name_keys.h"
 #include "tests/sim/stories/story.h"
@@ -397,6 +398,35 @@ TEST_F(Operation, AClientOutlivesAllTheBrokersThatThereWereWhenItConnected) {
     pass(5s);
   }
   until_received(sub, acknowledged(pub.publish({"red"})));
+}
+
+TEST_F(Operation, ABrokerThatJoinsTakesAShareOfTheSessionsAndGivesThemBackWhenDrained) {
+  plan.brokers_in_site = {3};
+  plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 4};
+  plan.settings[setting::session_imbalance] = 3;
+  cluster.emplace(world, plan);
+  until_replicated();
+  Publisher& pub = publisher("feed", "a1");
+  std::vector<Subscriber*> subs;
+  for (int number = 0; number < 24; ++number) {
+    subs.push_back(&subscriber(fmt::format("desk{}", number), fmt::format("a{}", 1 + number % 3)));
+    acknowledged(subs.back()->subscribe(1, topic_is("red")));
+  }
+  keep_busy(pub, *subs.front());
+  Machine& newcomer = cluster->join(0);
+  const auto sessions_there_after_a_while = [&] {
+    for (int second = 0; second < 60; ++second) {
+      const Publication& red = pub.publish({"red"});
+      for (Subscriber* sub : subs) until_received(*sub, red);
+      pass(1s);
+    }
+    return std::ranges::count(subs, newcomer.name(), &Subscriber::broker);
+  };
+  EXPECT_EQ(sessions_there_after_a_while(), 6);
+  EXPECT_EQ(cluster->report().totals["group_given_away"], 3);
+
+  cluster->ask(broker("a1"), fmt::format(R"({{"op":"drain","broker":"{}","state":"draining"}})", newcomer.name()));
+  EXPECT_EQ(sessions_there_after_a_while(), 0);
 }
 
 TEST_F(Operation, ABrokerJoinsWhileTrafficRunsAndServesSessions) {

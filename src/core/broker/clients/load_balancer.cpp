@@ -42,12 +42,12 @@ bool LoadBalancer::add_session() {
   return is_clearly_busier_than(least_busy());
 }
 
-BrokerId LoadBalancer::place_session(BrokerId preferred) {
+BrokerId LoadBalancer::place_session(BrokerId preferred, std::uint64_t later) {
   const BrokerId other =
-      is_clearly_busier_than(preferred) && !is_clearly_more(others_.at(preferred), others_.at(least_busy()))
+      is_clearly_busier_than(preferred, later) && !is_clearly_more(others_.at(preferred), others_.at(least_busy()))
           ? preferred
           : least_busy();
-  if (!is_clearly_busier_than(other)) return cluster_.self;
+  if (!is_clearly_busier_than(other, later)) return cluster_.self;
   own_.sessions -= own_.sessions > 0;
   ++others_[other].sessions;
   ++sent_[other];
@@ -65,9 +65,11 @@ bool LoadBalancer::is_clearly_more(const BrokerLoad& load, const BrokerLoad& oth
   return weight_of(load) > weight_of(other) * 5 / 4 + settings_[setting::session_imbalance];
 }
 
-bool LoadBalancer::is_clearly_busier_than(BrokerId other) const {
+bool LoadBalancer::is_clearly_busier_than(BrokerId other, std::uint64_t left_out) const {
   const BrokerLoad* theirs = load_of(other);
-  return theirs && theirs->takes_sessions && (last_reading_.is_dedicated_relay || is_clearly_more(own_, *theirs));
+  BrokerLoad own = own_;
+  own.sessions -= std::min(own.sessions, left_out);
+  return theirs && theirs->takes_sessions && (last_reading_.is_dedicated_relay || is_clearly_more(own, *theirs));
 }
 
 bool LoadBalancer::has_busier_streams(BrokerId broker, BrokerId other) const {

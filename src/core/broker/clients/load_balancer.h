@@ -30,15 +30,16 @@ class LoadBalancer {
   /// Counts a session that may be new. Returns whether this broker seems to be clearly busier than another.
   bool add_session();
   /// Returns the broker for a session that has been counted, which may be this one. If it is to be another, it is
-  /// `preferred` if that will do.
-  BrokerId place_session(BrokerId preferred);
+  /// `preferred` if that will do. The `later` sessions that have been counted since then are left out, because the
+  /// others' loads are too old to show theirs.
+  BrokerId place_session(BrokerId preferred, std::uint64_t later = 0);
   /// Whether that broker's streams take clearly more events than those of `other`. It is false if either is unknown.
   bool has_busier_streams(BrokerId broker, BrokerId other) const;
 
  private:
   BrokerId least_busy() const;
   bool is_clearly_more(const BrokerLoad& load, const BrokerLoad& other) const;
-  bool is_clearly_busier_than(BrokerId other) const;
+  bool is_clearly_busier_than(BrokerId other, std::uint64_t left_out = 0) const;
   const BrokerLoad* load_of(BrokerId broker) const;
 
   const Settings& settings_;

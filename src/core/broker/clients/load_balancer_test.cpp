@@ -22,6 +22,13 @@ TEST_F(LoadBalancerTest, SharesOutABurstOfSessionsBeforeTheNextHeartbeat) {
   for (const BrokerId broker : {kSelf, kOne, kTwo}) EXPECT_NEAR(placed[broker], 3000, 600);
 }
 
+TEST_F(LoadBalancerTest, KeepsSessionsThatAreComingToAllBrokersAlike) {
+  for (std::uint64_t session = 0; session < 3000; ++session) {
+    balancer.update({.sessions = 3000}, {{kOne, {true, session}}, {kTwo, {true, session}}}, now);
+    ASSERT_EQ(balancer.place_session(kNoBroker, /*later=*/2999 - session), kSelf);
+  }
+}
+
 TEST_F(LoadBalancerTest, SendsNoSessionToABrokerThatTakesNone) {
   balancer.update({.sessions = 9000}, {{kOne, {false}}}, now);
   EXPECT_FALSE(balancer.add_session());

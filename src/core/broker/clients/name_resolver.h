@@ -4,7 +4,7 @@
 
 #include "core/broker/clients/connection_table.h"
 #include "core/broker/clients/invitations.h"
-#include "core/broker/clients/load_balancer.h"
+#include "core/broker/clients/log_chooser.h"
 #include "core/broker/clients/name_limits.h"
 #include "core/cluster/placements.h"
 #include "core/tenant/directory_limiter.h"
@@ -40,7 +40,7 @@ class NameResolver {
     virtual bool is_accepting(LogId log) const = 0;
     /// Whether this broker is the log's backup, has lost its primary, and is about to lead in its place.
     virtual bool is_taking_over(LogId log) const = 0;
-    /// Whether this broker has tried to reach that one, and failed.
+    /// Whether this broker has failed to reach that one, or is about to give it up.
     virtual bool is_down(BrokerId broker) const = 0;
     /// This broker must lead the log.
     virtual bool knows(LogId log, std::string_view name) const = 0;
@@ -100,11 +100,6 @@ class NameResolver {
     wire::Open open() const;
     std::size_t bytes() const;
   };
-  /// How far a tenant has got in spreading its new names over the logs. A client is told which log it has, so counters
-  /// that tenants shared would tell each of them how many names the others were opening.
-  struct RoundRobin {
-    std::uint32_t streams = 0, groups = 0;
-  };
 
   struct HeldOpen {
     Request request;
@@ -116,11 +111,10 @@ class NameResolver {
 
   /// From here on, a name is the one that the cluster uses, which in a secure cluster is not the client's own.
   void route(ChannelKey key, const wire::Open& open, bool is_rank_checked = false);
-  /// Keeps the request in that queue for two heartbeats at most. Returns false if its tenant has too many waiting.
-  bool hold(const Request& request, std::deque<HeldOpen>& queue);
+  /// Keeps the request in that queue for so many heartbeats at most. Returns false if its tenant has too many waiting.
+  bool hold(const Request& request, std::deque<HeldOpen>& queue, int heartbeats);
   void release_those_awaiting_takeover();
   void release_those_awaiting_loads();
-  LogId choose_stream(std::uint32_t& turn);
   /// Has the request wait for an operation. `then` is called with its answer, unless the client has gone.
   void submit(Request request, DirectoryLimiter::Operation operation, Then then);
   /// Reads the DeletedRanks for the request's name, or does the swap in `operation`.
@@ -168,7 +162,7 @@ class NameResolver {
   /// The other brokers may be getting as many new sessions as this one, which only their next heartbeats will show.
   std::deque<HeldOpen> awaiting_loads_;
   LoadBalancer balancer_{context_.settings, context_.cluster};
-  std::map<const Account*, RoundRobin> round_robins_;
+  LogChooser chooser_{context_.cluster, placements_, balancer_};
   Invitations invitations_{std::bind_front(&Logs::release_if_unused, &logs_)};
 };
 

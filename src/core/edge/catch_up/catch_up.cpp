@@ -92,6 +92,7 @@ void CatchUp::make_live(Session& session) {
   WEIR_CHECK(session.state == State::joining || session.state == State::catching_up);
   WEIR_CHECK(!progress.has_gap && !progress.replayed);
   session.state = State::live;
+  dispatcher_.filters().borrowed().for_live_events |= 1u << session.borrows_from();
   progress.is_ahead_of_sent = false;
   progress.joined = nullptr;
   progress.has_joined_early = false;

@@ -26,6 +26,7 @@ struct BorrowedIndexes {
 
   std::array<Borrowed, kSources> by_source;
   Sources in_use = kOwn;
+  Sources for_live_events = kOwn;  ///< The others have had no borrower that is live.
 };
 
 /// Adds the matches in the BorrowedIndexes to those in an edge's own. Each Matcher owns one, and hears from it only of

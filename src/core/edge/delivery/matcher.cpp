@@ -22,7 +22,7 @@ std::size_t Matcher::match_group(std::span<const Bytes> events) {
   measured_long_checks_ = 0;
   walks_.clear();
   Stopwatch stopwatch(clock_);
-  const BorrowedIndexes::Sources sources = job_.replay ? job_.replay->sources : BorrowedIndexes::kAll;
+  const BorrowedIndexes::Sources sources = job_.replay ? job_.replay->sources : filters_.borrowed().for_live_events;
   if (sources & BorrowedIndexes::kOwn)
     filters_.match(events, found_, scratch_, *this);
   else

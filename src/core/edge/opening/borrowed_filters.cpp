@@ -60,6 +60,7 @@ void BorrowedFilters::take_back(Lender& lender, SessionTable::Number number) {
   summary_.remove(lender.everything);
   indexes.by_source[lender.source] = {};
   indexes.in_use &= ~(1u << std::exchange(lender.source, 0));
+  indexes.for_live_events &= indexes.in_use;
 }
 
 /// A shed tenant's filters cannot be taken out of a borrowed index, so everybody else has to leave it.

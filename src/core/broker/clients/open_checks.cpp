@@ -1,0 +1,56 @@
+#include "core/broker/clients/open_checks.h"
+
+#include "core/tenant/credential.h"
+#include "protocol/event_key.h"
+
+namespace weir {
+namespace {
+
+bool is_valid_name(std::string_view name) {
+  const auto is_printable = [](char letter) { return letter > ' ' && letter < 0x7f; };
+  return !name.empty() && name.size() <= wire::kMaxNameBytes && std::ranges::all_of(name, is_printable);
+}
+
+/// An administrator may delete TENANT/NAME, but not even an administrator may open it. So a name that the sender has
+/// had open is its own.
+bool is_deleting_by_tenant(const Account& account, const wire::Open& open) {
+  return open.erase && !open.resuming && !open.is_own_name && account.tenant.rights.administer &&
+         open.name.find('/') != open.name.npos;
+}
+
+}  // namespace
+
+/// The limit on a name's length does not count the tenant's name before it.
+bool has_valid_name(const Account* account, const wire::Open& open) {
+  if (is_valid_name(open.name)) return true;
+  if (!account || !is_deleting_by_tenant(*account, open)) return false;
+  const std::size_t slash = open.name.find('/');
+  return is_tenant_name(open.name.substr(0, slash)) && is_valid_name(open.name.substr(slash + 1));
+}
+
+Error check_options(const wire::Open& open) {
+  if (open.sequence.size() > kMaxAttributeNameBytes)
+    return {Code::invalid_request, "the name of the sequence attribute is too long"};
+  if ((open.takes_leaves || open.conflate_ms > 0) && !open.wants_sources)
+    return {Code::invalid_request, "leaves and conflation need wants_sources"};
+  if (open.replayed_changes > wire::kMaxReplayedChanges)
+    return {Code::invalid_request, "a replay may begin with at most 256 filters"};
+  if (open.replayed_changes > 0 && open.mode != wire::OpenMode::create)
+    return {Code::invalid_request, "only a new session can replay the past"};
+  if (open.from_publisher.size() > wire::kMaxQualifiedNameBytes)
+    return {Code::invalid_request, "the ID to replay from is too long"};
+  return wire::check_key_attributes(open.key);
+}
+
+Result<std::string> cluster_name(const Account& account, const wire::Open& open) {
+  const Rights& rights = account.tenant.rights;
+  if (open.role == wire::Role::publisher) {
+    if (!rights.publish) return Error{Code::forbidden, account.name + " has no right to publish"};
+    return account.publisher_name(open.name);
+  }
+  if (is_deleting_by_tenant(account, open)) return std::string(open.name);
+  if (!rights.subscribe) return Error{Code::forbidden, account.name + " has no right to subscribe"};
+  return account.session_name(open.name);
+}
+
+}  // namespace weir
