@@ -17,9 +17,27 @@ a new session's Open for two heartbeats, and redirects it if that is still so. A
 
 Processor time is not part of the load, since a new session has no filters yet, and a burst is placed before it uses any. The size of filters is not either.
 
-**Not built.** Sessions that exist never move to a broker that joins, and neither do publishers whose rates turn out uneven.
+**Not built.** Sessions that exist never move to a broker that joins ([they do now](#a-broker-that-joins)), and neither do publishers whose rates turn out uneven.
 
 ## The margin
 
 `session_imbalance` began at 128. A client that opened 900 sessions at one broker of an idle cluster then had the 129th sent elsewhere, though so few are no load: an edge of Tidewater
 has over 3,000. It is now 1,024, just above a tenant's default quota of sessions.
+
+## The balancer unbalanced an even load
+
+Tidewater's clients dial a site's three brokers in turn, so each should have 3,333 sessions. Yet the busiest, when it was killed, handed over 3,400 to 5,100. The counters showed why:
+up to 1,700 sessions were sent elsewhere by one broker, and the nine ended with 2,574 to 4,187. Each compared all the sessions that had reached it with reports of the others
+that were up to three heartbeats old. A session is now held for four, and those that came after it are left out of the comparison. In the same load none is sent elsewhere, and the nine
+have 3,240 to 3,435.
+
+## A broker that joins
+
+| Option | Verdict |
+|---|---|
+| Move single sessions between groups | Not built. A name would change its log, which needs a protocol between two logs and etcd |
+| Derive every group's home from the membership, by hashing | Not built. Groups would move at each join even in an idle cluster, and at its founding |
+| **Record a group's new home in the membership** | Built. The group then moves as it does to a broker that has come back, so nothing new needs proving |
+
+A broker gives a group only to one that joined after it became busy. So groups never go to and fro, and a cluster that nobody changes is never disturbed. A group is a quarter of a
+broker's sessions, or half in a large site, which limits how even the result is.

@@ -192,7 +192,7 @@ struct ABusierBroker : NameResolverTest {
     resolver.update_loads({.sessions = 1000}, {{BrokerId{1}, {true, first}}, {BrokerId{2}, {true, second}}});
   }
   void wait() {
-    context.clock.now += 2 * context.settings[setting::heartbeat];
+    context.clock.now += 4 * context.settings[setting::heartbeat];
     resolver.work();
   }
 };
