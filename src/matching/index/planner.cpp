@@ -8,7 +8,7 @@ namespace weir::match {
 namespace {
 
 /// The cost model, in nanoseconds for each event. See journal/flat-index.md.
-constexpr double kCostOfARow = 1.2, kCostOfACheck = 30, kCostOfABucket = 28, kCostOfANode = 22;
+constexpr double kCostOfARow = 1.2, kCostOfARowInATree = 3, kCostOfACheck = 30, kCostOfABucket = 28, kCostOfANode = 22;
 /// Of one more row for every filter, with a change for every ten events or so.
 constexpr double kCostOfACopy = 10, kCostOfACopyInATree = 55;
 /// For every event, for one that passes the gates, and for each of that one's cuts.
@@ -16,7 +16,7 @@ constexpr double kCostOfATable = 3, kCostOfAKey = 3, kCostOfACut = 1.5;
 /// A split must save at least this much, or it is likely to be noise.
 constexpr double kLeastSaving = 4;
 
-constexpr std::size_t kMostDrafts = 256, kMostCells = 16;
+constexpr std::size_t kMostDrafts = 400, kMostCells = 16;
 constexpr Work kWorkOfACut = 100, kWorkOfOptions = 200, kWorkOfAChoice = 3000;
 
 double cost_of_key(const Cut& cut) {
@@ -99,9 +99,11 @@ Sliced Planner::run(const Records& records, std::span<const std::string> events,
   }
   for (; !drafts_.empty(); drafts_.pop_front()) {
     if (drafts_.front().terms.empty()) continue;
+    thrift_ = drafts_.front().thrift;
     for (Sliced part = adjust(drafts_.front()); !part.is_done();) co_yield part.advance();
     for (Sliced part = split(drafts_.front()); !part.is_done();) co_yield part.advance();
   }
+  thrift_ = 1;
   plan_->set_offers(std::move(offers_));
   for (int round = 0; round < 2; ++round)
     for (Sliced part = prune(); !part.is_done();) co_yield part.advance();
@@ -164,7 +166,7 @@ Sliced Planner::split(Draft& draft) {
   if (cost(draft.cuts, open, all) >= draft.cost_before) co_return;
   const std::size_t terms_at_first = draft.terms.size();
   while (!draft.terms.empty() && offers_.size() + drafts_.size() < kMostDrafts) {
-    Draft best;
+    Draft best{.thrift = draft.thrift};
     double least = cost(draft.cuts, open, all) * 0.99 - kLeastSaving;
     for (std::size_t d = 0; d < options.size(); ++d) {
       Work work = 100;
@@ -194,7 +196,8 @@ Sliced Planner::split(Draft& draft) {
     drafts_.push_back(std::move(best));
   }
   // The terms that stay may want other cuts than the whole did.
-  if (!draft.cuts.empty() && !draft.terms.empty() && draft.terms.size() < terms_at_first) drafts_.push_back(draft);
+  if (draft.cuts.empty() || draft.terms.empty() || (draft.thrift == 1 && draft.terms.size() == terms_at_first)) co_return;
+  drafts_.push_back({draft.cuts, draft.terms, std::max(draft.thrift / 4, 1.0)});
 }
 
 Sliced Planner::assign(const Plan& plan, Assignment& assignment) const {
@@ -365,10 +368,11 @@ double Planner::cost(const Cuts& cuts, double open, const Tally& tally) const {
   }
   const double rows = for_each_event(std::max(tally.reached, 0.0)), buckets = rows * open / (rows + open + 1e-9);
   const double tested = for_each_event(std::max(tally.tested, 0.0));
+  const double copies = tally.copies + (thrift_ - 1) * std::max(tally.copies - tally.terms, 0.0);
   const double nodes = boxed > 0 && buckets > 0 ? buckets * nodes_read(rows / buckets, tested / buckets, boxed) : 0;
-  return kCostOfATable + open * of_a_key + kCostOfABucket * buckets + kCostOfANode * nodes + kCostOfARow * tested +
+  return kCostOfATable + open * of_a_key + kCostOfABucket * buckets + kCostOfANode * nodes + (boxed > 0 ? kCostOfARowInATree : kCostOfARow) * tested +
          kCostOfACheck * for_each_event(tally.checked) +
-         (boxed > 0 ? kCostOfACopyInATree : kCostOfACopy) * tally.copies / sample_.filters();
+         (boxed > 0 ? kCostOfACopyInATree : kCostOfACopy) * copies / sample_.filters();
 }
 
 double Planner::cost(const Plan& plan, const Assignment& assignment) const {

@@ -47,6 +47,8 @@ class Planner {
   struct Draft {
     Cuts cuts;
     std::vector<const Sample::Term*> terms;
+    /// Copies count this many times their cost. It falls to one in stages, or the first cuts would use them all up.
+    double thrift = 16;
     double cost_before = INFINITY;  ///< If it is an earlier draft with one more cut, what that cost.
   };
   /// One more cut for a draft, and the terms that can take it, without it and with it.
@@ -91,6 +93,7 @@ class Planner {
   std::unique_ptr<Plan> plan_;
   std::deque<Draft> drafts_;  ///< Those that have yet to be adjusted and split.
   std::vector<Plan::Offer> offers_;
+  double thrift_ = 1;  ///< Of the draft in hand.
   double saving_ = 0;
   Work expected_work_ = 0;
   Sliced task_;
