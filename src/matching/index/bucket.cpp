@@ -8,64 +8,64 @@
 #include "base/prefetch.h"
 
 namespace weir::match {
-namespace {
 
-constexpr std::size_t kRowsInALine = Pool::kLineBytes / sizeof(Row);
-
-}  // namespace
-
-std::size_t Page::add(Pool& pool, const Row& row) {
-  const std::size_t position = next_position();
-  if (holes > 0) {
-    --holes;
-    first_hole = rows(pool)[position].link;
+std::size_t Pages::add(Page& page, const Row& row, Digest digest) {
+  const std::size_t position = page.next_position();
+  if (page.holes > 0) {
+    --page.holes;
+    page.first_hole = page.rows(pool_)[position].link;
   } else {
-    if (size == capacity) reallocate(pool, size + 1);
-    ++size;
+    if (page.size == page.capacity) reallocate(page, page.size + 1);
+    ++page.size;
   }
-  rows(pool)[position] = row;
+  page.rows(pool_)[position] = row;
+  if (page.lines_of_digests() > 0) page.digests(pool_)[position] = digest;
   return position;
 }
 
-Row Page::remove(Pool& pool, const Row& like, std::size_t position) {
-  Row* const all = rows(pool);
+Row Pages::remove(Page& page, const Row& like, std::size_t position, Sparse sparse) {
+  Row* const all = page.rows(pool_);
   const auto is_wanted = [&](const Row& row) { return row.has_link_of(like); };
-  if (position >= size || !is_wanted(all[position])) position = std::find_if(all, all + size, is_wanted) - all;
-  WEIR_CHECK(position < size);
-  const Row removed = std::exchange(all[position], Row::hole(first_hole));
-  first_hole = position;
-  ++holes;
-  if (holes == size || holes >= kRowsInALine + size / 3) reallocate(pool, size - holes);
+  if (position >= page.size || !is_wanted(all[position])) position = std::find_if(all, all + page.size, is_wanted) - all;
+  WEIR_CHECK(position < page.size);
+  const Row removed = std::exchange(all[position], Row::hole(page.first_hole));
+  page.first_hole = position;
+  ++page.holes;
+  if (page.holes == page.size || (sparse == Sparse::compact && page.holes >= 4 + page.size / 3))
+    reallocate(page, page.size - page.holes);
   return removed;
 }
 
 // The last rows fill the holes, so that the others keep their positions.
-void Page::reallocate(Pool& pool, std::size_t room) {
-  const Page old = std::exchange(*this, {});
+void Pages::reallocate(Page& page, std::size_t room) {
+  const Page old = std::exchange(page, {});
   if (room > 0) {
-    capacity = std::bit_ceil(std::max(room, kRowsInALine));
-    line = pool.allocate(capacity / kRowsInALine);
-    size = old.size - old.holes;
+    page.capacity = std::bit_ceil(std::max(room, Pool::kLineBytes / sizeof(Row)));
+    page.line = pool_.allocate(page.lines());
+    page.size = old.size - old.holes;
   }
   if (old.capacity == 0) return;
-  const Row *from = old.rows(pool), *last = from + old.size;
-  for (std::size_t position = 0; position < size; ++position) {
-    const Row* kept = from + position;
-    while (kept->is_hole()) kept = --last;
-    rows(pool)[position] = *kept;
+  const Row* rows = old.rows(pool_);
+  for (std::size_t to = 0, last = old.size; to < page.size; ++to) {
+    std::size_t from = to;
+    while (rows[from].is_hole()) from = --last;
+    page.rows(pool_)[to] = rows[from];
+    if (page.lines_of_digests() == 0) continue;
+    const Digest digest = old.lines_of_digests() > 0 ? old.digests(pool_)[from] : 0;
+    page.digests(pool_)[to] = digest ? digest : digester_.of(rows[from]);
   }
-  pool.free(old.line, old.capacity / kRowsInALine);
+  pool_.free(old.line, old.lines());
 }
 
-std::uint32_t Pages::add(Bucket& bucket, const Row& row) {
+std::uint32_t Pages::add(Bucket& bucket, const Row& row, Digest digest) {
   if (bucket.page.is_full()) begin_list(bucket);
-  if (!bucket.has_several_pages()) return bucket.page.add(pool_, row);
+  if (!bucket.has_several_pages()) return add(bucket.page, row, digest);
   PageList& list = lists_[bucket.page.line];
   if (list.with_room.empty()) {
     list.with_room.push_back(list.pages.size());
     list.pages.emplace_back();
   }
-  const std::size_t number = list.with_room.back(), position = list.pages[number].add(pool_, row);
+  const std::size_t number = list.with_room.back(), position = add(list.pages[number], row, digest);
   if (list.pages[number].is_full()) list.with_room.pop_back();
   ++list.rows;
   return number * Page::kMaxRows + position;
@@ -81,12 +81,12 @@ void Pages::begin_list(Bucket& bucket) {
   unused_lists_.pop_back();
 }
 
-Row Pages::remove(Bucket& bucket, const Row& like, std::uint32_t position) {
-  if (!bucket.has_several_pages()) return bucket.page.remove(pool_, like, position);
+Row Pages::remove(Bucket& bucket, const Row& like, std::uint32_t position, Sparse sparse) {
+  if (!bucket.has_several_pages()) return remove(bucket.page, like, position, sparse);
   PageList& list = lists_[bucket.page.line];
   Page& page = list.pages[position / Page::kMaxRows];
   if (page.is_full()) list.with_room.push_back(position / Page::kMaxRows);
-  const Row removed = page.remove(pool_, like, position % Page::kMaxRows);
+  const Row removed = remove(page, like, position % Page::kMaxRows, sparse);
   if (--list.rows == 0) {
     list = {};
     unused_lists_.push_back(std::exchange(bucket.page, {}).line);
@@ -100,6 +100,7 @@ void Pages::prefetch(const Bucket& bucket, std::uint32_t position) const {
   if (page.capacity == 0) return;
   prefetch_to_write(page.rows(pool_) + position % Page::kMaxRows);
   prefetch_to_write(page.rows(pool_) + page.next_position());
+  prefetch_to_write(page.digests(pool_) + page.next_position());
 }
 
 }  // namespace weir::match

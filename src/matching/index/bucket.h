@@ -3,28 +3,27 @@
 #include <span>
 #include <vector>
 
+#include "matching/index/digest.h"
 #include "matching/index/node.h"
 
 namespace weir::match {
 
 /// An array of rows in no order. A removed row leaves a hole for the next, so rows move only when the array shrinks.
 struct Page {
-  static constexpr std::size_t kMaxRows = 256;
+  static constexpr std::size_t kMaxRows = 1024, kDigestsInALine = Pool::kLineBytes / sizeof(Digest);
 
   Pool::Line line;
   std::uint16_t capacity, size;
   std::uint16_t holes, first_hole;
 
-  Row* rows(const Pool& pool) const { return reinterpret_cast<Row*>(pool[line]); }
+  /// The rows follow their digests. A page with room for less than a line of those has none.
+  std::size_t lines_of_digests() const { return capacity / kDigestsInALine; }
+  std::size_t lines() const { return lines_of_digests() + capacity * sizeof(Row) / Pool::kLineBytes; }
+  Digest* digests(const Pool& pool) const { return reinterpret_cast<Digest*>(pool[line]); }
+  Row* rows(const Pool& pool) const { return reinterpret_cast<Row*>(pool[line] + lines_of_digests() * Pool::kLineBytes); }
   bool is_full() const { return size - holes == kMaxRows; }
   /// Where add() will put a row.
   std::size_t next_position() const { return holes > 0 ? first_hole : size; }
-  std::size_t add(Pool& pool, const Row& row);
-  /// Removes and returns a row that has the same link. It is at `position` unless it has moved.
-  Row remove(Pool& pool, const Row& like, std::size_t position);
-
- private:
-  void reallocate(Pool& pool, std::size_t room);
 };
 
 /// The rows of one key. They are in a tree if the table has boxes, and otherwise in pages.
@@ -45,11 +44,12 @@ static_assert(sizeof(Bucket) == 32);
 /// Adds rows to the pages of one table's buckets and removes them, in a time that does not depend on a bucket's size.
 class Pages {
  public:
-  explicit Pages(Pool& pool) : pool_(pool) {}
+  Pages(Pool& pool, const Digester& digester) : pool_(pool), digester_(digester) {}
 
   /// Returns the row's position.
-  std::uint32_t add(Bucket& bucket, const Row& row);
-  Row remove(Bucket& bucket, const Row& like, std::uint32_t position);
+  std::uint32_t add(Bucket& bucket, const Row& row, Digest digest);
+  /// Removes and returns a row that has the same link. It is at `position` unless it has moved within its page.
+  Row remove(Bucket& bucket, const Row& like, std::uint32_t position, Sparse sparse);
   /// Prefetches the row at that position, and the place for the next one.
   void prefetch(const Bucket& bucket, std::uint32_t position) const;
 
@@ -64,9 +64,13 @@ class Pages {
     std::size_t rows = 0;
   };
 
+  std::size_t add(Page& page, const Row& row, Digest digest);
+  Row remove(Page& page, const Row& like, std::size_t position, Sparse sparse);
+  void reallocate(Page& page, std::size_t room);
   void begin_list(Bucket& bucket);
 
   Pool& pool_;
+  const Digester& digester_;
   std::vector<PageList> lists_;  ///< The first is not used.
   std::vector<std::uint32_t> unused_lists_;
 };

@@ -48,11 +48,12 @@ Axis& Catalog::acquire(const Encoding& encoding) {
 
 void Catalog::forget(Axis& axis) { release(attributes_[axes_.release(axis)->feature.attribute]); }
 
-Table& Catalog::acquire(Cuts cuts, Conditions term) {
+Table& Catalog::acquire(Cuts cuts, Conditions term, std::uint32_t generation) {
   std::ranges::sort(cuts, {}, [](const Cut& cut) {
     return std::tuple(cut.feature.facet == Facet::infix, cut.kind, cut.feature.bits());
   });
   name_.clear();
+  name_.append_fixed(generation);
   for (const Cut& cut : cuts) {
     name_.append_fixed(cut.find_in(term)->axis->id);
     name_.append_fixed(cut.level);
@@ -87,6 +88,8 @@ void Catalog::forget(Table& table) {
   else
     std::erase(attributes_[gone->cuts.front().feature.attribute].tables, gone.get());
   for (Axis* axis : gone->axes) release(*axis);
+  for (const Column& column : gone->columns)
+    if (column.axis) release(*column.axis);
   for (const Screen& screen : gone->screens) release(*screen.axis);
 }
 
@@ -117,9 +120,8 @@ void Catalog::widen_screens(Table& table, Conditions term) {
 
 std::size_t Catalog::acquire_column(Table& table, Axis& axis, std::uint8_t level) {
   std::vector<Column>& columns = table.columns;
-  auto found =
-      std::ranges::find_if(columns, [&](const Column& each) { return each.axis == &axis && each.level == level; });
-  if (found == columns.end()) {
+  auto found = columns.begin() + table.column_of(axis, level);
+  if (found == columns.begin()) {
     found = std::ranges::find(columns.begin() + 1, columns.end(), nullptr, &Column::axis);
     if (found == columns.end() && columns.size() == sizeof(Signature)) return 0;
     if (found == columns.end()) found = columns.emplace(found);

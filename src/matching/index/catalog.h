@@ -34,18 +34,29 @@ struct Screen {
 
 /// The rows of all the terms that have the same cuts. Each row counts as a use.
 struct Table : Registered {
-  explicit Table(Pool& pool) : keys(pool), pages(pool) {}
+  explicit Table(Pool& pool) : keys(pool), pages(pool, digester) {}
 
+  /// Zero if there is none.
+  std::size_t column_of(const Axis& axis, std::uint8_t level) const {
+    std::size_t found = 0;
+    for (std::size_t c = 1; c < columns.size(); ++c)
+      if (columns[c].axis == &axis && columns[c].level == level) found = c;
+    return found;
+  }
   bool has_gates() const { return !cuts.empty() && cuts.front().kind == Cut::Kind::gate; }
   bool has_trees() const { return geometry.sides > 0; }
 
   KeyTable keys;
+  Digester digester;
   Pages pages;
   Geometry geometry;
   std::size_t rows = 0;
   Cuts cuts;                   ///< In the order of their kinds, but with an infix last.
   bool has_only_sets = false;  ///< In its keys. Then the key and all but one of its values determine that one.
   std::vector<Screen> screens;
+  /// By column, for the first terms, after which the digester gets its bits. Each that has tests is a use of its column.
+  std::vector<Digester::Usage> usage;
+  std::size_t terms_seen = 0;
   std::vector<Interval> gates;  ///< Those that it has had a bucket for. The index gives the key.
   boost::container::static_vector<Axis*, kMaxCuts> axes;  ///< Of the cuts.
   std::vector<Column> columns = std::vector<Column>(1);   ///< Column zero is for tests that pass everything.
@@ -66,8 +77,8 @@ class Catalog {
 
   Attribute& acquire(Bytes name);
   Axis& acquire(const Encoding& encoding);
-  /// The term must have a condition for each cut, which supplies the axis.
-  Table& acquire(Cuts cuts, Conditions term);
+  /// The term must have a condition for each cut, which supplies the axis. Tables of different generations differ.
+  Table& acquire(Cuts cuts, Conditions term, std::uint32_t generation);
 
   /// Gives up one use of an attribute, an axis or a table.
   void release(auto& item) {

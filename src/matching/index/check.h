@@ -26,6 +26,7 @@ struct Check {
       texts,       ///< `count` strings, each after a byte for its length.
       like,        ///< A compiled pattern, after a byte for its length.
       arithmetic,  ///< `count` Operations in postfix order, and an Interval for the result.
+      comparison,  ///< Only Operations. `source` has a bit for each of the results -1, 0 and 1 that passes.
       constraint,  ///< A Facet and a length, and then `count` keys or else an Interval.
       step,        ///< A Step of a program.
     };

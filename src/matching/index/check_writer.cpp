@@ -207,6 +207,13 @@ std::optional<CheckWriter::Results> CheckWriter::write_arithmetic(const Step& st
   std::size_t count = 0;
   operations_.clear();
   if (!interval || !write_operations(node, 0, count)) return std::nullopt;
+  if (ExpressionNode::root_of(step.attribute).opcode() >= Opcode::order) {
+    unsigned passing = 0;
+    for (const int order : {-1, 0, 1}) passing |= unsigned{interval->contains(order) != step.negated} << (order + 1);
+    const Results result = begin(Instruction::Op::comparison, is_required, false, count, passing);
+    code_.append(operations_.view());
+    return result;
+  }
   const Results result = begin(Instruction::Op::arithmetic, is_required, step.negated, count, 0);
   code_.append(operations_.view());
   code_.append_fixed(*interval);

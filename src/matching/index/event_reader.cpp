@@ -56,7 +56,7 @@ void EventReader::follow_catalog() {
   }
   if (const auto& attributes = catalog_.attributes(); attributes_version_ != attributes.version()) {
     attributes_version_ = attributes.version();
-    values_.resize(4 * attributes.limit(), &absent_values_);
+    values_.resize(4 * (attributes.limit() + 1), &absent_values_);
     known_names_.assign(kNameSlots, {});
     known_count_ = 0;
   }

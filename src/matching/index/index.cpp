@@ -40,7 +40,7 @@ struct Index::Parts {
     adapter.on_added(records[handle].rows.size(), placer.plan().unplanned() > unplanned);
   }
 
-  void remove(Handle handle, SparseLeaf sparse) {
+  void remove(Handle handle, Sparse sparse) {
     placer.remove(handle, sparse);
     adapter.on_removed();
   }
@@ -88,8 +88,8 @@ void Index::replace(Handle handle, const Term& term) { replace(handle, Filter::o
 
 void Index::prefetch(std::span<const Handle> handles) { parts_->placer.prefetch(handles); }
 
-void Index::remove(Handle handle) { parts_->remove(handle, SparseLeaf::dissolve); }
-void Index::remove_one_of_many(Handle handle) { parts_->remove(handle, SparseLeaf::keep); }
+void Index::remove(Handle handle) { parts_->remove(handle, Sparse::compact); }
+void Index::remove_one_of_many(Handle handle) { parts_->remove(handle, Sparse::keep); }
 
 void Index::match(Bytes event, std::vector<std::uint32_t>& tags) {
   match({&event, 1}, parts_->matches, parts_->scratch);

@@ -6,7 +6,7 @@
 #include <cstring>
 
 #include "base/prefetch.h"
-#include "matching/index/tree_kernels.h"
+#include "matching/index/vector_loops.h"
 
 namespace weir::match {
 namespace {
@@ -128,8 +128,8 @@ unsigned signs_of_four(const FourIntegers& lanes) { return _mm_movemask_ps(__m12
 [[gnu::target("avx2")]] unsigned signs_of_eight(const EightIntegers& lanes) {
   return _mm256_movemask_ps(__m256(lanes));
 }
-using PlainTrees = TreeKernels<4, FourWords, FourIntegers, signs_of_four>;
-using WideTrees = TreeKernels<8, EightWords, EightIntegers, signs_of_eight>;
+using PlainLoops = VectorLoops<4, FourWords, FourIntegers, signs_of_four>;
+using WideLoops = VectorLoops<8, EightWords, EightIntegers, signs_of_eight>;
 
 /// The function, compiled for AVX2.
 template <auto& kFunction, class Result, class... Arguments>
@@ -141,10 +141,10 @@ template <auto& kFunction, class Result, class... Arguments>
 
 std::span<const Kernels> usable_kernels() {
   static constexpr Kernels kAll[] = {
-      {"avx2", scan_with_avx2, with_avx2<WideTrees::search>, with_avx2<WideTrees::best_children>,
-       with_avx2<WideTrees::hull>, with_avx2<WideTrees::slots_holding>, with_avx2<count_bits>},
-      {"plain", scan_plainly, PlainTrees::search, PlainTrees::best_children, PlainTrees::hull,
-       PlainTrees::slots_holding, count_bits}};
+      {"avx2", with_avx2<WideLoops::sift>, scan_with_avx2, with_avx2<WideLoops::search>, with_avx2<WideLoops::best_children>,
+       with_avx2<WideLoops::hull>, with_avx2<WideLoops::slots_holding>, with_avx2<count_bits>},
+      {"plain", PlainLoops::sift, scan_plainly, PlainLoops::search, PlainLoops::best_children, PlainLoops::hull,
+       PlainLoops::slots_holding, count_bits}};
   static const bool has_avx2 = [] {
     __builtin_cpu_init();
     return __builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi") && __builtin_cpu_supports("popcnt");

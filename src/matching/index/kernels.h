@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "matching/index/digest.h"
 #include "matching/index/geometry.h"
 #include "matching/index/work_list.h"
 
@@ -15,6 +16,16 @@ struct Visit {
   std::uint32_t signature;
   std::uint16_t wanted;  ///< A bit for each row.
   std::uint16_t event;
+};
+
+/// A line of digests that one event must be tested against.
+struct DigestVisit {
+  const Row* rows() const { return reinterpret_cast<const Row*>(digests + lines_to_rows * Pool::kLineBytes / sizeof(Digest)); }
+
+  const Digest* digests;
+  std::uint32_t signature;
+  std::uint16_t lines_to_rows;
+  std::uint8_t count, event;
 };
 
 /// The rows that events have passed.
@@ -36,15 +47,16 @@ struct NodeVisit {
   std::uint32_t probe;
 };
 
-/// The buckets that a group of events must read, and what the trees among them yield.
+/// The buckets that a group of events must read, and what they yield.
 struct Search {
   WorkList<Probe> probes;
   WorkList<NodeVisit> inner, leaves;
+  WorkList<DigestVisit> digest_visits;
   WorkList<Visit> visits;
   Candidates matches;                  ///< These have tags in place of links.
   std::size_t most_visits = SIZE_MAX;  ///< A search that needs more is left unfinished.
 
-  std::size_t all_visits() const { return inner.size() + leaves.size() + visits.size(); }
+  std::size_t all_visits() const { return inner.size() + leaves.size() + digest_visits.size() + visits.size(); }
   bool has_too_many_visits() const { return all_visits() > most_visits; }
 };
 
@@ -52,6 +64,8 @@ struct Search {
 struct Kernels {
   const char* name;
 
+  /// Appends a visit to the rows whose digests pass. The events' digests are by signature.
+  void (*sift)(Search& search, const Digest* digests);
   /// Appends the rows that pass all their tests, in order, each to one of the lists.
   void (*scan)(std::span<const Visit> visits, const Signature* signatures, Candidates& candidates, Candidates& matches);
   /// Reads the queued nodes and every matching node below them, and appends to the matches and the visits.

@@ -49,6 +49,8 @@ void Lookup::clear() {
   cursors_.clear();
   events_of_cursors_.clear();
   signatures_.clear();
+  digests_.clear();
+  search_.digest_visits.clear();
   search_.probes.clear();
   search_.inner.clear();
   search_.leaves.clear();
@@ -70,16 +72,22 @@ bool Lookup::walk(std::span<const Bytes> events) {
   for (const KeyTable::Cursor& cursor : cursors_) cursor.look_ahead();
   for (std::size_t first = 0; const auto [table, end] : entered_) {
     const KeyLookups lookups{&cursors_[first], {&events_of_cursors_[first], end - first}};
+    const std::size_t sifted = search_.digest_visits.size();
     if (table->has_trees())
       list_probes(*table, lookups);
     else
       list_visits(*table, lookups);
     if (meter_.has_given_up()) break;
     write_signatures(*table, lookups);
+    Digest* const digests = digests_.room(lookups.size());
+    digests_.commit_to(digests + lookups.size());
+    for (std::size_t i = 0; i < lookups.size() && search_.digest_visits.size() > sifted; ++i)
+      digests[i] = table->digester.of(signatures_[first + i]);
     first = end;
   }
   if (meter_.has_given_up()) return false;
   search_.most_visits = meter_.visits_left();
+  kernels_.sift(search_, digests_.begin());
   kernels_.search(pool_, search_);
   if (search_.has_too_many_visits()) return false;
   kernels_.scan({search_.visits.begin(), search_.visits.end()}, signatures_.begin(), candidates_, search_.matches);
@@ -200,21 +208,29 @@ void Lookup::start_infix_lookups(const Table& table, const Open& open) {
 
 // A few visits are written whatever the size of the page, so that most pages take no branch that depends on it.
 void Lookup::list_visits(const Table& table, KeyLookups lookups) {
-  constexpr std::size_t kAtOnce = 4, kRows = Visit::kMaxRows;
+  constexpr std::size_t kAtOnce = 4, kInALine = Page::kDigestsInALine;
   for (std::size_t lookup = 0; lookup < lookups.size(); ++lookup) {
+    const auto signature = std::uint32_t(signatures_.size() + lookup);
     for (const Page& page : table.pages.of(lookups.cursors[lookup].finish())) {
-      const std::size_t size = page.size, whole = size / kRows;
-      if (size == 0) continue;
-      Visit* const visits = search_.visits.room(Page::kMaxRows / kRows + kAtOnce);
-      Visit visit{page.rows(pool_), std::uint32_t(signatures_.size() + lookup), UINT8_MAX, lookups.events[lookup]};
-      for (std::size_t at = 0; at * kRows < size;) {
-#pragma GCC unroll 4
-        for (std::size_t i = 0; i < kAtOnce; ++i, visit.rows += kRows) visits[at++] = visit;
+      const std::size_t size = page.size;
+      if (size <= Visit::kMaxRows) {
+        if (size > 0) search_.visits.push({page.rows(pool_), signature, std::uint16_t((1 << size) - 1), lookups.events[lookup]});
+        continue;
       }
-      visits[whole].wanted = (1 << size % kRows) - 1;
-      search_.visits.commit_to(visits + (size + kRows - 1) / kRows);
+      DigestVisit* const visits = search_.digest_visits.room(Page::kMaxRows / kInALine + kAtOnce);
+      DigestVisit visit{page.digests(pool_), signature, std::uint16_t(page.lines_of_digests()), kInALine, lookups.events[lookup]};
+      for (std::size_t at = 0; at * kInALine < size;) {
+#pragma GCC unroll 4
+        for (std::size_t i = 0; i < kAtOnce; ++i) {
+          visits[at++] = visit;
+          visit.digests += kInALine;
+          visit.lines_to_rows += sizeof(Row) / sizeof(Digest) - 1;
+        }
+      }
+      visits[size / kInALine].count = size % kInALine;
+      search_.digest_visits.commit_to(visits + (size + kInALine - 1) / kInALine);
+      if (!meter_.has_room_for(search_.all_visits())) return;
     }
-    if (!meter_.has_room_for(search_.visits.size())) return;
   }
 }
 

@@ -114,6 +114,12 @@ inline void prefetch_node(const Pool& pool, NodeId id, std::size_t sides, std::s
                     Node::lines(sides, capacity, is_leaf(id)) * Pool::kLineBytes);
 }
 
+/// What becomes of a leaf or a page that a removal leaves with few rows.
+enum class Sparse : std::uint8_t {
+  compact,  ///< Its rows are moved.
+  keep,     ///< It stays until it is empty, or a later removal compacts it.
+};
+
 /// An R-tree. This lies in the hash table itself, so that its box rejects most events at the cost of one cache miss.
 struct Tree {
   NodeId root;

@@ -144,7 +144,7 @@ void Placer::insert(const Placing& placing, Owner owner, std::uint32_t target, s
   Bucket& bucket = table.keys.find_or_add(placing.key);
   Location& location = records_[owner.handle].rows.all()[owner.index] = {placing.key, table.id};
   if (!table.has_trees()) {
-    location.position = table.pages.add(bucket, placing.row);
+    location.position = table.pages.add(bucket, placing.row, placing.digest);
     return;
   }
   NodeId beside = 0;
@@ -158,14 +158,20 @@ void Placer::insert(const Placing& placing, Owner owner, std::uint32_t target, s
 
 void Placer::list_rows(Conditions term) {
   const Plan::Offer* offer = plan_->choose(term);
-  Table* table = offer ? &plan_->table_of(*offer, term) : &unplanned_tables_.acquire(plan_->improvise(term), term);
+  Table* table = offer ? &plan_->table_of(*offer, term) : &unplanned_tables_.acquire(plan_->improvise(term), term, plan_->generation);
   const Tested tested = most_selective(*table, term);
   if (table->columns.size() == sizeof(Signature) && tested[0]) table = &with_room_for(*table, term, *tested[0]);
   catalog_.widen_screens(*table, term);
   Listed listed{table, {}, tested, placings_.size()};
   for (std::size_t c = 0; c < table->cuts.size(); ++c) listed.taken[c] = table->cuts[c].find_in(term);
-  for (Listed& earlier : listed_)
-    if (earlier.table == table && earlier.taken == listed.taken && merge(earlier, listed)) return;
+  const Digest digest = table->has_trees() || table->has_gates() ? 0 : digest_of(*table, term);
+  for (Listed& earlier : listed_) {
+    if (earlier.table != table || earlier.taken != listed.taken || !merge(earlier, listed)) continue;
+    for (std::size_t i = earlier.first; i < earlier.end; ++i) placings_[i].digest &= digest | ~earlier.digest;
+    earlier.digest &= digest;
+    return;
+  }
+  listed.digest = digest;
 
   Row row;
   for (std::size_t i = 0; i < Row::kTests && tested[i]; ++i)
@@ -174,7 +180,7 @@ void Placer::list_rows(Conditions term) {
 
   const std::uint64_t key = table->has_gates() ? key_of_gate(*table, listed.taken[0]->interval) : 0;
   const std::size_t first = placings_.size();
-  placings_.push_back({table, key, row});
+  placings_.push_back({table, key, row, digest});
   for (std::size_t c = 0, side = 0; c < table->cuts.size(); ++c) {
     const Cut& cut = table->cuts[c];
     const Condition& taken = *listed.taken[c];
@@ -189,6 +195,37 @@ void Placer::list_rows(Conditions term) {
   table->rows += copies;
   listed.end = placings_.size();
   listed_.push_back(listed);
+}
+
+Digest Placer::digest_of(Table& table, Conditions term) {
+  note_usage(table, term);
+  Digest digest = 0;
+  for (std::size_t c = 1; c < table.columns.size(); ++c) {
+    if (!table.digester.has_bits(c) || table.columns[c].level > 0) continue;
+    for (const Condition* condition : term)
+      if (condition->axis == table.columns[c].axis) digest |= table.digester.of(c, condition->test);
+  }
+  return digest;
+}
+
+void Placer::note_usage(Table& table, Conditions term) {
+  constexpr std::size_t kTermsSeen = 128, kMostColumnsKept = 20;
+  if (table.terms_seen == kTermsSeen) return;
+  for (const Condition* condition : term) {
+    const float share = share_within(table, *condition);
+    if (share > 0.9F || table.columns.size() >= kMostColumnsKept) continue;
+    const std::uint8_t level = level_of(table, *condition);
+    const std::size_t column = Catalog::acquire_column(table, *condition->axis, level);
+    table.usage.resize(std::max(table.usage.size(), column + 1));
+    if (table.usage[column].tests > 0) catalog_.release_column(table, column);
+    table.usage[column].add(level == 0 ? condition->test : Test(), share);
+    table.usage[column].has_absence = level == 0;
+  }
+  if (++table.terms_seen < kTermsSeen) return;
+  table.digester.share_out_bits(table.usage);
+  for (std::size_t column = 0; column < table.usage.size(); ++column)
+    if (table.usage[column].tests > 0 && !table.digester.has_bits(column)) catalog_.release_column(table, column);
+  table.usage.clear();
 }
 
 // Two terms that lie in the same buckets share their rows, if that lets few more events through. Behind a gate that is
@@ -237,7 +274,7 @@ Table& Placer::with_room_for(Table& table, Conditions term, const Condition& tes
     return table;
   Cuts cuts = table.cuts;
   cuts.push_back(cut);
-  return unplanned_tables_.acquire(cuts, term);
+  return unplanned_tables_.acquire(cuts, term, plan_->generation);
 }
 
 void Placer::multiply(std::size_t first, const Cut& cut, const Condition& taken, const Tested& tested) {
@@ -245,17 +282,19 @@ void Placer::multiply(std::size_t first, const Cut& cut, const Condition& taken,
   const bool is_grid = cut.kind == Cut::Kind::grid;
   const std::size_t test = std::ranges::find(tested, &taken) - tested.begin();
   const std::size_t column = is_grid && test < Row::kTests ? placings_[first].row.column(test) : 0;
+  const Table& table = *placings_[first].table;
+  const std::size_t digested = is_grid ? table.column_of(*taken.axis, cut.level) : 0;
   placings_.resize(first + before * factor);
   for (std::size_t copy = factor; copy-- > 0;) {
     const std::uint64_t value = is_grid ? (taken.first >> cut.level) + copy : taken.key(copy);
+    const unsigned shift = is_grid ? cut.level - Cut::kBitsInACell : 0;
+    const Test in_cell = Test::of_range(copy == 0 ? taken.first >> shift : 0, copy + 1 == factor ? taken.last >> shift : UINT8_MAX);
+    const Digest digest = table.digester.of(digested, in_cell);
     for (std::size_t i = 0; i < before; ++i) {
       Placing& placing = placings_[first + copy * before + i] = placings_[first + i];
       placing.key = join(placing.key, value);
-      if (column == 0) continue;
-      const unsigned shift = cut.level - Cut::kBitsInACell;
-      placing.row.set(
-          test, column,
-          Test::of_range(copy == 0 ? taken.first >> shift : 0, copy + 1 == factor ? taken.last >> shift : UINT8_MAX));
+      placing.digest |= digest;
+      if (column) placing.row.set(test, column, in_cell);
     }
   }
 }
@@ -292,10 +331,10 @@ void Placer::replace(std::uint32_t handle, Filter filter) {
     ++index;
   }
   place(handle, std::move(filter), outgoing);
-  remove(outgoing, SparseLeaf::dissolve);
+  remove(outgoing, Sparse::compact);
 }
 
-void Placer::remove(std::uint32_t handle, SparseLeaf sparse) {
+void Placer::remove(std::uint32_t handle, Sparse sparse) {
   WEIR_CHECK(records_.is_live(handle));
   const std::span<const Location> rows = records_[handle].rows.all();
   const Link check = records_[handle].check;
@@ -310,7 +349,7 @@ void Placer::remove(std::uint32_t handle, SparseLeaf sparse) {
 }
 
 // Erasing one row can move the others, so each location is read only when its turn comes.
-void Placer::erase(Owner owner, SparseLeaf sparse) {
+void Placer::erase(Owner owner, Sparse sparse) {
   Record& record = records_[owner.handle];
   const Location location = record.rows.all()[owner.index];
   Table& table = catalog_.tables()[location.table];
@@ -319,7 +358,7 @@ void Placer::erase(Owner owner, SparseLeaf sparse) {
       table.has_trees()
           ? TreeWriter(pool_, records_, kernels_, table.geometry, bucket.tree).erase(location.position, owner, sparse)
           : table.pages.remove(bucket, record.check ? Row{.link = record.check} : Row::of_tag(record.tag),
-                               location.position);
+                               location.position, sparse);
   if (bucket.empty()) table.keys.erase(bucket);
   for (std::size_t i = 0; i < Row::kTests; ++i) catalog_.release_column(table, row.column(i));
   --table.rows;

@@ -31,7 +31,7 @@ class Placer {
   void place(std::uint32_t handle, Filter filter, std::uint32_t similar = kNoHandle);
   void replace(std::uint32_t handle, Filter filter);
   /// Also releases the handle.
-  void remove(std::uint32_t handle, SparseLeaf sparse);
+  void remove(std::uint32_t handle, Sparse sparse);
 
  private:
   /// A row on its way into a table.
@@ -39,6 +39,7 @@ class Placer {
     Table* table;
     std::uint64_t key;
     Row row;
+    Digest digest;
     Box box;
   };
   /// For each of a row's tests, its condition or null.
@@ -49,9 +50,13 @@ class Placer {
     std::array<const Condition*, kMaxCuts> taken;  ///< By cut.
     Tested tested;
     std::size_t first, end;  ///< In `placings_`.
+    Digest digest;
   };
 
   void list_rows(Conditions term);
+  /// Leaves out the bands that the table is cut by, whose tests differ from cell to cell.
+  Digest digest_of(Table& table, Conditions term);
+  void note_usage(Table& table, Conditions term);
   bool merge(Listed& earlier, const Listed& added);
   void retest(Listed& listed, std::size_t index, std::optional<Test> test);
   Table& with_room_for(Table& table, Conditions term, const Condition& tested);
@@ -61,7 +66,7 @@ class Placer {
   /// Spares the check the sets that keys and tests decide. Returns whether keys and boxes decide everything.
   bool note_what_rows_decide();
   void insert(const Placing& placing, Owner owner, std::uint32_t target, std::uint32_t similar);
-  void erase(Owner owner, SparseLeaf sparse);
+  void erase(Owner owner, Sparse sparse);
   void prefetch_rows(std::span<const Location> locations) const;
 
   Pool& pool_;

@@ -63,7 +63,7 @@ const Plan::Offer* Plan::choose(Conditions term) const {
 
 Table& Plan::table_of(const Offer& offer, Conditions term) {
   Table*& table = offers_[&offer - offers_.data()].table;
-  if (!table) table = &held_tables_.acquire(offer.cuts, term);
+  if (!table) table = &held_tables_.acquire(offer.cuts, term, generation);
   return *table;
 }
 

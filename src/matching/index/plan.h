@@ -43,6 +43,9 @@ class Plan {
 
   std::string describe() const;
 
+  /// Plans of one generation share their tables. A table learns from its first terms, so new axes begin another.
+  std::uint32_t generation = 0;
+
  private:
   Catalog& catalog_;
   Holder<Axis> held_axes_;

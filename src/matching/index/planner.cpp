@@ -8,7 +8,7 @@ namespace weir::match {
 namespace {
 
 /// The cost model, in nanoseconds for each event. See journal/flat-index.md.
-constexpr double kCostOfARow = 1.2, kCostOfARowInATree = 3, kCostOfACheck = 30, kCostOfABucket = 28, kCostOfANode = 22;
+constexpr double kCostOfARow = 0.9, kCostOfARowInATree = 3, kCostOfACheck = 30, kCostOfABucket = 28, kCostOfANode = 22;
 /// Of one more row for every filter, with a change for every ten events or so.
 constexpr double kCostOfACopy = 10, kCostOfACopyInATree = 55;
 /// For every event, for one that passes the gates, and for each of that one's cuts.
@@ -116,6 +116,7 @@ Sliced Planner::run(const Records& records, std::span<const std::string> events,
   expected_work_ = kCostOfReading + cost(*plan_, fresh);
   saving_ = 1 - expected_work_ / (kCostOfReading + cost(current, old));
   if (sample_.has_new_axes()) saving_ = std::max(saving_, 0.5);
+  plan_->generation = current.generation + (saving_ >= 0.5);
   if (saving_ < kLeastShareSaved) plan_.reset();
 }
 

@@ -142,12 +142,12 @@ void TreeWriter::tighten(Node* node) {
   tree_.box = kernels_.hull(*node);
 }
 
-Row TreeWriter::erase(NodeId id, Owner owner, SparseLeaf sparse) {
+Row TreeWriter::erase(NodeId id, Owner owner, Sparse sparse) {
   Node& leaf = at(id);
   const std::size_t slot = slot_of_owner(kernels_, leaf, owner);
   const Slot erased = leaf.read(slot);
   leaf.remove(slot);
-  if (leaf.parent && leaf.count < (sparse == SparseLeaf::keep ? 1 : kSparsestLeaf)) {
+  if (leaf.parent && leaf.count < (sparse == Sparse::keep ? 1 : kSparsestLeaf)) {
     dissolve(leaf);
   } else if (leaf.count == 0) {
     tree_.root = 0;

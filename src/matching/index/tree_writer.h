@@ -6,12 +6,6 @@
 
 namespace weir::match {
 
-/// What becomes of a leaf that an erasure leaves with only a few rows.
-enum class SparseLeaf : std::uint8_t {
-  dissolve,  ///< Its rows are moved to other leaves.
-  keep,      ///< It stays until it is empty, or a later erasure dissolves it.
-};
-
 /// Makes one change to a tree. Trees are balanced, and each slot of an inner node covers the boxes of one child. No
 /// change touches more than a few paths from the root to a leaf. Whenever a row moves to a leaf, its Location is
 /// updated.
@@ -23,7 +17,7 @@ class TreeWriter {
   /// If `beside` is not zero, it is a leaf in which `similar` has a box that is likely to be much like this one.
   void insert(const Slot& slot, NodeId beside = 0, Owner similar = {});
   /// The tree has no root once it is empty.
-  Row erase(NodeId leaf, Owner owner, SparseLeaf sparse);
+  Row erase(NodeId leaf, Owner owner, Sparse sparse);
 
  private:
   Node& at(NodeId id) const { return node_at(pool_, id); }

@@ -47,6 +47,10 @@ class WalkMeter {
     for (const WorkList<NodeVisit>* visits : {&search.inner, &search.leaves})
       sample(kWorkOfANode * visits->size(),
              [&] { return some_row_below((*visits)[random_.next() % visits->size()].node); });
+    sample(kWorkOfAVisit * search.digest_visits.size(), [&] {
+      const DigestVisit& visit = search.digest_visits[random_.next() % search.digest_visits.size()];
+      return visit.rows() + random_.next() % visit.count;
+    });
     sample(kWorkOfAVisit * search.visits.size(), [&] {
       const Visit& visit = search.visits[random_.next() % search.visits.size()];
       std::size_t row = 0;

@@ -1,6 +1,6 @@
 #pragma once
 
-// The inner loops of the R-trees, for kernels.cpp alone. They are written with the compiler's vectors, and inlined into
+// The inner loops of digests and R-trees, for kernels.cpp alone. They are written with the compiler's vectors, and inlined into
 // a function for each instruction set.
 
 #include <emmintrin.h>
@@ -13,7 +13,7 @@
 namespace weir::match {
 
 template <std::size_t kLanes, class Words, class Integers, unsigned (&signs_of)(const Integers&)>
-struct TreeKernels {
+struct VectorLoops {
   static constexpr std::size_t kParts = kFanout / kLanes;
 
   /// Lanes beyond the node's capacity hold nothing of use. A small node's slots are read repeatedly, because a loop of
@@ -31,6 +31,34 @@ struct TreeKernels {
       slots |= signs_of(words == std::int32_t(wanted)) << part * kLanes;
     }
     return slots & ((1u << node.count) - 1);
+  }
+
+  static void sift(Search& search, const Digest* digests) {
+    constexpr std::size_t kAhead = 32, kInALine = Pool::kLineBytes / sizeof(Digest);
+    const std::span<const DigestVisit> lines(search.digest_visits.begin(), search.digest_visits.end());
+    for (const DigestVisit& line : lines.first(std::min(kAhead, lines.size()))) prefetch_line_far(line.digests);
+    Visit* visit = search.visits.room(2 * lines.size());
+    for (std::size_t at = 0; at < lines.size(); ++at) {
+      prefetch_line_far(lines[std::min(at + kAhead, lines.size() - 1)].digests);
+      const DigestVisit line = lines[at];
+      unsigned passed = 0;
+#pragma GCC unroll 4
+      for (std::size_t part = 0; part < kInALine / kLanes; ++part) {
+        Integers words;
+        load_part(line.digests, part, kInALine, words);
+        passed |= signs_of((words & std::int32_t(digests[line.signature])) == 0) << part * kLanes;
+      }
+      append_visits({line.rows(), line.signature, std::uint16_t(passed & ((1u << line.count) - 1)), line.event}, visit);
+    }
+    search.visits.commit_to(visit);
+  }
+
+  /// Takes a visit to 16 rows.
+  static void append_visits(Visit both, Visit*& out) {
+    *out = {both.rows, both.signature, std::uint16_t(both.wanted % 256), both.event};
+    out += both.wanted % 256 != 0;
+    *out = {both.rows + Visit::kMaxRows, both.signature, std::uint16_t(both.wanted / 256), both.event};
+    out += both.wanted / 256 != 0;
   }
 
   static Box hull(Node& node) {
@@ -147,11 +175,7 @@ struct TreeKernels {
       const auto [passed, in_doubt] = compare(words, probe, probe.capacity);
 
       Visit* visit = search.visits.room(2);
-      for (const unsigned first : {0, 8}) {
-        const std::uint8_t rows = (passed & in_doubt) >> first;
-        *visit = {reinterpret_cast<const Row*>(tags + probe.capacity) + first, probe.signature, rows, probe.event};
-        visit += rows != 0;
-      }
+      append_visits({reinterpret_cast<const Row*>(tags + probe.capacity), probe.signature, std::uint16_t(passed & in_doubt), probe.event}, visit);
       search.visits.commit_to(visit);
 
       // Few slots pass, as a rule, so the first few are taken without a branch.
