@@ -101,12 +101,22 @@ class Evaluator {
 
   [[gnu::flatten]] void apply(Opcode opcode, Numbers& left, const Numbers& right) const {
     const auto with = [&](auto compute) { for_each(left, [&](std::size_t i) { return compute(left[i], right[i]); }); };
-    if (opcode <= Opcode::modulo)
+    // The commonest get loops of their own.
+    if (opcode == Opcode::subtract)
+      with([](Number a, Number b) { return arithmetic(Opcode::subtract, a, b); });
+    else if (opcode == Opcode::divide)
+      with([](Number a, Number b) { return arithmetic(Opcode::divide, a, b); });
+    else if (opcode <= Opcode::modulo)
       with([&](Number a, Number b) { return arithmetic(opcode, a, b); });
     else if (opcode == Opcode::ratio)
       with([](Number a, Number b) { return Number::of(a.real() / b.real()); });
     else if (opcode == Opcode::product)
       with([](Number a, Number b) { return Number::of(a.real() * b.real()); });
+    else if (opcode == Opcode::greatest || opcode == Opcode::least)
+      with([&](Number a, Number b) {
+        const double extreme = opcode == Opcode::least ? std::min(a.real(), b.real()) : std::max(a.real(), b.real());
+        return a.is_known() && b.is_known() ? Number::of(extreme) : Number{};
+      });
     else
       with([&](Number a, Number b) { return magnitude(opcode, a, b); });
   }
@@ -148,7 +158,7 @@ std::string node_text(ExpressionNode node) {
       return '-' + node_text(node.left());
     default:
       constexpr Bytes kSigns[] = {
-          "+", "-", "*", "/", "%", "order", "differ", "ratio", "product", "magnitude", "real_magnitude"};
+          "+", "-", "*", "/", "%", "order", "differ", "ratio", "product", "greatest", "least", "magnitude", "real_magnitude"};
       const Bytes sign = kSigns[static_cast<int>(opcode) - static_cast<int>(Opcode::add)];
       if (opcode <= Opcode::modulo)
         return fmt::format("({} {} {})", node_text(node.left()), sign, node_text(node.right()));

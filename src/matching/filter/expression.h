@@ -40,6 +40,8 @@ enum class Opcode : std::uint8_t {
   // No selector has these. They serve to loosen tests (loosening.h), and may be infinite.
   ratio,           ///< The quotient of the two as doubles.
   product,         ///< Likewise.
+  greatest,        ///< The greater of the two.
+  least,           ///< The lesser.
   magnitude,       ///< The greater of the two absolute values.
   real_magnitude,  ///< The same, but zero for two integers whose difference cannot overflow.
 };

@@ -67,7 +67,7 @@ struct Summand {
 
 /// An expression as a sum, in exact arithmetic.
 struct Sum {
-  boost::container::static_vector<Summand, 3> variables;
+  boost::container::static_vector<Summand, 8> variables;
   Summand constant;
   double truncation = 0;       ///< The most that divisions of integers may drop.
   bool is_real = false;        ///< It is surely a double.
@@ -180,12 +180,14 @@ class Loosener {
     const double offset = sum->constant.weight + sum->truncation + size_of(interval.low) + size_of(interval.high);
     if (sum->variables.size() == 2 && offset > 0 && first.factor == -last.factor)
       return bound_difference(*sum, offset, interval);
+    const auto has_same_sign = [&](const Summand& each) { return each.factor * first.factor > 0; };
+    if (offset > 0 && std::ranges::all_of(sum->variables, has_same_sign)) return bound_mean(*sum, interval);
 
     // Only a sum's sign survives a division by a variable. `price > mid * 1.01 + 0.5` implies `price > mid * 1.01`.
     const double doubt = sum->truncation + rounding_ * offset;
     const Interval sign{interval.low - doubt >= sum->constant.factor ? 0 : -Interval::kInfinity,
                         interval.high + doubt <= sum->constant.factor ? 0 : Interval::kInfinity};
-    if (sign == Interval{}) return;
+    if (sign == Interval{} || sum->variables.size() > 3) return;
     // The variable that has a factor of its own is the reference, as `mid` is there.
     if (sum->variables.size() == 3)
       bound_score(*sum, sign);
@@ -245,6 +247,24 @@ class Loosener {
     if (!solve({difference, x.factor, x.weight}, sum.constant, error, interval)) return;
     const Opcode opcode = sum.keeps_integers ? Opcode::real_magnitude : Opcode::magnitude;
     loosening_.exceptions.push_back(constraint_on(Node::of(opcode, x.node, y.node), {.low = limit}));
+  }
+
+  /// `0.3 * a + 0.7 * b` lies between what it would be if all its variables were the least, and all the greatest. Even
+  /// with its rounding it grows with each of them, so there is no exception.
+  void bound_mean(Sum sum, Interval interval) {
+    std::ranges::sort(sum.variables, {}, &Summand::node);
+    for (const Opcode opcode : {Opcode::greatest, Opcode::least}) {
+      std::string node;
+      Summand all;
+      for (const Summand& each : sum.variables) {
+        if (!(rounding_ * each.weight < 1e-6 * std::abs(each.factor))) return;
+        node = node.empty() ? std::string(each.node) : Node::of(opcode, node, each.node);
+        all = {node, all.factor + each.factor, all.weight + each.weight};
+      }
+      const bool is_above = (opcode == Opcode::greatest) == (all.factor > 0);
+      const Interval side = is_above ? Interval{.low = interval.low} : Interval{.high = interval.high};
+      if (side != Interval{}) solve(all, sum.constant, sum.truncation, side);
+    }
   }
 
   /// `price > mean + 2.5 * deviation` bounds a difference of two ratios, and has the exceptions of both kinds.

@@ -30,6 +30,7 @@ Attribute& Catalog::acquire(Bytes name) {
 void Catalog::forget(Attribute& attribute) {
   const std::unique_ptr<Attribute> gone = attributes_.release(attribute);
   if (!gone->is_expression) return;
+  popular_ -= gone->is_popular;
   expressions_.erase(gone->id);
   for_each_name_in(ExpressionNode::root_of(gone->name), [&](Bytes each) {
     if (!is_expression(each)) release(*attributes_.find(each));
@@ -53,7 +54,7 @@ Table& Catalog::acquire(Cuts cuts, Conditions term, std::uint32_t generation) {
     return std::tuple(cut.feature.facet == Facet::infix, cut.kind, cut.feature.bits());
   });
   name_.clear();
-  name_.append_fixed(generation);
+  if (!cuts.empty()) name_.append_fixed(generation);
   for (const Cut& cut : cuts) {
     name_.append_fixed(cut.find_in(term)->axis->id);
     name_.append_fixed(cut.level);

@@ -66,6 +66,7 @@ struct Table : Registered {
 struct Attribute : Registered {
   std::vector<const Table*> tables;  ///< Those whose first cut is on it. Events that lack it skip them.
   bool is_expression = false;
+  bool is_popular = false;  ///< See Catalog::mark_as_popular().
   bool is_from_loosening = false;  ///< No selector can have this expression.
 };
 
@@ -77,7 +78,7 @@ class Catalog {
 
   Attribute& acquire(Bytes name);
   Axis& acquire(const Encoding& encoding);
-  /// The term must have a condition for each cut, which supplies the axis. Tables of different generations differ.
+  /// The term must have a condition for each cut, which supplies the axis. Each generation has its own, but only one is uncut.
   Table& acquire(Cuts cuts, Conditions term, std::uint32_t generation);
 
   /// Gives up one use of an attribute, an axis or a table.
@@ -87,6 +88,11 @@ class Catalog {
     else
       forget(item);
   }
+
+  /// Terms cannot have an expression with unusual constants, but many filters may have the very same one in their
+  /// remainders. Tests on a popular expression become conditions.
+  void mark_as_popular(Attribute& expression) { popular_ += !std::exchange(expression.is_popular, true); }
+  std::size_t popular_expressions() const { return popular_; }
 
   /// Call it for each term before it is added.
   void widen_screens(Table& table, Conditions term);
@@ -116,6 +122,7 @@ class Catalog {
   Registry<Table> tables_;
   const Table* uncut_ = nullptr;
   std::set<AttributeId> expressions_;
+  std::size_t popular_ = 0;
   Buffer name_;
 };
 

@@ -4,6 +4,7 @@
 #include "matching/filter/constraint_view.h"
 #include "matching/filter/like.h"
 #include "matching/filter/program.h"
+#include "matching/index/infixes.h"
 
 namespace weir::match {
 namespace {
@@ -63,10 +64,9 @@ struct CheckRun {
       case constraint:
         return passes_constraint(attribute, instruction.count);
       case step: {
-        Bytes rest(at, end - at);
-        const bool has_passed = passes_step(reader, attribute, event, rest);
-        at = rest.data();
-        return has_passed;
+        const bool is_sure = take<Interval>().contains(number_of(key));
+        const Bytes encoded = take_bytes(take<std::uint16_t>());
+        return is_sure || passes_step(reader, attribute, event, encoded);
       }
     }
     return (is_found != instruction.is_negated) & (key != kAbsentKey);
@@ -108,17 +108,20 @@ struct CheckRun {
   [[gnu::always_inline]] bool passes_constraint(AttributeId attribute, std::size_t keys) {
     ConstraintView constraint{{}, take<Facet>(), take<std::uint8_t>(), take_bytes(keys * sizeof(Key))};
     if (keys == 0) constraint.interval = take<Interval>();
-    return (constraint.facet == Facet::infix &&
-            is_too_long(reader.text(attribute, event), Check::Outcome::needs_filter)) ||
-           constraint.holds(reader.value(attribute, constraint.facet, event));
+    if (constraint.facet != Facet::infix) return constraint.holds(reader.value(attribute, constraint.facet, event));
+    const Bytes text = reader.text(attribute, event);
+    if (is_too_long(text, Check::Outcome::needs_filter)) return true;
+    if (keys > 1) return constraint.holds(text);
+    bool is_found = false;
+    for_each_infix(text, constraint.length, [&](Key infix) { is_found |= infix == load<Key>(constraint.keys.data()); });
+    return is_found;
   }
 
   /// Attribute zero means that the step must find its own values.
   [[gnu::noinline]] static bool passes_step(const EventReader& reader, AttributeId attribute, std::size_t event,
-                                            Bytes& rest) {
-    const Bytes from = rest;
-    const Step step = Step::take(rest);
-    if (attribute == 0) return run_program(from.substr(0, from.size() - rest.size()), reader.event(event));
+                                            Bytes encoded) {
+    if (attribute == 0) return run_program(encoded, reader.event(event));
+    const Step step = Step::take(encoded);
     const std::optional<Value> value = reader.value(attribute, step.type, event);
     if (!value) return false;
     const Literal literal = Literal::of(*value);

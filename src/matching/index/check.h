@@ -28,7 +28,7 @@ struct Check {
       arithmetic,  ///< `count` Operations in postfix order, and an Interval for the result.
       comparison,  ///< Only Operations. `source` has a bit for each of the results -1, 0 and 1 that passes.
       constraint,  ///< A Facet and a length, and then `count` keys or else an Interval.
-      step,        ///< A Step of a program.
+      step,        ///< An Interval of numbers that surely pass, and a Step of a program after its size.
     };
     static constexpr std::size_t kMaxCount = 63, kMaxSource = (1 << 20) - 1;
 
@@ -65,17 +65,22 @@ struct Check {
 inline Link link_to_check(Pool::Line line, const Check& check) {
   return line << 3 | std::min<Link>(Pool::lines_for(sizeof(Check) + check.instruction_bytes) - 1, 7);
 }
+inline std::size_t lines_read(Link link) { return 1 + link % 8; }
 inline Pool::Line line_of(Link link) { return link >> 3; }
 inline const Check& check_at(const Pool& pool, Link link) {
   return *reinterpret_cast<const Check*>(pool[line_of(link)]);
 }
 /// A short check's last line is named repeatedly, which is cheaper than a mispredicted branch.
-inline void prefetch_check(const Pool& pool, Link link) {
+inline void prefetch_rest_of_check(const Pool& pool, Link link) {
   const char* check = pool[line_of(link)];
-  const std::size_t last = link & 7;
+  const std::size_t last = lines_read(link) - 1;
 #pragma GCC unroll 4
-  for (std::size_t line = 0; line < 4; ++line) prefetch_line(check + std::min(line, last) * Pool::kLineBytes);
+  for (std::size_t line = 1; line < 4; ++line) prefetch_line(check + std::min(line, last) * Pool::kLineBytes);
   for (std::size_t line = 4; line <= last; ++line) prefetch_line(check + line * Pool::kLineBytes);
+}
+inline void prefetch_check(const Pool& pool, Link link) {
+  prefetch_line(&check_at(pool, link));
+  prefetch_rest_of_check(pool, link);
 }
 
 }  // namespace weir::match

@@ -10,21 +10,14 @@ namespace {
 constexpr std::size_t kMaxInstructionBytes = 1008, kMaxResults = 32;
 constexpr Work kWorkOfALine = 10, kMostWorkOfSteps = 3000;
 
-/// The interval that holds the nearest doubles of just those numbers that the step names, if there is one.
-std::optional<Interval> exact_interval(const Step& step) {
-  if (step.op == Op::member) {
-    const Members members(step);
-    if (members.size() > 1 || !members[0].has_own_key()) return std::nullopt;
-    return Interval{members[0].nearest, members[0].nearest};
-  }
-  if (step.op != Op::range) return std::nullopt;
+/// Rounding never reverses two numbers, so only those that round to a bound are in doubt.
+Interval surely_passing(const Step& step) {
+  if (step.op != Op::range || step.type != Facet::number || step.negated) return {1, 0};
   const Range range = Range::read(step);
-  if (!range.low.has_own_key() || !range.high.has_own_key()) return std::nullopt;
-  const auto bound = [](Range::End end, double at, double outward) {
-    return end == Range::End::none ? outward : end == Range::End::open ? std::nextafter(at, -outward) : at;
-  };
-  return Interval{bound(range.low_end, range.low.nearest, -Interval::kInfinity),
-                  bound(range.high_end, range.high.nearest, Interval::kInfinity)};
+  Interval sure;
+  if (range.low_end != Range::End::none) sure.low = std::nextafter(range.low.nearest, sure.high);
+  if (range.high_end != Range::End::none) sure.high = std::nextafter(range.high.nearest, -Interval::kInfinity);
+  return sure;
 }
 
 }  // namespace
@@ -190,6 +183,8 @@ CheckWriter::Results CheckWriter::write_test(const Step& step, Bytes encoded, bo
     for (std::size_t i = 0; i < members.size(); ++i) write_text(members[i].text);
   } else {
     result = begin(Instruction::Op::step, is_required, false, 0, source);
+    code_.append_fixed(has_name ? surely_passing(step) : Interval{1, 0});
+    code_.append_fixed<std::uint16_t>(encoded.size());
     code_.append(encoded);
   }
   return result;

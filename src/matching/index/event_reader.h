@@ -61,7 +61,7 @@ class EventReader {
   /// An absent string reads as empty.
   Bytes text(AttributeId attribute, std::size_t event) const {
     const Values& values = values_for(attribute, Facet::text);
-    return values.keys[event] == kAbsentKey ? Bytes() : events_[event].text(values.places[event] / 4);
+    return values.keys[event] == kAbsentKey ? Bytes("") : events_[event].text(values.places[event] / 4);
   }
   bool has(AttributeId attribute, std::size_t event) const {
     const auto key = [&](Facet facet) { return values_for(attribute, facet).keys[event]; };

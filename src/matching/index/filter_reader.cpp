@@ -10,7 +10,7 @@
 namespace weir::match {
 namespace {
 
-constexpr std::size_t kMaxLists = 8, kMaxListedKeys = 48;
+constexpr std::size_t kMostFromRemainder = 8, kMaxListedKeys = 48;
 /// After this many of a term's conditions only sets are read, and after twice as many nothing is.
 constexpr std::size_t kManyConditions = 24;
 constexpr std::size_t kMostConditionsCompared = 64;
@@ -30,6 +30,22 @@ bool is_inexact(const Condition& condition, const Attribute& attribute) {
 
 }  // namespace
 
+std::optional<Interval> exact_interval(const Step& step) {
+  if (step.op == Op::member) {
+    const Members members(step);
+    if (members.size() > 1 || !members[0].has_own_key()) return std::nullopt;
+    return Interval{members[0].nearest, members[0].nearest};
+  }
+  if (step.op != Op::range) return std::nullopt;
+  const Range range = Range::read(step);
+  if (!range.low.has_own_key() || !range.high.has_own_key()) return std::nullopt;
+  const auto bound = [](Range::End end, double at, double outward) {
+    return end == Range::End::none ? outward : end == Range::End::open ? std::nextafter(at, -outward) : at;
+  };
+  return Interval{bound(range.low_end, range.low.nearest, -Interval::kInfinity),
+                  bound(range.high_end, range.high.nearest, Interval::kInfinity)};
+}
+
 void FilterReader::clear() {
   attributes_.clear();
   conditions_.clear();
@@ -37,7 +53,7 @@ void FilterReader::clear() {
   indexes_.clear();
   ends_.clear();
   members_.clear();
-  lists_ = 0;
+  from_remainder_ = 0;
   is_complete_ = true;
   has_inexact_terms_ = false;
 }
@@ -45,42 +61,58 @@ void FilterReader::clear() {
 void FilterReader::read(const Filter& filter) {
   clear();
   whole_remainder_ = filter.remainder();
-  if (!whole_remainder_.empty()) take_lists(whole_remainder_);
+  if (!whole_remainder_.empty()) read_remainder(whole_remainder_);
   for (Reader in(filter.encoded_terms()); !in.empty();) read_term(in);
   for (const std::size_t index : indexes_) members_.push_back(&conditions_[index]);
 }
 
 // A remainder of nothing but negations may be a summary's, and then says nothing about the terms.
-void FilterReader::take_lists(Bytes remainder) {
+void FilterReader::read_remainder(Bytes remainder) {
   shorter_remainder_.clear();
-  char* keys = listed_keys_.room(kMaxLists * kMaxListedKeys * sizeof(Key));
+  listed_keys_.clear();
+  listed_keys_.room(kMostFromRemainder * kMaxListedKeys * sizeof(Key));
   while (!remainder.empty()) {
     const Bytes from = remainder;
     const Step step = Step::take(remainder);
-    const bool is_list = step.op == Op::member && !is_expression(step.attribute) && lists_ < kMaxLists &&
-                         (step.negated || step.type == Facet::number) && Members(step).size() <= kMaxListedKeys;
     has_inexact_terms_ |= step.op != Op::member || !step.negated;
-    boost::container::static_vector<Key, kMaxListedKeys> list;
-    bool is_exact = is_list;
-    for (std::size_t i = 0; is_exact && i < Members(step).size(); ++i) {
-      const Key key = exact_key(Members(step)[i], step.negated);
-      if (list.empty() || list.back() != key) list.push_back(key);
-      is_exact = key != kAbsentKey;
-    }
-    if (!is_exact) {
+    if (conditions_.size() == kMostFromRemainder || !(is_expression(step.attribute) ? take_arithmetic(step) : take_list(step)))
       shorter_remainder_.append(from.substr(0, from.size() - remainder.size()));
-      continue;
-    }
-    const Bytes written(keys, list.size() * sizeof(Key));
-    for (const Key key : list) store(std::exchange(keys, keys + sizeof key), key);
-    const AttributeId attribute = attributes_.acquire(step.attribute).id;
-    conditions_.push_back(
-        {.feature = step.negated ? Feature{attribute, step.type, 0, true} : Feature::of_integers(attribute),
-         .keys = written,
-         .is_negated = step.negated});
-    encoded_.emplace_back();
-    ++lists_;
   }
+  from_remainder_ = conditions_.size();
+  encoded_.resize(from_remainder_);
+}
+
+bool FilterReader::take_list(const Step& step) {
+  const Members members(step);
+  if (step.op != Op::member || !(step.negated || step.type == Facet::number) || members.size() > kMaxListedKeys) return false;
+  const std::size_t start = listed_keys_.size();
+  Key previous = kAbsentKey;
+  for (std::size_t i = 0; i < members.size(); ++i) {
+    const Key key = exact_key(members[i], step.negated);
+    if (key == kAbsentKey) {
+      listed_keys_.shrink_to(start);
+      return false;
+    }
+    if (key != std::exchange(previous, key)) listed_keys_.append_fixed(key);
+  }
+  const AttributeId attribute = attributes_.acquire(step.attribute).id;
+  conditions_.push_back({.feature = step.negated ? Feature{attribute, step.type, 0, true} : Feature::of_integers(attribute),
+                         .keys = listed_keys_.view().substr(start),
+                         .is_negated = step.negated});
+  return true;
+}
+
+bool FilterReader::take_arithmetic(const Step& step) {
+  Attribute* attribute = catalog_.popular_expressions() > 0 ? catalog_.attributes().find(step.attribute) : nullptr;
+  std::optional<Interval> interval = attribute && attribute->is_popular && !step.negated ? exact_interval(step) : std::nullopt;
+  if (!interval) return false;
+  const auto earlier = std::ranges::find(conditions_, Feature{attribute->id}, &Condition::feature);
+  if (earlier != conditions_.end())
+    interval = Interval{std::max(interval->low, earlier->interval.low), std::min(interval->high, earlier->interval.high)};
+  if (interval->low > interval->high) return false;
+  attributes_.retain(*attribute);
+  (earlier == conditions_.end() ? conditions_.emplace_back(Condition{{attribute->id}}) : *earlier).interval = *interval;
+  return true;
 }
 
 void FilterReader::read_term(Reader& in) {
@@ -89,19 +121,22 @@ void FilterReader::read_term(Reader& in) {
     const Bytes from = in.rest();
     const ConstraintView constraint = ConstraintView::read(in);
     if (indexes_.size() - first < (constraint.keys.empty() ? 1 : 2) * kManyConditions)
-      indexes_.push_back(find_or_add(constraint, from.substr(0, from.size() - in.rest().size())));
+      add_to_term(constraint, from.substr(0, from.size() - in.rest().size()));
     else
       is_complete_ = false;
   }
-  for (std::size_t negation = 0; negation < lists_; ++negation) indexes_.push_back(negation);
+  for (std::size_t negation = 0; negation < from_remainder_; ++negation) indexes_.push_back(negation);
   ends_.push_back(indexes_.size());
 }
 
-std::size_t FilterReader::find_or_add(const ConstraintView& constraint, Bytes encoded) {
+void FilterReader::add_to_term(const ConstraintView& constraint, Bytes encoded) {
   for (std::size_t index = 0; !ends_.empty() && index < std::min(encoded_.size(), kMostConditionsCompared); ++index)
-    if (same_bytes(encoded_[index], encoded)) return index;
+    if (same_bytes(encoded_[index], encoded)) return indexes_.push_back(index);
   const auto& [name, facet, length, keys, interval] = constraint;
   const Attribute& attribute = attributes_.acquire(name);
+  // A term has at most one range on a feature. This one can only be a loosened bound.
+  if (attribute.is_popular && std::ranges::count(std::span(conditions_).first(from_remainder_), Feature{attribute.id}, &Condition::feature))
+    return;
   Condition& added = conditions_.emplace_back();
   added.feature = {attribute.id, facet, length, !keys.empty()};
   added.keys = keys;
@@ -109,12 +144,12 @@ std::size_t FilterReader::find_or_add(const ConstraintView& constraint, Bytes en
   added.is_exception = keys.empty() && is_exception(name, interval);
   added.is_implied = has_inexact_terms_ && is_inexact(added, attribute);
   // A term asks for a value of the type that a negation needs anyway.
-  for (const Condition& negation : std::span(conditions_).first(lists_))
+  for (const Condition& negation : std::span(conditions_).first(from_remainder_))
     added.is_implied |= keys.empty() && interval == Interval{} && negation.is_negated &&
                         negation.feature.attribute == attribute.id &&
                         negation.feature.facet == (facet == Facet::order ? Facet::text : Facet::number);
   encoded_.push_back(encoded);
-  return conditions_.size() - 1;
+  indexes_.push_back(conditions_.size() - 1);
 }
 
 }  // namespace weir::match

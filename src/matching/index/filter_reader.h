@@ -4,15 +4,19 @@
 
 #include "matching/filter/constraint_view.h"
 #include "matching/filter/filter.h"
+#include "matching/filter/program.h"
 #include "matching/index/catalog.h"
 
 namespace weir::match {
+
+/// The interval that holds the nearest doubles of just those numbers that the step names, if there is one.
+std::optional<Interval> exact_interval(const Step& step);
 
 /// Reads a Filter as the index sees it: conditions, terms that are lists of them, and a remainder. What it returns is
 /// valid until the next read() or clear(), while the filter lives.
 class FilterReader {
  public:
-  explicit FilterReader(Catalog& catalog) : attributes_(catalog) {}
+  explicit FilterReader(Catalog& catalog) : catalog_(catalog), attributes_(catalog) {}
 
   void read(const Filter& filter);
   void clear();
@@ -24,19 +28,23 @@ class FilterReader {
     return {members_.data() + (index ? ends_[index - 1] : 0), members_.data() + ends_[index]};
   }
   /// The steps of the filter's remainder that did not become conditions.
-  Bytes remainder() const { return lists_ == 0 ? whole_remainder_ : shorter_remainder_.view(); }
+  Bytes remainder() const { return from_remainder_ == 0 ? whole_remainder_ : shorter_remainder_.view(); }
   /// False if a term had so many conditions that some were left out.
   bool is_complete() const { return is_complete_; }
 
  private:
-  void take_lists(Bytes remainder);
+  void read_remainder(Bytes remainder);
+  /// These say whether they made the step a condition.
+  bool take_list(const Step& step);
+  bool take_arithmetic(const Step& step);
   void read_term(Reader& in);
-  std::size_t find_or_add(const ConstraintView& constraint, Bytes encoded);
+  void add_to_term(const ConstraintView& constraint, Bytes encoded);
 
+  const Catalog& catalog_;
   Holder<Attribute> attributes_;
   std::vector<Condition> conditions_;  ///< Those from the remainder come first, and all terms have them.
   std::vector<Bytes> encoded_;         ///< By condition.
-  std::size_t lists_ = 0;
+  std::size_t from_remainder_ = 0;
   // The terms, one after another.
   std::vector<std::size_t> indexes_, ends_;
   std::vector<const Condition*> members_;

@@ -4,8 +4,8 @@
 
 #include <thread>
 
-#include "base/split_mix.h"
 #include "matching/index/kernels.h"
+#include "tests/support/filter_families.h"
 #include "tests/support/random_selectors.h"
 
 namespace weir {
@@ -550,76 +550,10 @@ TEST(IndexPlan, TakesInAFormThatItHasNeverSeen) {
   EXPECT_LT(load.settle(event), before + 3);
 }
 
-/// Filters of a few random forms, as programs write them, so that plans have tables of every kind.
-class Families {
- public:
-  explicit Families(std::uint64_t seed) : random_(seed) {
-    for (std::int64_t& count : values_) count = std::int64_t{2} << random_.below(12);
-    for (std::uint64_t& form : forms_) form = random_.below(1 << 30);
-  }
-
-  std::string selector() {
-    SplitMix form(forms_[random_.below(forms_.size())]);
-    std::string text = test(form);
-    for (auto left = form.next() % 5; left > 0; --left) {
-      const std::string first = test(form);
-      text += " AND " + (form.next() % 5 ? first : fmt::format("({} OR {})", first, test(form)));
-    }
-    return text;
-  }
-
-  Event event() {
-    Event event;
-    for (std::size_t i = 0; i < values_.size(); ++i) {
-      if (random_.below(16))
-        event.set(fmt::format("x{}", i), random_.below(2) ? Value(value(i)) : Value(value(i) + 0.5));
-      if (random_.below(16)) event.set(fmt::format("s{}", i), text(i));
-      if (random_.below(16)) event.set(fmt::format("id{}", i), kFirstId + value(i));
-    }
-    return event;
-  }
-
- private:
-  static constexpr std::int64_t kFirstId = std::int64_t{1} << 60;
-
-  std::int64_t value(std::size_t i) { return random_.below(values_[i]); }
-  std::string text(std::size_t i) { return fmt::format("{}<{}>", i % 2 ? "a longer one " : "", value(i)); }
-
-  std::string test(SplitMix& form) {
-    const std::size_t i = form.next() % values_.size(), other = (i + 1) % values_.size();
-    const std::int64_t low = value(i), high = low + random_.below(2 + (values_[i] >> form.next() % 8));
-    const char* const kTests[] = {"x{0} BETWEEN {2} AND {3}",
-                                  "x{0} >= {2} AND x{0} < {3}",
-                                  "x{0} > {2} AND x{0} <= {3}.5",
-                                  "x{0} NOT BETWEEN {2} AND {3}",
-                                  "x{0} > {2}",
-                                  "x{0} <= {2}",
-                                  "x{0} IN ({2}, {3})",
-                                  "x{0} <> {2}",
-                                  "s{0} = '{4}'",
-                                  "s{0} IN ('{4}', '{5}')",
-                                  "s{0} NOT IN ('{4}', '{5}')",
-                                  "s{0} LIKE '%<{2}%'",
-                                  "s{0} LIKE '%{2}>'",
-                                  "s{0} IS NOT NULL",
-                                  "id{0} = {6}",
-                                  "x{0} BETWEEN x{1} + {2} AND x{1} + {3}.5",
-                                  "x{0} - x{1} BETWEEN {2} AND {3}",
-                                  "x{0} > x{1} * 1.{2}"};
-    const std::string first = text(i);
-    return fmt::format(fmt::runtime(kTests[form.next() % std::size(kTests)]), i, other, low, high, first, text(i),
-                       kFirstId + low);
-  }
-
-  RandomSelectors random_;
-  std::array<std::int64_t, 4> values_;
-  std::array<std::uint64_t, 5> forms_;
-};
-
 TEST(IndexPlan, AgreesWithALinearScanUnderPlansOfEveryKind) {
   std::string plans;
   for (std::uint64_t seed = 1; seed <= 8; ++seed) {
-    Families families(seed);
+    FilterFamilies families(seed);
     DifferentialTest test(seed);
     test.fewest_matches = 0;
     test.run(
@@ -653,6 +587,25 @@ TEST(IndexPlan, FindsPairsOfThresholdsThatAreWeakAlone) {
     return Event().set("bid", bid).set("ask", bid + 5);
   };
   EXPECT_LT(load.settle(event), 8);
+}
+
+TEST(IndexPlan, IndexesAnyExpressionThatManyFiltersHave) {
+  Load load;
+  load.add(5000, [&] { return fmt::format("1.0375 * a * a - 17 * b BETWEEN {0} AND {0} + 2", load.any(10'000)); });
+  EXPECT_LT(load.settle([&] { return Event().set("a", 100 * load.share()).set("b", load.any(10)); }), 8);
+}
+
+TEST(IndexPlan, IndexesAveragesWithWeightsOfTheirOwn) {
+  Load load;
+  load.add(5000, [&] {
+    const double weight = load.share();
+    return fmt::format("{0} * bid + {1} * ask BETWEEN {2} AND {2} + 1", weight, 1 - weight, load.any(10'000));
+  });
+  const auto event = [&] {
+    const std::int64_t bid = load.any(10'000);
+    return Event().set("bid", bid).set("ask", bid + 2);
+  };
+  EXPECT_LT(load.settle(event), 12);
 }
 
 TEST(IndexPlan, TellsApartIdentifiersThatDoublesCannot) {

@@ -56,7 +56,7 @@ struct Search {
   Candidates matches;                  ///< These have tags in place of links.
   std::size_t most_visits = SIZE_MAX;  ///< A search that needs more is left unfinished.
 
-  std::size_t all_visits() const { return inner.size() + leaves.size() + digest_visits.size() + visits.size(); }
+  std::size_t all_visits() const { return inner.size() + leaves.size() + digest_visits.size() / 2 + visits.size(); }
   bool has_too_many_visits() const { return all_visits() > most_visits; }
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "matching/index/bursts.h"
 #include "matching/index/infixes.h"
 
 namespace weir::match {
@@ -12,7 +13,6 @@ using Verdict = CheckObserver::Verdict;
 
 static_assert(Matches::kMaxEvents == kGroupSize);
 
-constexpr std::size_t kChecksAhead = 16;
 constexpr std::size_t kMaxObservedCandidates = 1 << 18;
 /// The checks of a group run without asking the observer until they have taken this much.
 constexpr Work kMostWorkUnasked = 400'000;
@@ -294,13 +294,15 @@ void Lookup::write_signatures(const Table& table, KeyLookups lookups) {
 // observer must hear of them event by event, which collect() sees to.
 void Lookup::run_checks() {
   const std::span<const Link> links(candidates_.links.begin(), candidates_.links.end());
-  for (const Link link : links.first(std::min(kChecksAhead, links.size()))) prefetch_check(pool_, link);
   const Work most_work = observer_ && observer_->wants_only_some ? 0 : kMostWorkUnasked;
   std::uint32_t* tags = search_.matches.links.room(links.size());
   std::uint8_t* events = search_.matches.events.room(links.size());
   Work work = 0;
   for (std::size_t i = 0; i < links.size(); ++i) {
-    if (i + kChecksAhead < links.size()) prefetch_check(pool_, links[i + kChecksAhead]);
+    prefetch_in_bursts<32>(i, links.size(), [&](std::size_t first, std::size_t end) {
+      for (std::size_t at = first; at < end; ++at) prefetch_line(&check_at(pool_, links[at]));
+      for (std::size_t at = first; at < end; ++at) prefetch_rest_of_check(pool_, links[at]);
+    });
     const Check& check = check_at(pool_, links[i]);
     Finding finding{.link = links[i], .event = candidates_.events[i]};
     if (work < most_work) run_check(check, finding);
@@ -340,10 +342,7 @@ void Lookup::collect(Matches& matches) {
   std::uint32_t* const tags = matches.tags_.room(unsorted.size());
   for (std::size_t i = 0; i < unsorted.size(); ++i) tags[ends[events[i]]++] = unsorted[i];
 
-  if (findings_.empty())
-    std::copy_n(ends.begin(), count_, &matches.starts_[1]);
-  else
-    is_decided_.resize(records_.issued());
+  if (findings_.empty()) std::copy_n(ends.begin(), count_, &matches.starts_[1]);
   for (std::size_t event = 0, from = 0, to = 0; event < count_ && !findings_.empty(); ++event) {
     for (; from < ends[event] && event < count_; ++from) {
       if (tags[from] < kUndecided) {
@@ -356,7 +355,6 @@ void Lookup::collect(Matches& matches) {
       tags[to] = check_at(pool_, finding.link).tag;
       to += verdict == Verdict::accept;
     }
-    for (const std::uint32_t handle : decided_) is_decided_[handle] = false;
     decided_.clear();
     matches.starts_[event + 1] = to;
   }
@@ -366,7 +364,7 @@ void Lookup::collect(Matches& matches) {
 
 Verdict Lookup::settle(Finding& finding) {
   const Check& check = check_at(pool_, finding.link);
-  const bool is_repeated = check.may_repeat && is_decided_[check.handle];
+  const bool is_repeated = check.may_repeat && decided_.contains(check.handle);
   if (!finding.has_run && !is_repeated) {
     if (observer_->wants_only_some && !observer_->wants(check.tag))
       finding.work_to_report = work_to_report(kWorkOfAMatch);
@@ -377,10 +375,7 @@ Verdict Lookup::settle(Finding& finding) {
   if (finding.work_to_report > 0 && !observer_->on_check(check.tag, finding.work_to_report, finding.event))
     return Verdict::stop;
   if (is_repeated || finding.outcome == Check::Outcome::fails) return Verdict::reject;
-  if (check.may_repeat) {
-    is_decided_[check.handle] = true;
-    decided_.push(check.handle);
-  }
+  if (check.may_repeat) decided_.add(check.handle);
   if (finding.outcome == Check::Outcome::passes) return Verdict::accept;
   return run_filter(check, finding.outcome == Check::Outcome::needs_remainder, finding.event);
 }

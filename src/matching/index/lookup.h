@@ -4,6 +4,7 @@
 
 #include "base/split_mix.h"
 #include "matching/index/check.h"
+#include "matching/index/handle_set.h"
 #include "matching/index/matches.h"
 #include "matching/index/records.h"
 #include "matching/index/walk_meter.h"
@@ -94,8 +95,7 @@ class Lookup {
   Search search_;
   Candidates candidates_;
   WorkList<Finding> findings_;
-  std::vector<bool> is_decided_;  ///< By handle, for the event being matched.
-  WorkList<std::uint32_t> decided_;
+  HandleSet decided_;  ///< For the event being matched.
 };
 
 }  // namespace weir::match

@@ -49,7 +49,7 @@ class CheckObserver {
 struct MatchCounts {
   std::uint64_t events = 0;
   std::uint64_t lookups = 0;  ///< Of keys in hash tables, not counting those that a Bloom filter turned away.
-  std::uint64_t visits = 0;   ///< To up to eight adjacent rows.
+  std::uint64_t visits = 0;   ///< To a node, to eight rows or to 32 digests, each of which is a few cache lines.
   std::uint64_t checks = 0;
   std::uint64_t filters_run = 0;  ///< Where a check was not enough.
 };

@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <cmath>
 
+#include "matching/filter/loosening.h"
 #include "matching/index/infixes.h"
 
 namespace weir::match {
@@ -59,15 +60,18 @@ Sliced Sample::draw(const Records& records, std::span<const std::string> events,
   const std::size_t wanted = std::min(kMostFilters, kFewestFilters + records.size() / 32), handles = records.issued();
   FilterReader reader(catalog_);
   terms_.reserve(std::min(kMostTerms + kMaxTerms, 2 * records.size()));
-  for (std::size_t tried = 0, handle = random.next() % handles;
-       tried < handles && filters_.size() < wanted && terms_.size() < kMostTerms && trials_.size() < kMostTrials;
+  std::vector<Filter> drawn;
+  for (std::size_t tried = 0, handle = random.next() % handles; tried < handles && drawn.size() < wanted;
        ++tried, handle = (handle + kStep) % handles) {
     const bool is_live = records.is_live(handle);
-    if (is_live) {
-      reader.read(records[handle].filter);
-      add_filter(records[handle].filter, reader);
-    }
-    co_yield 100 + is_live * 200 * (reader.conditions().size() + reader.terms());
+    if (is_live) count_expressions(drawn.emplace_back(records[handle].filter), 6 + wanted / 200);
+    co_yield is_live ? 300 : 100;
+  }
+  for (const Filter& filter : drawn) {
+    if (terms_.size() >= kMostTerms || trials_.size() >= kMostTrials) break;
+    reader.read(filter);
+    add_filter(filter, reader);
+    co_yield 200 * (reader.conditions().size() + reader.terms());
   }
   // An index that has seen no events is probably still being loaded. A plan for its later size spares moving filters.
   const std::size_t size = events.empty() ? std::max(records.size() * 3 / 2, kLikelySize) : records.size();
@@ -100,6 +104,17 @@ Sliced Sample::draw(const Records& records, std::span<const std::string> events,
     term.passing_tests = term.events;
     for (const Condition* condition : term.conditions) term.passing_tests &= trial_of(condition).passing_test;
     co_yield 50 + 30 * term.conditions.size();
+  }
+}
+
+void Sample::count_expressions(const Filter& filter, std::size_t enough) {
+  constexpr std::size_t kMostSteps = 6, kMostPopular = 24, kMostBytes = 160;
+  Bytes steps = filter.remainder();
+  for (std::size_t left = kMostSteps; left > 0 && !steps.empty(); --left) {
+    const Bytes name = Step::take(steps).attribute;
+    if (is_expression(name) && name.size() <= kMostBytes && ++expression_counts_[keyed_hash(name)] == enough + 1 &&
+        catalog_.popular_expressions() < kMostPopular && !is_shared_expression(name))
+      catalog_.mark_as_popular(attributes_.acquire(name));
   }
 }
 

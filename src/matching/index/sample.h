@@ -80,6 +80,8 @@ class Sample {
     std::uint32_t event;
   };
 
+  /// Marks those that have now been counted so many times as popular.
+  void count_expressions(const Filter& filter, std::size_t enough);
   void add_filter(const Filter& filter, const FilterReader& reader);
   Sliced read_points(const Dimension& dimension, std::span<const std::string> events, std::vector<Point>& points) const;
   std::vector<Point> invent_points(const Dimension& dimension, std::uint64_t seed);
@@ -93,6 +95,7 @@ class Sample {
   std::vector<Filter> filters_;
   std::vector<SampledEvents> made_from_;  ///< By filter, the events that have a value made up from it.
   std::deque<std::string> listed_keys_;
+  boost::unordered_flat_map<std::uint64_t, std::size_t> expression_counts_;  ///< By hash.
   std::deque<Trial> trials_;
   std::vector<Term> terms_;
   std::vector<Dimension> dimensions_;

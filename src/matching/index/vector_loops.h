@@ -8,6 +8,7 @@
 #include <cmath>
 #include <cstring>
 
+#include "matching/index/bursts.h"
 #include "matching/index/kernels.h"
 
 namespace weir::match {
@@ -20,7 +21,9 @@ struct VectorLoops {
   /// fixed length is cheaper than a mispredicted branch. FourWords slots may be read as eight, which what follows them
   /// in the node makes room for.
   static void load_part(const void* field, std::size_t part, std::size_t capacity, auto& words) {
-    std::memcpy(&words, static_cast<const Word*>(field) + (part * kLanes & (capacity - 1)), sizeof words);
+    struct [[gnu::packed, gnu::may_alias]] Unaligned { Integers lanes; };
+    words = std::remove_reference_t<decltype(words)>(
+reinterpret_cast<const Unaligned*>(static_cast<const Word*>(field) + (part * kLanes & (capacity - 1)))->lanes);
   }
 
   static unsigned slots_holding(Node& node, const std::uint32_t* field, std::uint32_t wanted) {
@@ -34,12 +37,13 @@ struct VectorLoops {
   }
 
   static void sift(Search& search, const Digest* digests) {
-    constexpr std::size_t kAhead = 32, kInALine = Pool::kLineBytes / sizeof(Digest);
+    constexpr std::size_t kInALine = Pool::kLineBytes / sizeof(Digest);
     const std::span<const DigestVisit> lines(search.digest_visits.begin(), search.digest_visits.end());
-    for (const DigestVisit& line : lines.first(std::min(kAhead, lines.size()))) prefetch_line_far(line.digests);
     Visit* visit = search.visits.room(2 * lines.size());
     for (std::size_t at = 0; at < lines.size(); ++at) {
-      prefetch_line_far(lines[std::min(at + kAhead, lines.size() - 1)].digests);
+      prefetch_in_bursts<64>(at, lines.size(), [&](std::size_t first, std::size_t end) {
+        for (const DigestVisit& line : lines.subspan(first, end - first)) prefetch_line_far(line.digests);
+      });
       const DigestVisit line = lines[at];
       unsigned passed = 0;
 #pragma GCC unroll 4
@@ -62,15 +66,17 @@ struct VectorLoops {
   }
 
   static Box hull(Node& node) {
-    Box box{};
-    for (std::size_t s = 0; s < node.sides; ++s) {
-      const auto* parts = reinterpret_cast<const FourWords*>(node.side(s));
-      const auto least = [](FourWords a, FourWords b) { return a < b ? a : b; };
-      const std::size_t last = node.capacity / 4 - 1;
-      const FourWords all = least(least(parts[0], parts[1 & last]), least(parts[2 & last], parts[last]));
-      box[s] = std::min(std::min(+all[0], +all[1]), std::min(+all[2], +all[3]));
+    __m128 sides[kMaxSides];
+    const std::size_t last = node.capacity - 4;
+#pragma GCC unroll 4
+    for (std::size_t s = 0; s < kMaxSides; ++s) {
+      const Word* words = node.side(std::min<std::size_t>(s, node.sides - 1));
+      const auto part = [&](std::size_t first) { return _mm_load_ps(words + (first & last)); };
+      sides[s] = _mm_min_ps(_mm_min_ps(part(0), part(4)), _mm_min_ps(part(8), part(12)));
     }
-    return box;
+    _MM_TRANSPOSE4_PS(sides[0], sides[1], sides[2], sides[3]);
+    const __m128 least = _mm_min_ps(_mm_min_ps(sides[0], sides[1]), _mm_min_ps(sides[2], sides[3]));
+    return std::bit_cast<Box>(_mm_and_ps(least, _mm_cmplt_ps(_mm_setr_ps(0, 1, 2, 3), _mm_set1_ps(node.sides))));
   }
 
   // An event that enters a child pays for the new row, and one that enters only because the child was stretched pays
@@ -78,22 +84,23 @@ struct VectorLoops {
   static unsigned best_children(Node& node, const Box& box, const Selectivity& selectivity) {
     constexpr float kRowsBefore = 10'000;
     // Positive floats sort as their bits do.
-    alignas(Words) std::array<std::int32_t, kFanout> costs;
+    std::array<Integers, kParts> costs;
+#pragma GCC unroll 4
     for (std::size_t part = 0; part < kParts; ++part) {
-      std::array<Words, kMaxSides> boxes{}, stretched{};
-      for (std::size_t s = 0; s < selectivity.sides; ++s) {
-        load_part(node.side(s), part, kFanout, boxes[s]);
+      std::array<Words, kMaxSides> boxes, stretched;
+#pragma GCC unroll 4
+      for (std::size_t s = 0; s < kMaxSides; ++s) {
+        load_part(node.side(std::min(s, selectivity.sides - 1)), part, kFanout, boxes[s]);
         const Words added = Words{} + box[s];
         stretched[s] = boxes[s] < added ? boxes[s] : added;
       }
       Words before, after;
       selectivity.estimate(boxes, before);
       selectivity.estimate(stretched, after);
-      const Integers cost = (Integers(after + (after - before) * kRowsBefore) | (boxes[0] == kUnusedWord)) & INT32_MAX;
-      std::memcpy(&costs[part * kLanes], &cost, sizeof cost);
+      costs[part] = (Integers(after + (after - before) * kRowsBefore) | (boxes[0] == kUnusedWord)) & INT32_MAX;
     }
     std::int32_t least = INT32_MAX;
-    for (const std::int32_t cost : costs) least = std::min(least, cost);
+    for (const std::int32_t cost : std::bit_cast<std::array<std::int32_t, kFanout>>(costs)) least = std::min(least, cost);
     return slots_holding(node, reinterpret_cast<const std::uint32_t*>(costs.data()), least);
   }
 
@@ -125,11 +132,14 @@ struct VectorLoops {
   /// Prefetches the nodes in a queue some way ahead of the one being read.
   struct Prefetcher {
     void advance(const WorkList<NodeVisit>& queue, std::size_t reading) {
-      constexpr std::size_t kAhead = 32;
-      for (const std::size_t end = std::min(queue.size(), reading + kAhead); next < end; ++next) {
-        const Probe& probe = probes[queue[next].probe];
-#pragma GCC unroll 5
-        for (std::size_t s = 0; s <= kMaxSides; ++s)
+      constexpr std::size_t kBurst = 24;  // See prefetch_in_bursts().
+      if (next > reading + kBurst || (next > reading && queue.size() < next + kBurst)) return;
+      const std::size_t end = std::min(queue.size(), reading + 2 * kBurst);
+      for (std::size_t at = next; at < end; ++at) prefetch_line_far(pool[queue[at].node / 2]);
+      for (; next < end; ++next) {
+        const Probe probe = probes[queue[next].probe];
+#pragma GCC unroll 4
+        for (std::size_t s = 1; s <= kMaxSides; ++s)
           prefetch_line_far(pool[queue[next].node / 2] +
                             std::min<std::size_t>(s, probe.sides) * probe.capacity * sizeof(Word));
       }
