@@ -115,7 +115,6 @@ Work Adapter::move_some() {
         placer_.is_as_planned(unmoved_))
       continue;
     misplaced.push_back(unmoved_);
-    records_[unmoved_].filter.prefetch();
     rows += records_[unmoved_].rows.size();
   }
   placer_.prefetch({misplaced.data(), misplaced.size()});

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 
 namespace weir::match {
 
@@ -93,13 +94,13 @@ Row Pages::remove(Bucket& bucket, const Row& like, std::uint32_t position, Spars
   return removed;
 }
 
-void Pages::prefetch(const Bucket& bucket, std::uint32_t position, Burst& burst) const {
+void Pages::prefetch(const Bucket& bucket, std::uint32_t position) const {
   if (bucket.empty()) return;
   const Page& page = of(bucket)[position / Page::kMaxRows];
   if (page.capacity == 0) return;
-  burst.add(page.rows(pool_) + position % Page::kMaxRows);
-  burst.add(page.rows(pool_) + page.next_position());
-  burst.add(page.digests(pool_) + page.next_position());
+  prefetch_to_write(page.rows(pool_) + position % Page::kMaxRows);
+  prefetch_to_write(page.rows(pool_) + page.next_position());
+  prefetch_to_write(page.digests(pool_) + page.next_position());
 }
 
 }  // namespace weir::match

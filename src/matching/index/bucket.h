@@ -3,7 +3,6 @@
 #include <span>
 #include <vector>
 
-#include "matching/index/bursts.h"
 #include "matching/index/digest.h"
 #include "matching/index/node.h"
 
@@ -52,7 +51,7 @@ class Pages {
   /// Removes and returns a row that has the same link. It is at `position` unless it has moved within its page.
   Row remove(Bucket& bucket, const Row& like, std::uint32_t position, Sparse sparse);
   /// Prefetches the row at that position, and the place for the next one.
-  void prefetch(const Bucket& bucket, std::uint32_t position, Burst& burst) const;
+  void prefetch(const Bucket& bucket, std::uint32_t position) const;
 
   std::span<const Page> of(const Bucket& bucket) const {
     return bucket.has_several_pages() ? std::span(lists_[bucket.page.line].pages) : std::span(&bucket.page, 1);

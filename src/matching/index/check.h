@@ -65,22 +65,17 @@ struct Check {
 inline Link link_to_check(Pool::Line line, const Check& check) {
   return line << 3 | std::min<Link>(Pool::lines_for(sizeof(Check) + check.instruction_bytes) - 1, 7);
 }
-inline std::size_t lines_read(Link link) { return 1 + link % 8; }
 inline Pool::Line line_of(Link link) { return link >> 3; }
 inline const Check& check_at(const Pool& pool, Link link) {
   return *reinterpret_cast<const Check*>(pool[line_of(link)]);
 }
 /// A short check's last line is named repeatedly, which is cheaper than a mispredicted branch.
-inline void prefetch_rest_of_check(const Pool& pool, Link link) {
-  const char* check = pool[line_of(link)];
-  const std::size_t last = lines_read(link) - 1;
-#pragma GCC unroll 4
-  for (std::size_t line = 1; line < 4; ++line) prefetch_line(check + std::min(line, last) * Pool::kLineBytes);
-  for (std::size_t line = 4; line <= last; ++line) prefetch_line(check + line * Pool::kLineBytes);
-}
 inline void prefetch_check(const Pool& pool, Link link) {
-  prefetch_line(&check_at(pool, link));
-  prefetch_rest_of_check(pool, link);
+  const char* check = pool[line_of(link)];
+  const std::size_t last = link & 7;
+#pragma GCC unroll 4
+  for (std::size_t line = 0; line < 4; ++line) prefetch_line(check + std::min(line, last) * Pool::kLineBytes);
+  for (std::size_t line = 4; line <= last; ++line) prefetch_line(check + line * Pool::kLineBytes);
 }
 
 }  // namespace weir::match

@@ -94,18 +94,18 @@ struct TestedRows {
 
 [[gnu::target("avx2,popcnt")]] void scan_with_avx2(std::span<const Visit> visits, const Signature* signatures,
                                                    Candidates& candidates, Candidates& matches) {
-  constexpr std::size_t kAtOnce = 64;
+  constexpr std::size_t kAhead = 64, kAtOnce = 512;
+  const auto prefetch_rows = [](const Visit& visit) {
+    prefetch_line_far(first_half(visit));
+    prefetch_line_far(second_half(visit));
+  };
+  for (const Visit& visit : visits.first(std::min(kAhead, visits.size()))) prefetch_rows(visit);
   for (std::size_t at = 0; at < visits.size();) {
-    prefetch_in_bursts<kAtOnce>(at, visits.size(), [&](std::size_t first, std::size_t end) {
-      for (const Visit& visit : visits.subspan(first, end - first)) {
-        prefetch_line_far(first_half(visit));
-        prefetch_line_far(second_half(visit));
-      }
-    });
     const std::size_t end = std::min(at + kAtOnce, visits.size());
     Link* links = candidates.links.room((end - at) * Visit::kMaxRows);
     std::uint8_t* events = candidates.events.room((end - at) * Visit::kMaxRows);
     for (; at < end; ++at) {
+      prefetch_rows(visits[std::min(at + kAhead, visits.size() - 1)]);
       const Visit visit = visits[at];
       const auto [all, passed, with_tags] = test_rows(visit, signatures[visit.signature]);
       append(all, passed & ~with_tags, visit.event, links, events);

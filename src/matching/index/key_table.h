@@ -71,9 +71,9 @@ class KeyTable {
   };
   Directory directory() const { return {segments_.data(), segments_.size() - 1, mask_}; }
 
-  const Bucket* home_of(std::uint64_t key) const {
+  void prefetch(std::uint64_t key) const {
     const Cursor cursor = directory().cursor_for(key);
-    return cursor.slots + cursor.home();
+    prefetch_to_write(cursor.slots + cursor.home());
   }
   Bucket& find(std::uint64_t key) const { return directory().cursor_for(key).finish(); }
   /// The first bucket after where that key would be. It may be empty, if the table has lost most of its keys.

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <numeric>
 
-#include "matching/index/bursts.h"
 #include "matching/index/infixes.h"
 
 namespace weir::match {
@@ -13,6 +12,7 @@ using Verdict = CheckObserver::Verdict;
 
 static_assert(Matches::kMaxEvents == kGroupSize);
 
+constexpr std::size_t kChecksAhead = 24;
 constexpr std::size_t kMaxObservedCandidates = 1 << 18;
 /// The checks of a group run without asking the observer until they have taken this much.
 constexpr Work kMostWorkUnasked = 400'000;
@@ -294,15 +294,13 @@ void Lookup::write_signatures(const Table& table, KeyLookups lookups) {
 // observer must hear of them event by event, which collect() sees to.
 void Lookup::run_checks() {
   const std::span<const Link> links(candidates_.links.begin(), candidates_.links.end());
+  for (const Link link : links.first(std::min(kChecksAhead, links.size()))) prefetch_check(pool_, link);
   const Work most_work = observer_ && observer_->wants_only_some ? 0 : kMostWorkUnasked;
   std::uint32_t* tags = search_.matches.links.room(links.size());
   std::uint8_t* events = search_.matches.events.room(links.size());
   Work work = 0;
   for (std::size_t i = 0; i < links.size(); ++i) {
-    prefetch_in_bursts<32>(i, links.size(), [&](std::size_t first, std::size_t end) {
-      for (std::size_t at = first; at < end; ++at) prefetch_line(&check_at(pool_, links[at]));
-      for (std::size_t at = first; at < end; ++at) prefetch_rest_of_check(pool_, links[at]);
-    });
+    if (i + kChecksAhead < links.size()) prefetch_check(pool_, links[i + kChecksAhead]);
     const Check& check = check_at(pool_, links[i]);
     Finding finding{.link = links[i], .event = candidates_.events[i]};
     if (work < most_work) run_check(check, finding);

@@ -5,7 +5,6 @@
 #include <bit>
 #include <cstdint>
 #include <limits>
-#include <string_view>
 
 #include "base/prefetch.h"
 #include "matching/index/pool.h"
@@ -109,13 +108,10 @@ struct Node {
 
 inline Node& node_at(const Pool& pool, NodeId id) { return reinterpret_cast<Node*>(pool[id / 2])[-1]; }
 
-inline std::string_view memory_of(const Pool& pool, NodeId id, std::size_t sides, std::size_t capacity) {
-  return {pool[id / 2] - Node::lines_before(capacity, is_leaf(id)) * Pool::kLineBytes,
-          Node::lines(sides, capacity, is_leaf(id)) * Pool::kLineBytes};
-}
+/// Starts to load what a change to the node needs.
 inline void prefetch_node(const Pool& pool, NodeId id, std::size_t sides, std::size_t capacity = kFanout) {
-  const std::string_view memory = memory_of(pool, id, sides, capacity);
-  prefetch_to_write(memory.data(), memory.size());
+  prefetch_to_write(pool[id / 2] - Node::lines_before(capacity, is_leaf(id)) * Pool::kLineBytes,
+                    Node::lines(sides, capacity, is_leaf(id)) * Pool::kLineBytes);
 }
 
 /// What becomes of a leaf or a page that a removal leaves with few rows.

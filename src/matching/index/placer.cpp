@@ -8,10 +8,6 @@ namespace {
 /// The cache misses of this many rows are made to overlap.
 constexpr std::size_t kRowsAtOnce = 32;
 
-std::span<const Location> some_from(std::span<const Location> rows, std::size_t first) {
-  return rows.subspan(first, std::min(kRowsAtOnce, rows.size() - first));
-}
-
 const Cut* cut_taking(const Table& table, const Condition& condition) {
   for (const Cut& cut : table.cuts)
     if (cut.takes(condition)) return &cut;
@@ -62,46 +58,34 @@ void Placer::prefetch(std::span<const std::uint32_t> handles) {
   for (const std::uint32_t handle : handles) {
     if (!records_.is_live(handle)) continue;
     Record& record = records_[handle];
-    burst_.add(record.rows.all().data(), std::min(record.rows.size(), kRowsAtOnce) * sizeof(Location));
-    record.filter.prefetch_references();
-    if (record.check) burst_.add(&check_at(pool_, record.check), lines_read(record.check) * Pool::kLineBytes);
+    weir::prefetch(record.rows.all().data(), std::min(record.rows.size(), kRowsAtOnce) * sizeof(Location));
+    record.filter.prefetch();
+    if (record.check) prefetch_check(pool_, record.check);
   }
-  burst_.prefetch();
   prefetched_.clear();
   for (const std::uint32_t handle : handles) {
     if (!records_.is_live(handle)) continue;
     const std::span<const Location> rows = records_[handle].rows.all();
-    prefetched_.insert(prefetched_.end(), rows.begin(), rows.begin() + std::min(kRowsAtOnce, rows.size()));
+    for (const Location& row : rows.first(std::min(kRowsAtOnce, rows.size()))) prefetched_.push_back(row);
   }
   prefetch_rows(prefetched_);
 }
 
-void Placer::prefetch_buckets(std::span<const Location> locations) {
-  for (const Location& location : locations) burst_.add(catalog_.tables()[location.table].keys.home_of(location.key));
-  burst_.prefetch();
-}
-
-// A row that has yet to be added has position zero.
-void Placer::prefetch_rows(std::span<const Location> locations) {
-  prefetch_buckets(locations);
-  const auto add_node = [&](NodeId id, std::size_t sides, std::size_t capacity) {
-    const Bytes memory = memory_of(pool_, id, sides, capacity);
-    burst_.add(memory.data(), memory.size());
-  };
+void Placer::prefetch_rows(std::span<const Location> locations) const {
+  for (const Location& location : locations) catalog_.tables()[location.table].keys.prefetch(location.key);
   for (const Location& location : locations) {
     const Table& table = catalog_.tables()[location.table];
     const Bucket& bucket = table.keys.find(location.key);
-    if (!table.has_trees())
-      table.pages.prefetch(bucket, location.position, burst_);
-    else if (!bucket.empty())
-      add_node(location.position ? location.position : bucket.tree.root, table.geometry.sides, bucket.tree.capacity);
+    if (table.has_trees())
+      prefetch_node(pool_, location.position, table.geometry.sides, bucket.tree.capacity);
+    else
+      table.pages.prefetch(bucket, location.position);
   }
-  burst_.prefetch();
   for (const Location& location : locations) {
-    if (!catalog_.tables()[location.table].has_trees() || location.position == 0) continue;
-    if (const Node& leaf = node_at(pool_, location.position); leaf.parent) add_node(leaf.parent, leaf.sides, kFanout);
+    if (!catalog_.tables()[location.table].has_trees()) continue;
+    if (const Node& leaf = node_at(pool_, location.position); leaf.parent)
+      prefetch_node(pool_, leaf.parent, leaf.sides);
   }
-  burst_.prefetch();
 }
 
 void Placer::place(std::uint32_t handle, Filter filter, std::uint32_t similar) {
@@ -115,17 +99,16 @@ void Placer::place(std::uint32_t handle, Filter filter, std::uint32_t similar) {
   listed_.clear();
   for (std::size_t i = 0; i < reader_.terms(); ++i) list_rows(reader_.term(i));
 
-  record.rows.assign(placings_.size(), pool_);
-  const std::span<Location> rows = record.rows.all();
-  for (std::size_t i = 0; i < rows.size(); ++i) rows[i] = {placings_[i].key, placings_[i].table->id};
-  prefetch_buckets(some_from(rows, 0));
+  const auto prefetch_bucket = [&](std::size_t i) { placings_[i].table->keys.prefetch(placings_[i].key); };
+  for (std::size_t i = 0; i < std::min(kRowsAtOnce, placings_.size()); ++i) prefetch_bucket(i);
   const std::uint32_t target = note_what_rows_decide() ? std::min(record.tag, kUndecided) : kUndecided;
   const bool needs_check = target == kUndecided || placings_[0].table->has_trees();
   if (needs_check)
     record.check =
         checks_.write({.tag = record.tag, .handle = handle, .may_repeat = may_repeat()}, record.filter, reader_);
-  for (std::uint32_t i = 0; i < rows.size(); ++i) {
-    if (i % kRowsAtOnce == 0 && rows.size() > 1) prefetch_rows(some_from(rows, i));
+  record.rows.assign(placings_.size(), pool_);
+  for (std::uint32_t i = 0; i < placings_.size(); ++i) {
+    if (i + kRowsAtOnce < placings_.size()) prefetch_bucket(i + kRowsAtOnce);
     placings_[i].row.link = record.check;
     if (!needs_check) placings_[i].row = Row::of_tag(target);
     insert(placings_[i], {handle, i}, target, similar);
@@ -159,7 +142,7 @@ bool Placer::note_what_rows_decide() {
 void Placer::insert(const Placing& placing, Owner owner, std::uint32_t target, std::uint32_t similar) {
   Table& table = *placing.table;
   Bucket& bucket = table.keys.find_or_add(placing.key);
-  Location& location = records_[owner.handle].rows.all()[owner.index];
+  Location& location = records_[owner.handle].rows.all()[owner.index] = {placing.key, table.id};
   if (!table.has_trees()) {
     location.position = table.pages.add(bucket, placing.row, placing.digest);
     return;
@@ -358,7 +341,7 @@ void Placer::remove(std::uint32_t handle, Sparse sparse) {
   if (check) prefetch_check(pool_, check);
   for (std::uint32_t index = 0; index < rows.size(); ++index) {
     if (index > 0 && index % kRowsAtOnce == 0)
-      prefetch_rows(some_from(rows, index));
+      prefetch_rows(rows.subspan(index, std::min(kRowsAtOnce, rows.size() - index)));
     erase({handle, index}, sparse);
   }
   if (check) checks_.erase(check);

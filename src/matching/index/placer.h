@@ -67,8 +67,7 @@ class Placer {
   bool note_what_rows_decide();
   void insert(const Placing& placing, Owner owner, std::uint32_t target, std::uint32_t similar);
   void erase(Owner owner, Sparse sparse);
-  void prefetch_buckets(std::span<const Location> locations);
-  void prefetch_rows(std::span<const Location> locations);
+  void prefetch_rows(std::span<const Location> locations) const;
 
   Pool& pool_;
   Catalog& catalog_;
@@ -85,7 +84,6 @@ class Placer {
   std::vector<Placing> placings_;
   std::vector<Listed> listed_;
   std::vector<Location> prefetched_;
-  Burst burst_;
 };
 
 }  // namespace weir::match

@@ -8,7 +8,6 @@
 #include <cmath>
 #include <cstring>
 
-#include "matching/index/bursts.h"
 #include "matching/index/kernels.h"
 
 namespace weir::match {
@@ -37,13 +36,12 @@ reinterpret_cast<const Unaligned*>(static_cast<const Word*>(field) + (part * kLa
   }
 
   static void sift(Search& search, const Digest* digests) {
-    constexpr std::size_t kInALine = Pool::kLineBytes / sizeof(Digest);
+    constexpr std::size_t kAhead = 96, kInALine = Pool::kLineBytes / sizeof(Digest);
     const std::span<const DigestVisit> lines(search.digest_visits.begin(), search.digest_visits.end());
+    for (const DigestVisit& line : lines.first(std::min(kAhead, lines.size()))) prefetch_line_far(line.digests);
     Visit* visit = search.visits.room(2 * lines.size());
     for (std::size_t at = 0; at < lines.size(); ++at) {
-      prefetch_in_bursts<64>(at, lines.size(), [&](std::size_t first, std::size_t end) {
-        for (const DigestVisit& line : lines.subspan(first, end - first)) prefetch_line_far(line.digests);
-      });
+      prefetch_line_far(lines[std::min(at + kAhead, lines.size() - 1)].digests);
       const DigestVisit line = lines[at];
       unsigned passed = 0;
 #pragma GCC unroll 4
@@ -132,14 +130,11 @@ reinterpret_cast<const Unaligned*>(static_cast<const Word*>(field) + (part * kLa
   /// Prefetches the nodes in a queue some way ahead of the one being read.
   struct Prefetcher {
     void advance(const WorkList<NodeVisit>& queue, std::size_t reading) {
-      constexpr std::size_t kBurst = 24;  // See prefetch_in_bursts().
-      if (next > reading + kBurst || (next > reading && queue.size() < next + kBurst)) return;
-      const std::size_t end = std::min(queue.size(), reading + 2 * kBurst);
-      for (std::size_t at = next; at < end; ++at) prefetch_line_far(pool[queue[at].node / 2]);
-      for (; next < end; ++next) {
-        const Probe probe = probes[queue[next].probe];
-#pragma GCC unroll 4
-        for (std::size_t s = 1; s <= kMaxSides; ++s)
+      constexpr std::size_t kAhead = 32;
+      for (const std::size_t end = std::min(queue.size(), reading + kAhead); next < end; ++next) {
+        const Probe& probe = probes[queue[next].probe];
+#pragma GCC unroll 5
+        for (std::size_t s = 0; s <= kMaxSides; ++s)
           prefetch_line_far(pool[queue[next].node / 2] +
                             std::min<std::size_t>(s, probe.sides) * probe.capacity * sizeof(Word));
       }
