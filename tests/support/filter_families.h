@@ -62,7 +62,9 @@ class FilterFamilies {
                                   "id{0} = {6}",
                                   "x{0} BETWEEN x{1} + {2} AND x{1} + {3}.5",
                                   "x{0} - x{1} BETWEEN {2} AND {3}",
-                                  "x{0} > x{1} * 1.{2}", "x{0} * 1.25 - x{1} > {2} AND x{0} * 1.25 - x{1} <= {3}", "0.{2}1 * x{0} + x{1} < {3}"};
+                                  "x{0} > x{1} * 1.{2}",
+                                  "x{0} * 1.25 - x{1} > {2} AND x{0} * 1.25 - x{1} <= {3}",
+                                  "0.{2}1 * x{0} + x{1} < {3}"};
     const std::string first = text(i);
     return fmt::format(fmt::runtime(kTests[form.next() % std::size(kTests)]), i, other, low, high, first, text(i),
                        kFirstId + low);

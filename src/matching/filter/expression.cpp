@@ -157,8 +157,8 @@ std::string node_text(ExpressionNode node) {
     case Opcode::negate:
       return '-' + node_text(node.left());
     default:
-      constexpr Bytes kSigns[] = {
-          "+", "-", "*", "/", "%", "order", "differ", "ratio", "product", "greatest", "least", "magnitude", "real_magnitude"};
+      constexpr Bytes kSigns[] = {"+",     "-",       "*",        "/",     "%",         "order",         "differ",
+                                  "ratio", "product", "greatest", "least", "magnitude", "real_magnitude"};
       const Bytes sign = kSigns[static_cast<int>(opcode) - static_cast<int>(Opcode::add)];
       if (opcode <= Opcode::modulo)
         return fmt::format("({} {} {})", node_text(node.left()), sign, node_text(node.right()));

@@ -54,8 +54,8 @@ TEST(Loosening, StillRulesOutWhatNarrowlyFails) {
                         {"a BETWEEN b + 1.5 * c AND b + 1.75 * c", 103.0, 102.999, 100},
                         {"a > b * 1.5 + 0.25", 150.5, 149.999, 100},
                         {"0.3 * a + 0.7 * b > 5", 20, 4.999, 4},
-{"0.3 * a + 0.7 * b BETWEEN 5 AND 6", 4, 6.001, 6.5},
-{"a * 50 * b > 1000", 10.001, 9.999, 2},
+                        {"0.3 * a + 0.7 * b BETWEEN 5 AND 6", 4, 6.001, 6.5},
+                        {"a * 50 * b > 1000", 10.001, 9.999, 2},
                         {"250.0 * (a - b) / b > 5", 102.001, 101.999, 100},
                         {"5 - a * 3 > 2", 0.9999, 1.0001, 0},
                         {"(a - b) / b * 250 >= 5", 102.0, 101.999, 100},
@@ -127,7 +127,9 @@ TEST(Loosening, NeverMissesAtTheEdgeOfAFilter) {
                                "{0} * a / b >= {1}",
                                "b / (a * {0}) <= {1}",
                                "a * {0} / 7 >= b",
-"a * {0} + b * {1} >= {2}", "a * {0} + b * {1} + c / 3 <= {2}", "{0} - a * {1} >= b + c"};
+                               "a * {0} + b * {1} >= {2}",
+                               "a * {0} + b * {1} + c / 3 <= {2}",
+                               "{0} - a * {1} >= b + c"};
   const auto as_double = [](std::int64_t rank) { return std::bit_cast<double>(rank < 0 ? INT64_MIN - rank : rank); };
   AwkwardNumbers numbers;
   int edges = 0, bounded = 0;

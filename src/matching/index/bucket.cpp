@@ -26,7 +26,8 @@ std::size_t Pages::add(Page& page, const Row& row, Digest digest) {
 Row Pages::remove(Page& page, const Row& like, std::size_t position, Sparse sparse) {
   Row* const all = page.rows(pool_);
   const auto is_wanted = [&](const Row& row) { return row.has_link_of(like); };
-  if (position >= page.size || !is_wanted(all[position])) position = std::find_if(all, all + page.size, is_wanted) - all;
+  if (position >= page.size || !is_wanted(all[position]))
+    position = std::find_if(all, all + page.size, is_wanted) - all;
   WEIR_CHECK(position < page.size);
   const Row removed = std::exchange(all[position], Row::hole(page.first_hole));
   page.first_hole = position;

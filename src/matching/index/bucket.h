@@ -20,7 +20,9 @@ struct Page {
   std::size_t lines_of_digests() const { return capacity / kDigestsInALine; }
   std::size_t lines() const { return lines_of_digests() + capacity * sizeof(Row) / Pool::kLineBytes; }
   Digest* digests(const Pool& pool) const { return reinterpret_cast<Digest*>(pool[line]); }
-  Row* rows(const Pool& pool) const { return reinterpret_cast<Row*>(pool[line] + lines_of_digests() * Pool::kLineBytes); }
+  Row* rows(const Pool& pool) const {
+    return reinterpret_cast<Row*>(pool[line] + lines_of_digests() * Pool::kLineBytes);
+  }
   bool is_full() const { return size - holes == kMaxRows; }
   /// Where add() will put a row.
   std::size_t next_position() const { return holes > 0 ? first_hole : size; }

@@ -54,7 +54,8 @@ struct Table : Registered {
   Cuts cuts;                   ///< In the order of their kinds, but with an infix last.
   bool has_only_sets = false;  ///< In its keys. Then the key and all but one of its values determine that one.
   std::vector<Screen> screens;
-  /// By column, for the first terms, after which the digester gets its bits. Each that has tests is a use of its column.
+  /// By column, for the first terms, after which the digester gets its bits. Each that has tests is a use of its
+  /// column.
   std::vector<Digester::Usage> usage;
   std::size_t terms_seen = 0;
   std::vector<Interval> gates;  ///< Those that it has had a bucket for. The index gives the key.
@@ -66,7 +67,7 @@ struct Table : Registered {
 struct Attribute : Registered {
   std::vector<const Table*> tables;  ///< Those whose first cut is on it. Events that lack it skip them.
   bool is_expression = false;
-  bool is_popular = false;  ///< See Catalog::mark_as_popular().
+  bool is_popular = false;         ///< See Catalog::mark_as_popular().
   bool is_from_loosening = false;  ///< No selector can have this expression.
 };
 
@@ -78,7 +79,8 @@ class Catalog {
 
   Attribute& acquire(Bytes name);
   Axis& acquire(const Encoding& encoding);
-  /// The term must have a condition for each cut, which supplies the axis. Each generation has its own, but only one is uncut.
+  /// The term must have a condition for each cut, which supplies the axis. Each generation has its own, but only one is
+  /// uncut.
   Table& acquire(Cuts cuts, Conditions term, std::uint32_t generation);
 
   /// Gives up one use of an attribute, an axis or a table.

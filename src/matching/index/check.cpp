@@ -58,7 +58,8 @@ struct CheckRun {
       case arithmetic:
       case comparison: {
         const double result = calculate(instruction.count);
-        if (instruction.op == comparison) return instruction.source & ((result < 0) + 2 * (result == 0) + 4 * (result > 0));
+        if (instruction.op == comparison)
+          return instruction.source & ((result < 0) + 2 * (result == 0) + 4 * (result > 0));
         return (take<Interval>().contains(result) != instruction.is_negated) & !std::isnan(result);
       }
       case constraint:

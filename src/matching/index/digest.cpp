@@ -14,7 +14,9 @@ void Digester::Usage::add(Test test, float share) {
 
 // Each step gives bits to the column where they rule out most. A first bit rules out nothing, so it comes with others.
 void Digester::share_out_bits(std::span<const Usage> columns) {
-  const auto bins_of = [](const Usage& column) -> unsigned { return std::bit_width(column.bins) - std::countr_zero(column.bins); };
+  const auto bins_of = [](const Usage& column) -> unsigned {
+    return std::bit_width(column.bins) - std::countr_zero(column.bins);
+  };
   const auto worth = [&](const Usage& column, unsigned bits) {
     if (bits == 0 || column.tests == 0) return 0.0F;
     if (column.has_whole_bins) bits = std::min(bits, bins_of(column));

@@ -42,7 +42,9 @@ class Digester {
 
  private:
   struct Field {
-    unsigned run_of(unsigned byte) const { return std::min(std::max(int(byte) - start, 0) * runs_in_65536 >> 16, bits - 1); }
+    unsigned run_of(unsigned byte) const {
+      return std::min(std::max(int(byte) - start, 0) * runs_in_65536 >> 16, bits - 1);
+    }
     /// A bit for each run that has one of the bytes, counted from the field's first.
     std::uint64_t runs_of(unsigned from, unsigned to) const { return (2ull << run_of(to)) - (1ull << run_of(from)); }
 
@@ -52,7 +54,7 @@ class Digester {
     Digest if_zero = 0;
   };
 
-  std::array<Field, sizeof(Signature)> fields_;             ///< By column.
+  std::array<Field, sizeof(Signature)> fields_;            ///< By column.
   std::array<std::uint8_t, sizeof(Signature)> columns_{};  ///< Those that have bits.
   std::size_t count_ = 0;
 };

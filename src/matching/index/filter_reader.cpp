@@ -75,7 +75,8 @@ void FilterReader::read_remainder(Bytes remainder) {
     const Bytes from = remainder;
     const Step step = Step::take(remainder);
     has_inexact_terms_ |= step.op != Op::member || !step.negated;
-    if (conditions_.size() == kMostFromRemainder || !(is_expression(step.attribute) ? take_arithmetic(step) : take_list(step)))
+    if (conditions_.size() == kMostFromRemainder ||
+        !(is_expression(step.attribute) ? take_arithmetic(step) : take_list(step)))
       shorter_remainder_.append(from.substr(0, from.size() - remainder.size()));
   }
   from_remainder_ = conditions_.size();
@@ -84,7 +85,8 @@ void FilterReader::read_remainder(Bytes remainder) {
 
 bool FilterReader::take_list(const Step& step) {
   const Members members(step);
-  if (step.op != Op::member || !(step.negated || step.type == Facet::number) || members.size() > kMaxListedKeys) return false;
+  if (step.op != Op::member || !(step.negated || step.type == Facet::number) || members.size() > kMaxListedKeys)
+    return false;
   const std::size_t start = listed_keys_.size();
   Key previous = kAbsentKey;
   for (std::size_t i = 0; i < members.size(); ++i) {
@@ -96,19 +98,22 @@ bool FilterReader::take_list(const Step& step) {
     if (key != std::exchange(previous, key)) listed_keys_.append_fixed(key);
   }
   const AttributeId attribute = attributes_.acquire(step.attribute).id;
-  conditions_.push_back({.feature = step.negated ? Feature{attribute, step.type, 0, true} : Feature::of_integers(attribute),
-                         .keys = listed_keys_.view().substr(start),
-                         .is_negated = step.negated});
+  conditions_.push_back(
+      {.feature = step.negated ? Feature{attribute, step.type, 0, true} : Feature::of_integers(attribute),
+       .keys = listed_keys_.view().substr(start),
+       .is_negated = step.negated});
   return true;
 }
 
 bool FilterReader::take_arithmetic(const Step& step) {
   Attribute* attribute = catalog_.popular_expressions() > 0 ? catalog_.attributes().find(step.attribute) : nullptr;
-  std::optional<Interval> interval = attribute && attribute->is_popular && !step.negated ? exact_interval(step) : std::nullopt;
+  std::optional<Interval> interval =
+      attribute && attribute->is_popular && !step.negated ? exact_interval(step) : std::nullopt;
   if (!interval) return false;
   const auto earlier = std::ranges::find(conditions_, Feature{attribute->id}, &Condition::feature);
   if (earlier != conditions_.end())
-    interval = Interval{std::max(interval->low, earlier->interval.low), std::min(interval->high, earlier->interval.high)};
+    interval =
+        Interval{std::max(interval->low, earlier->interval.low), std::min(interval->high, earlier->interval.high)};
   if (interval->low > interval->high) return false;
   attributes_.retain(*attribute);
   (earlier == conditions_.end() ? conditions_.emplace_back(Condition{{attribute->id}}) : *earlier).interval = *interval;
@@ -135,7 +140,8 @@ void FilterReader::add_to_term(const ConstraintView& constraint, Bytes encoded) 
   const auto& [name, facet, length, keys, interval] = constraint;
   const Attribute& attribute = attributes_.acquire(name);
   // A term has at most one range on a feature. This one can only be a loosened bound.
-  if (attribute.is_popular && std::ranges::count(std::span(conditions_).first(from_remainder_), Feature{attribute.id}, &Condition::feature))
+  if (attribute.is_popular &&
+      std::ranges::count(std::span(conditions_).first(from_remainder_), Feature{attribute.id}, &Condition::feature))
     return;
   Condition& added = conditions_.emplace_back();
   added.feature = {attribute.id, facet, length, !keys.empty()};

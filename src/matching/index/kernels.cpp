@@ -141,8 +141,9 @@ template <auto& kFunction, class Result, class... Arguments>
 
 std::span<const Kernels> usable_kernels() {
   static constexpr Kernels kAll[] = {
-      {"avx2", with_avx2<WideLoops::sift>, scan_with_avx2, with_avx2<WideLoops::search>, with_avx2<WideLoops::best_children>,
-       with_avx2<WideLoops::hull>, with_avx2<WideLoops::slots_holding>, with_avx2<count_bits>},
+      {"avx2", with_avx2<WideLoops::sift>, scan_with_avx2, with_avx2<WideLoops::search>,
+       with_avx2<WideLoops::best_children>, with_avx2<WideLoops::hull>, with_avx2<WideLoops::slots_holding>,
+       with_avx2<count_bits>},
       {"plain", PlainLoops::sift, scan_plainly, PlainLoops::search, PlainLoops::best_children, PlainLoops::hull,
        PlainLoops::slots_holding, count_bits}};
   static const bool has_avx2 = [] {

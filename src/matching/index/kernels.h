@@ -20,7 +20,9 @@ struct Visit {
 
 /// A line of digests that one event must be tested against.
 struct DigestVisit {
-  const Row* rows() const { return reinterpret_cast<const Row*>(digests + lines_to_rows * Pool::kLineBytes / sizeof(Digest)); }
+  const Row* rows() const {
+    return reinterpret_cast<const Row*>(digests + lines_to_rows * Pool::kLineBytes / sizeof(Digest));
+  }
 
   const Digest* digests;
   std::uint32_t signature;

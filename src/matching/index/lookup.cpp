@@ -214,11 +214,13 @@ void Lookup::list_visits(const Table& table, KeyLookups lookups) {
     for (const Page& page : table.pages.of(lookups.cursors[lookup].finish())) {
       const std::size_t size = page.size;
       if (size <= Visit::kMaxRows) {
-        if (size > 0) search_.visits.push({page.rows(pool_), signature, std::uint16_t((1 << size) - 1), lookups.events[lookup]});
+        if (size > 0)
+          search_.visits.push({page.rows(pool_), signature, std::uint16_t((1 << size) - 1), lookups.events[lookup]});
         continue;
       }
       DigestVisit* const visits = search_.digest_visits.room(Page::kMaxRows / kInALine + kAtOnce);
-      DigestVisit visit{page.digests(pool_), signature, std::uint16_t(page.lines_of_digests()), kInALine, lookups.events[lookup]};
+      DigestVisit visit{page.digests(pool_), signature, std::uint16_t(page.lines_of_digests()), kInALine,
+                        lookups.events[lookup]};
       for (std::size_t at = 0; at * kInALine < size;) {
 #pragma GCC unroll 4
         for (std::size_t i = 0; i < kAtOnce; ++i) {

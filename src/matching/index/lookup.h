@@ -91,7 +91,7 @@ class Lookup {
   WorkList<std::uint8_t> events_of_cursors_;
   WorkList<std::uint64_t> infixes_;
   WorkList<Signature> signatures_;  ///< One for each lookup.
-  WorkList<Digest> digests_;  ///< Of the signatures.
+  WorkList<Digest> digests_;        ///< Of the signatures.
   Search search_;
   Candidates candidates_;
   WorkList<Finding> findings_;

@@ -158,7 +158,8 @@ void Placer::insert(const Placing& placing, Owner owner, std::uint32_t target, s
 
 void Placer::list_rows(Conditions term) {
   const Plan::Offer* offer = plan_->choose(term);
-  Table* table = offer ? &plan_->table_of(*offer, term) : &unplanned_tables_.acquire(plan_->improvise(term), term, plan_->generation);
+  Table* table = offer ? &plan_->table_of(*offer, term)
+                       : &unplanned_tables_.acquire(plan_->improvise(term), term, plan_->generation);
   const Tested tested = most_selective(*table, term);
   if (table->columns.size() == sizeof(Signature) && tested[0]) table = &with_room_for(*table, term, *tested[0]);
   catalog_.widen_screens(*table, term);
@@ -288,7 +289,8 @@ void Placer::multiply(std::size_t first, const Cut& cut, const Condition& taken,
   for (std::size_t copy = factor; copy-- > 0;) {
     const std::uint64_t value = is_grid ? (taken.first >> cut.level) + copy : taken.key(copy);
     const unsigned shift = is_grid ? cut.level - Cut::kBitsInACell : 0;
-    const Test in_cell = Test::of_range(copy == 0 ? taken.first >> shift : 0, copy + 1 == factor ? taken.last >> shift : UINT8_MAX);
+    const Test in_cell =
+        Test::of_range(copy == 0 ? taken.first >> shift : 0, copy + 1 == factor ? taken.last >> shift : UINT8_MAX);
     const Digest digest = table.digester.of(digested, in_cell);
     for (std::size_t i = 0; i < before; ++i) {
       Placing& placing = placings_[first + copy * before + i] = placings_[first + i];

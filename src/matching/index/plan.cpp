@@ -70,7 +70,7 @@ Table& Plan::table_of(const Offer& offer, Conditions term) {
 // Every table costs each event a little, so a few terms are better left uncut. Otherwise a term is cut by its most
 // selective set. Its ranges go in boxes if it has no set, or if nothing is known of them and so no test can serve.
 Cuts Plan::improvise(Conditions term) const {
-  constexpr std::size_t kMostUncutRows = 96;
+  constexpr std::size_t kMostUncutRows = 48;
   constexpr float kSelective = 0.1F;
   const Condition* set = nullptr;
   const auto rank = [](const Condition* each) { return std::pair(each->feature.facet == Facet::boolean, each->share); };

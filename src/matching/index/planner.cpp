@@ -8,7 +8,8 @@ namespace weir::match {
 namespace {
 
 /// The cost model, in nanoseconds for each event. See journal/flat-index.md.
-constexpr double kCostOfARow = 0.9, kCostOfARowInATree = 3, kCostOfACheck = 30, kCostOfABucket = 28, kCostOfANode = 22;
+constexpr double kCostOfARow = 0.9, kCostOfARowInATree = 3, kCostOfACheck = 30, kCostOfABucket = 28, kCostOfANode = 22,
+                 kCostOfABadTree = 2000;
 /// Of one more row for every filter, with a change for every ten events or so.
 constexpr double kCostOfACopy = 10, kCostOfACopyInATree = 55;
 /// For every event, for one that passes the gates, and for each of that one's cuts.
@@ -17,6 +18,9 @@ constexpr double kCostOfATable = 3, kCostOfAKey = 3, kCostOfACut = 1.5;
 constexpr double kLeastSaving = 4;
 
 constexpr std::size_t kMostDrafts = 400, kMostCells = 16;
+/// How many cells a band may touch on average. In the last stage there is no limit, and it may go in a box instead.
+constexpr double kMostCellsByStage[] = {1.6, 2.4};
+constexpr std::size_t kLastStage = std::size(kMostCellsByStage);
 constexpr Work kWorkOfACut = 100, kWorkOfOptions = 200, kWorkOfAChoice = 3000;
 
 double cost_of_key(const Cut& cut) {
@@ -66,7 +70,8 @@ void Planner::Tally::add(const Tally& other, double sign) {
            reached + sign * other.reached, tested + sign * other.tested, checked + sign * other.checked};
 }
 
-void Planner::for_each_option(const Cuts& cuts, std::size_t d, const Options& options, auto visit) const {
+void Planner::for_each_option(const Cuts& cuts, std::size_t stage, std::size_t d, const Options& options,
+                              auto visit) const {
   const Sample::Dimension& dimension = sample_.dimensions()[d];
   Cuts changed = without(cuts, dimension.feature);
   const auto is_infix = [](const Cut& cut) { return cut.feature.facet == Facet::infix; };
@@ -78,7 +83,11 @@ void Planner::for_each_option(const Cuts& cuts, std::size_t d, const Options& op
       cut = {cut.feature, Cut::Kind(i - kLevels)};
     else if (!cut.feature.is_set)
       cut = {cut.feature, Cut::Kind::grid, std::uint8_t(Cut::kBitsInACell + i)};
-    visit(changed, options[i]);
+    const bool is_too_early =
+        stage < kLastStage && (cut.kind == Cut::Kind::band ||
+                               (cut.kind == Cut::Kind::grid &&
+                                options[i].after.exposure > kMostCellsByStage[stage] * options[i].before.exposure));
+    if (!is_too_early) visit(changed, options[i]);
   }
 }
 
@@ -99,11 +108,9 @@ Sliced Planner::run(const Records& records, std::span<const std::string> events,
   }
   for (; !drafts_.empty(); drafts_.pop_front()) {
     if (drafts_.front().terms.empty()) continue;
-    thrift_ = drafts_.front().thrift;
     for (Sliced part = adjust(drafts_.front()); !part.is_done();) co_yield part.advance();
     for (Sliced part = split(drafts_.front()); !part.is_done();) co_yield part.advance();
   }
-  thrift_ = 1;
   plan_->set_offers(std::move(offers_));
   for (int round = 0; round < 2; ++round)
     for (Sliced part = prune(); !part.is_done();) co_yield part.advance();
@@ -139,7 +146,7 @@ Sliced Planner::adjust(Draft& draft) {
       least = cost(others, uncut);
       draft.cuts = others;
     }
-    for_each_option(others, dimension_of(cut), options, [&](const Cuts& cuts, const Option& option) {
+    for_each_option(others, draft.stage, dimension_of(cut), options, [&](const Cuts& cuts, const Option& option) {
       if (option.after.terms < uncut.terms || cost(cuts, option.after) >= least) return;
       least = cost(cuts, option.after);
       draft.cuts = cuts;
@@ -167,11 +174,11 @@ Sliced Planner::split(Draft& draft) {
   if (cost(draft.cuts, open, all) >= draft.cost_before) co_return;
   const std::size_t terms_at_first = draft.terms.size();
   while (!draft.terms.empty() && offers_.size() + drafts_.size() < kMostDrafts) {
-    Draft best{.thrift = draft.thrift};
+    Draft best{.stage = draft.stage};
     double least = cost(draft.cuts, open, all) * 0.99 - kLeastSaving;
     for (std::size_t d = 0; d < options.size(); ++d) {
       Work work = 100;
-      for_each_option(draft.cuts, d, options[d], [&](const Cuts& cuts, const Option& option) {
+      for_each_option(draft.cuts, draft.stage, d, options[d], [&](const Cuts& cuts, const Option& option) {
         Tally rest = all;
         rest.add(option.before, -1);
         work += 150;
@@ -197,8 +204,8 @@ Sliced Planner::split(Draft& draft) {
     drafts_.push_back(std::move(best));
   }
   // The terms that stay may want other cuts than the whole did.
-  if (draft.cuts.empty() || draft.terms.empty() || (draft.thrift == 1 && draft.terms.size() == terms_at_first)) co_return;
-  drafts_.push_back({draft.cuts, draft.terms, std::max(draft.thrift / 4, 1.0)});
+  if (draft.terms.empty() || (draft.stage == kLastStage && draft.terms.size() == terms_at_first)) co_return;
+  drafts_.push_back({draft.cuts, draft.terms, std::min(draft.stage + 1, kLastStage)});
 }
 
 Sliced Planner::assign(const Plan& plan, Assignment& assignment) const {
@@ -369,11 +376,14 @@ double Planner::cost(const Cuts& cuts, double open, const Tally& tally) const {
   }
   const double rows = for_each_event(std::max(tally.reached, 0.0)), buckets = rows * open / (rows + open + 1e-9);
   const double tested = for_each_event(std::max(tally.tested, 0.0));
-  const double copies = tally.copies + (thrift_ - 1) * std::max(tally.copies - tally.terms, 0.0);
   const double nodes = boxed > 0 && buckets > 0 ? buckets * nodes_read(rows / buckets, tested / buckets, boxed) : 0;
-  return kCostOfATable + open * of_a_key + kCostOfABucket * buckets + kCostOfANode * nodes + (boxed > 0 ? kCostOfARowInATree : kCostOfARow) * tested +
+  // A tree that does badly is taken for little worse than a list, or the first of two weak thresholds would never be
+  // tried.
+  const double of_a_list = kCostOfARow * tested;
+  const double of_a_tree = std::min(kCostOfANode * nodes + kCostOfARowInATree * tested, of_a_list + kCostOfABadTree);
+  return kCostOfATable + open * of_a_key + kCostOfABucket * buckets + (boxed > 0 ? of_a_tree : of_a_list) +
          kCostOfACheck * for_each_event(tally.checked) +
-         (boxed > 0 ? kCostOfACopyInATree : kCostOfACopy) * copies / sample_.filters();
+         (boxed > 0 ? kCostOfACopyInATree : kCostOfACopy) * tally.copies / sample_.filters();
 }
 
 double Planner::cost(const Plan& plan, const Assignment& assignment) const {

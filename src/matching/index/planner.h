@@ -47,8 +47,9 @@ class Planner {
   struct Draft {
     Cuts cuts;
     std::vector<const Sample::Term*> terms;
-    /// Copies count this many times their cost. It falls to one in stages, or the first cuts would use them all up.
-    double thrift = 16;
+    /// Grids start coarse and may be finer in each stage, or the first would use up all the copies that a term can
+    /// afford.
+    std::size_t stage = 0;
     double cost_before = INFINITY;  ///< If it is an earlier draft with one more cut, what that cost.
   };
   /// One more cut for a draft, and the terms that can take it, without it and with it.
@@ -75,7 +76,8 @@ class Planner {
   void tally_options(const Cuts& cuts, const Member& member, const Sample::Trial& trial, double sign,
                      Options& options) const;
   /// Calls visit(cuts, option) for each option on the dimension that some term can take.
-  void for_each_option(const Cuts& cuts, std::size_t dimension, const Options& options, auto visit) const;
+  void for_each_option(const Cuts& cuts, std::size_t stage, std::size_t dimension, const Options& options,
+                       auto visit) const;
 
   std::size_t dimension_of(const Cut& cut) const;
   /// The share of events that pass the gates and have a value for every cut.
@@ -93,7 +95,6 @@ class Planner {
   std::unique_ptr<Plan> plan_;
   std::deque<Draft> drafts_;  ///< Those that have yet to be adjusted and split.
   std::vector<Plan::Offer> offers_;
-  double thrift_ = 1;  ///< Of the draft in hand.
   double saving_ = 0;
   Work expected_work_ = 0;
   Sliced task_;

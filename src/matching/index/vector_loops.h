@@ -1,7 +1,7 @@
 #pragma once
 
-// The inner loops of digests and R-trees, for kernels.cpp alone. They are written with the compiler's vectors, and inlined into
-// a function for each instruction set.
+// The inner loops of digests and R-trees, for kernels.cpp alone. They are written with the compiler's vectors, and
+// inlined into a function for each instruction set.
 
 #include <emmintrin.h>
 
@@ -20,9 +20,11 @@ struct VectorLoops {
   /// fixed length is cheaper than a mispredicted branch. FourWords slots may be read as eight, which what follows them
   /// in the node makes room for.
   static void load_part(const void* field, std::size_t part, std::size_t capacity, auto& words) {
-    struct [[gnu::packed, gnu::may_alias]] Unaligned { Integers lanes; };
+    struct [[gnu::packed, gnu::may_alias]] Unaligned {
+      Integers lanes;
+    };
     words = std::remove_reference_t<decltype(words)>(
-reinterpret_cast<const Unaligned*>(static_cast<const Word*>(field) + (part * kLanes & (capacity - 1)))->lanes);
+        reinterpret_cast<const Unaligned*>(static_cast<const Word*>(field) + (part * kLanes & (capacity - 1)))->lanes);
   }
 
   static unsigned slots_holding(Node& node, const std::uint32_t* field, std::uint32_t wanted) {
@@ -98,7 +100,8 @@ reinterpret_cast<const Unaligned*>(static_cast<const Word*>(field) + (part * kLa
       costs[part] = (Integers(after + (after - before) * kRowsBefore) | (boxes[0] == kUnusedWord)) & INT32_MAX;
     }
     std::int32_t least = INT32_MAX;
-    for (const std::int32_t cost : std::bit_cast<std::array<std::int32_t, kFanout>>(costs)) least = std::min(least, cost);
+    for (const std::int32_t cost : std::bit_cast<std::array<std::int32_t, kFanout>>(costs))
+      least = std::min(least, cost);
     return slots_holding(node, reinterpret_cast<const std::uint32_t*>(costs.data()), least);
   }
 
@@ -180,7 +183,9 @@ reinterpret_cast<const Unaligned*>(static_cast<const Word*>(field) + (part * kLa
       const auto [passed, in_doubt] = compare(words, probe, probe.capacity);
 
       Visit* visit = search.visits.room(2);
-      append_visits({reinterpret_cast<const Row*>(tags + probe.capacity), probe.signature, std::uint16_t(passed & in_doubt), probe.event}, visit);
+      append_visits({reinterpret_cast<const Row*>(tags + probe.capacity), probe.signature,
+                     std::uint16_t(passed & in_doubt), probe.event},
+                    visit);
       search.visits.commit_to(visit);
 
       // Few slots pass, as a rule, so the first few are taken without a branch.
