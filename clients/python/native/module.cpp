@@ -80,6 +80,9 @@ py::tuple tuple_of(const StatusChanged& status) {
   return py::make_tuple("status", status.connected, object_of(status.broker), object_of(status.reason), status.resumed);
 }
 py::tuple tuple_of(const Waiting& waiting) { return py::make_tuple("waiting", object_of(waiting.reason)); }
+py::tuple tuple_of(const Unreachable& broker) {
+  return py::make_tuple("unreachable", object_of(broker.address), object_of(broker.reason));
+}
 py::tuple tuple_of(Checkpoint checkpoint) {
   return py::make_tuple("checkpoint", static_cast<std::uint64_t>(checkpoint));
 }
@@ -204,7 +207,7 @@ class SessionChannel : public Channel {
       : Channel({servers, credential, ca}, /*holds_checkpoints=*/!name.empty()) {
     const auto post_as = [this](Delivered::Kind kind) {
       return [this, kind](const Delivery& delivery) {
-        const auto& [publisher, number, event, ids, time] = delivery;
+        const auto& [publisher, number, event, ids, time, has_key] = delivery;
         mailbox_.post(
             Delivered{kind, time, std::string(publisher), number, std::string(event.bytes()), {ids.begin(), ids.end()}},
             event.bytes().size() + ids.size_bytes());

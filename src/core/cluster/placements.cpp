@@ -59,7 +59,7 @@ void Placements::refresh(LogId log) {
   directory_.get(key_of(log), [this, log, &known, began = clock_.now](const Directory::Answer& answer) {
     known.reading = false;
     known.spacing = std::clamp(known.spacing * 5 / 4, kLeastSpacing, kMostSpacing);
-    known.next_read = clock_.now + known.spacing;
+    known.next_read = clock_.now + known.spacing * cluster_.membership.backoff_factor();
     if (!answer.reached) {
       unanswered_.insert(log);
       return;

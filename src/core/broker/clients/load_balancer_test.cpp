@@ -22,10 +22,26 @@ TEST_F(LoadBalancerTest, SharesOutABurstOfSessionsBeforeTheNextHeartbeat) {
   for (const BrokerId broker : {kSelf, kOne, kTwo}) EXPECT_NEAR(placed[broker], 3000, 600);
 }
 
+TEST_F(LoadBalancerTest, KeepsSessionsThatAreComingToAllBrokersAlike) {
+  for (std::uint64_t session = 0; session < 3000; ++session) {
+    balancer.update({.sessions = 3000}, {{kOne, {true, session}}, {kTwo, {true, session}}}, now);
+    ASSERT_EQ(balancer.place_session(kNoBroker, /*later=*/2999 - session), kSelf);
+  }
+}
+
 TEST_F(LoadBalancerTest, SendsNoSessionToABrokerThatTakesNone) {
   balancer.update({.sessions = 9000}, {{kOne, {false}}}, now);
   EXPECT_FALSE(balancer.add_session());
   EXPECT_EQ(balancer.place_session(kOne), kSelf);
+}
+
+TEST_F(LoadBalancerTest, ADedicatedRelayKeepsASessionOnlyIfNobodyElseTakesAny) {
+  const LoadBalancer::Reading relay{.takes_sessions = true, .is_dedicated_relay = true};
+  EXPECT_FALSE(balancer.update(relay, {{kOne, {true, 5000}}, {kTwo, {true, 500}}}, now).takes_sessions);
+  EXPECT_TRUE(balancer.add_session());
+  EXPECT_EQ(balancer.place_session(kOne), kTwo);
+  balancer.update(relay, {{kOne, {false}}}, now);
+  EXPECT_FALSE(balancer.add_session());
 }
 
 TEST_F(LoadBalancerTest, AFewSessionsWithManyDeliveriesMakeABrokerBusy) {

@@ -92,6 +92,7 @@ void CatchUp::make_live(Session& session) {
   WEIR_CHECK(session.state == State::joining || session.state == State::catching_up);
   WEIR_CHECK(!progress.has_gap && !progress.replayed);
   session.state = State::live;
+  dispatcher_.filters().borrowed().for_live_events |= 1u << session.borrows_from();
   progress.is_ahead_of_sent = false;
   progress.joined = nullptr;
   progress.has_joined_early = false;
@@ -298,6 +299,7 @@ ReplayGroup& CatchUp::form_group(std::vector<SessionRef> members, bool far, bool
                                       dispatcher_.filters().load_marker()};
   if (replay_group.feed.emplace(services, replay_group, reads_before_fence).note_fenced_streams())
     skip_ahead(replay_group);
+  replay_group.origin = replay_group.cursor;
   find_barrier(replay_group);
   flows_.context.telemetry.notice("catch_up_started", std::to_string(replay_group.members.size()) + " sessions");
   flows_.context.clock.wake_at(flows_.context.clock.now);
