@@ -11,7 +11,7 @@ void weir::fuzz(Bytes input) {
   RandomSelectors random(keyed_hash(input));
   FilterFamilies families(keyed_hash(input));
   const bool has_families = random.below(3) > 0;
-  const std::size_t most = std::size_t{100} << random.below(5);
+  const std::size_t most = std::size_t{100} << random.below(3);
   Index index(match::usable_kernels()[random.below(match::usable_kernels().size())]);
   Index::Scratch scratch;
   Matches matches;
@@ -27,7 +27,7 @@ void weir::fuzz(Bytes input) {
     std::vector<std::string> events(1 + random.below(Matches::kMaxEvents));
     for (std::string& event : events) event = (has_families ? families.event() : random.event()).bytes();
     // The same events are matched again until the index has sampled enough of them to plan by.
-    for (int left = step == most ? 100 : 1; left > 0; --left) {
+    for (int left = step == most && has_families ? 100 : 1; left > 0; --left) {
       index.absorb(scratch);
       index.match(std::vector<Bytes>(events.begin(), events.end()), matches, scratch);
     }

@@ -62,8 +62,8 @@ struct Check {
 };
 
 /// A link holds the check's line, and in the three lowest bits how many more a run of it reads.
-inline Link link_to_check(Pool::Line line, const Check& check) {
-  return line << 3 | std::min<Link>(Pool::lines_for(sizeof(Check) + check.instruction_bytes) - 1, 7);
+inline Link link_to_check(Pool::Line line, std::size_t bytes_read) {
+  return line << 3 | std::min<Link>(Pool::lines_for(bytes_read) - 1, 7);
 }
 inline Pool::Line line_of(Link link) { return link >> 3; }
 inline const Check& check_at(const Pool& pool, Link link) {

@@ -34,7 +34,7 @@ bool CheckWriter::attempt(auto write) {
 
 Link CheckWriter::write(Check check, const Filter& filter, const FilterReader& reader) {
   code_.clear();
-  results_ = scans_ = 0;
+  results_ = scans_ = read_ahead_ = 0;
   check.at_best = reader.is_complete() ? Check::Outcome::passes : Check::Outcome::needs_filter;
   write_terms(reader, check);
   if (const Bytes remainder = reader.remainder(); !remainder.empty()) {
@@ -61,7 +61,7 @@ Link CheckWriter::write(Check check, const Filter& filter, const FilterReader& r
   const Pool::Line line = pool_.allocate(check.lines());
   store(pool_[line], check);
   store_bytes(pool_[line] + sizeof check, code_.view());
-  return link_to_check(line, check);
+  return link_to_check(line, sizeof check + std::max<std::size_t>(check.instruction_bytes, read_ahead_));
 }
 
 void CheckWriter::erase(Link link) {
@@ -178,6 +178,7 @@ CheckWriter::Results CheckWriter::write_test(const Step& step, Bytes encoded, bo
   } else if (has_name && step.op == Op::like) {
     result = begin(Instruction::Op::like, is_required, step.negated, 0, source);
     write_text(step.operand);
+    read_ahead_ = code_.size() + 32;
   } else if (const Members members(step); has_name && step.op == Op::member && step.type == Facet::text) {
     result = begin(Instruction::Op::texts, is_required, step.negated, members.size(), source);
     for (std::size_t i = 0; i < members.size(); ++i) write_text(members[i].text);

@@ -38,6 +38,7 @@ class CheckWriter {
   Holder<Attribute> attributes_;
   Buffer code_, operations_;
   std::size_t results_ = 0, scans_ = 0;
+  std::size_t read_ahead_ = 0;  ///< How far memchr() may read, which is beyond the end of a pattern.
   bool fits_ = true;
 };
 

@@ -110,8 +110,9 @@ void Index::match(std::span<const Bytes> events, Matches& matches, Scratch& scra
 void Index::absorb(Scratch& scratch) {
   Scratch::State* state = scratch.state_.get();
   if (!state || state->index_serial != parts_->serial) return;
+  // These are near the planner's costs, with which the result is compared.
   const auto work_of = [](const MatchCounts& counts) {
-    return kWorkOfAVisit * (8 * counts.events + 2 * counts.lookups + counts.visits + 2 * counts.checks);
+    return 80 * counts.events + 35 * counts.lookups + 10 * counts.visits + 25 * counts.checks;
   };
   const MatchCounts now = state->lookup.counts(), before = std::exchange(state->absorbed, now);
   parts_->adapter.on_matched(state->events, now.events - before.events, work_of(now) - work_of(before));

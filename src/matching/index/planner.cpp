@@ -8,12 +8,12 @@ namespace weir::match {
 namespace {
 
 /// The cost model, in nanoseconds for each event. See journal/flat-index.md.
-constexpr double kCostOfARow = 0.9, kCostOfARowInATree = 3, kCostOfACheck = 30, kCostOfABucket = 28, kCostOfANode = 22,
+constexpr double kCostOfARow = 0.9, kCostOfARowInATree = 3, kCostOfACheck = 30, kCostOfABucket = 34, kCostOfANode = 22,
                  kCostOfABadTree = 2000;
 /// Of one more row for every filter, with a change for every ten events or so.
 constexpr double kCostOfACopy = 10, kCostOfACopyInATree = 55;
 /// For every event, for one that passes the gates, and for each of that one's cuts.
-constexpr double kCostOfATable = 3, kCostOfAKey = 3, kCostOfACut = 1.5;
+constexpr double kCostOfATable = 3, kCostOfAKey = 7, kCostOfACut = 1.5;
 /// A split must save at least this much, or it is likely to be noise.
 constexpr double kLeastSaving = 4;
 

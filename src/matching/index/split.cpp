@@ -1,6 +1,7 @@
 #include "matching/index/split.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 namespace weir::match {

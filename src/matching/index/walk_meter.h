@@ -9,7 +9,7 @@
 
 namespace weir::match {
 
-inline constexpr std::int64_t kWorkOfAVisit = 10;
+inline constexpr std::int64_t kWorkOfAVisit = 15;
 
 /// Counts the work of walking through the index, which may be great even if nothing matches. It tells a CheckObserver
 /// whose filters the walk reached, by sampling, and says when a group of events is too much to walk at once. Without
@@ -45,7 +45,7 @@ class WalkMeter {
   }
   void add_visits(const Search& search) {
     for (const WorkList<NodeVisit>* visits : {&search.inner, &search.leaves})
-      sample(kWorkOfANode * visits->size(),
+      sample(kWorkOfAVisit * visits->size(),
              [&] { return some_row_below((*visits)[random_.next() % visits->size()].node); });
     sample(kWorkOfAVisit * search.digest_visits.size(), [&] {
       const DigestVisit& visit = search.digest_visits[random_.next() % search.digest_visits.size()];
@@ -61,7 +61,7 @@ class WalkMeter {
   }
 
  private:
-  static constexpr std::int64_t kWorkOfATable = 20, kWorkOfAKey = 2, kWorkOfANode = 15;
+  static constexpr std::int64_t kWorkOfATable = 20, kWorkOfAKey = 2;
   static constexpr std::int64_t kMostWork = 2'000'000;
   static constexpr std::int64_t kWorkBetweenSamples = 20'000;
 
