@@ -10,21 +10,14 @@ namespace {
 constexpr std::size_t kMaxInstructionBytes = 1008, kMaxResults = 32;
 constexpr Work kWorkOfALine = 10, kMostWorkOfSteps = 3000;
 
-/// The interval that holds the nearest doubles of just those numbers that the step names, if there is one.
-std::optional<Interval> exact_interval(const Step& step) {
-  if (step.op == Op::member) {
-    const Members members(step);
-    if (members.size() > 1 || !members[0].has_own_key()) return std::nullopt;
-    return Interval{members[0].nearest, members[0].nearest};
-  }
-  if (step.op != Op::range) return std::nullopt;
+/// Rounding never reverses two numbers, so only those that round to a bound are in doubt.
+Interval surely_passing(const Step& step) {
+  if (step.op != Op::range || step.type != Facet::number || step.negated) return {1, 0};
   const Range range = Range::read(step);
-  if (!range.low.has_own_key() || !range.high.has_own_key()) return std::nullopt;
-  const auto bound = [](Range::End end, double at, double outward) {
-    return end == Range::End::none ? outward : end == Range::End::open ? std::nextafter(at, -outward) : at;
-  };
-  return Interval{bound(range.low_end, range.low.nearest, -Interval::kInfinity),
-                  bound(range.high_end, range.high.nearest, Interval::kInfinity)};
+  Interval sure;
+  if (range.low_end != Range::End::none) sure.low = std::nextafter(range.low.nearest, sure.high);
+  if (range.high_end != Range::End::none) sure.high = std::nextafter(range.high.nearest, -Interval::kInfinity);
+  return sure;
 }
 
 }  // namespace
@@ -41,7 +34,7 @@ bool CheckWriter::attempt(auto write) {
 
 Link CheckWriter::write(Check check, const Filter& filter, const FilterReader& reader) {
   code_.clear();
-  results_ = scans_ = 0;
+  results_ = scans_ = read_ahead_ = 0;
   check.at_best = reader.is_complete() ? Check::Outcome::passes : Check::Outcome::needs_filter;
   write_terms(reader, check);
   if (const Bytes remainder = reader.remainder(); !remainder.empty()) {
@@ -68,7 +61,7 @@ Link CheckWriter::write(Check check, const Filter& filter, const FilterReader& r
   const Pool::Line line = pool_.allocate(check.lines());
   store(pool_[line], check);
   store_bytes(pool_[line] + sizeof check, code_.view());
-  return link_to_check(line, check);
+  return link_to_check(line, sizeof check + std::max<std::size_t>(check.instruction_bytes, read_ahead_));
 }
 
 void CheckWriter::erase(Link link) {
@@ -185,11 +178,14 @@ CheckWriter::Results CheckWriter::write_test(const Step& step, Bytes encoded, bo
   } else if (has_name && step.op == Op::like) {
     result = begin(Instruction::Op::like, is_required, step.negated, 0, source);
     write_text(step.operand);
+    read_ahead_ = code_.size() + 32;
   } else if (const Members members(step); has_name && step.op == Op::member && step.type == Facet::text) {
     result = begin(Instruction::Op::texts, is_required, step.negated, members.size(), source);
     for (std::size_t i = 0; i < members.size(); ++i) write_text(members[i].text);
   } else {
     result = begin(Instruction::Op::step, is_required, false, 0, source);
+    code_.append_fixed(has_name ? surely_passing(step) : Interval{1, 0});
+    code_.append_fixed<std::uint16_t>(encoded.size());
     code_.append(encoded);
   }
   return result;
@@ -207,6 +203,13 @@ std::optional<CheckWriter::Results> CheckWriter::write_arithmetic(const Step& st
   std::size_t count = 0;
   operations_.clear();
   if (!interval || !write_operations(node, 0, count)) return std::nullopt;
+  if (ExpressionNode::root_of(step.attribute).opcode() >= Opcode::order) {
+    unsigned passing = 0;
+    for (const int order : {-1, 0, 1}) passing |= unsigned{interval->contains(order) != step.negated} << (order + 1);
+    const Results result = begin(Instruction::Op::comparison, is_required, false, count, passing);
+    code_.append(operations_.view());
+    return result;
+  }
   const Results result = begin(Instruction::Op::arithmetic, is_required, step.negated, count, 0);
   code_.append(operations_.view());
   code_.append_fixed(*interval);
