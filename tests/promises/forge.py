@@ -103,12 +103,50 @@ def forgeries(judge):
     yield "a broker crashes", "crash", life
     judge.notes["standing"].append({"node": "a1", "ordered": "active", "found": "draining", "time": 1})
     yield "an old order undoes a newer one", "late_order", life
+    judge.notes["isolated"].append({"network": "127.", "began": 0, "time": NEVER})
+    yield "a site that is cut off acknowledges events", "site_failure", life
+    growing = pick("sub", lambda one: one.tenant == "growing" and not one.signals)
+    widening = next(order for order in judge.notes["order"] if "widens" in order)
+    judge.notes["order"].append(widening | {"entitlement": "TRUE", "code": 0, "began": 0, "time": 0})
+    yield "a wider entitlement has no effect", "missing hole", growing.life
+    judge.notes["order"] = [order | {"entitlement": "qty < 0"} if order.get("tenant") == "main" else order for order in judge.notes["order"]]
+    judge.notes["order"].append(widening | {"widens": "qty < 0", "entitlement": "TRUE", "began": sub.got[-1][0], "time": sub.got[-1][0]})
+    yield "a wider entitlement reaches earlier events", "entitlement", life
+    growing.got.append((growing.got[-1][0], {"type": "fatal", "code": "entitlement_changed", "message": ""}))
+    yield "a wider entitlement ends a session", "needless_end", growing.life
+    if any(process.role == "screen" for process in judge.processes.values()):
+        yield from keyed_forgeries(judge)
     for processes in list(judge.lives.values()):
         for old, new in zip(processes, processes[1:]):
             if old.code == 0 and old.client == "cli" and places(old, "event") and places(new, "event"):
                 new.got.insert(0, (new.began, old.got[places(old, "event")[-1]][1]))
                 yield "an event comes again after a clean close", "repeat_after_close gave_up_closing", old.life
                 return
+
+
+def keyed_forgeries(judge):
+    def pick(kind, conflates=False):
+        """The session's first process with the most such lines, and the place of the first."""
+        firsts = {process.life: process for process in reversed(judge.processes.values()) if process.role == "screen"}
+        process = max((one for one in firsts.values() if bool(one.options["conflate"]) == conflates),
+                      key=lambda one: sum(line["type"] == kind for _, line in one.got))
+        return process, next(at for at, (_, line) in enumerate(process.got) if line["type"] == kind)
+
+    for kind, rule, conflates in ("snapshot", "snapshot", False), ("event", "keyed_event", False), ("left", "leave", False), \
+            ("event", "conflation", True), ("left", "conflation", True):
+        screen, at = pick(kind, conflates)
+        screen.got[:] = [item for item in screen.got if item[1]["type"] != kind]
+        yield f"{kind} lines are removed, against {rule}", rule, screen.life
+        screen.got.insert(at, screen.got[at])
+        yield f"one {kind} line is repeated, against {rule}", rule, screen.life
+    screen, at = pick("left")
+    screen.got[at] = screen.got[at][0], screen.got[at][1] | {"key": screen.got[at][1]["key"] | {"level": 1}}
+    yield "a leave shows more than the key", "genuine", screen.life
+    screen, at = pick("event")
+    screen.got[at] = screen.got[at][0], screen.got[at][1] | {"time": "2020-01-01T00:00:00+00:00"}
+    yield "an event has a wrong time", "time", screen.life
+    screen.got.insert(at, (screen.got[at][0], {"type": "fatal", "code": "data_lost", "message": ""}))
+    yield "a session loses its start for nothing", "replay", screen.life
 
 
 def try_all(path):

@@ -130,9 +130,9 @@ class Judge:
         for order in self.notes["order"]:
             "widens" in order and self.widenings[order["widens"]].append(order)
             self.counts["widenings"] += "widens" in order and order["code"] == 0
-        self.judge_publishers(), self.judge_ends(), self.judge_cluster(), KeyedJudge(self).run()
+        self.judge_publishers(), self.judge_ends(), self.judge_cluster(), KeyedJudge(self).run(only_lives)
         ids = {}
-        for breaches, admitted, counts, seen_ids in (Life(self, life).run() for life in only_lives or list(self.lives)):
+        for breaches, admitted, counts, seen_ids in (Life(self, life).run() for life in list(self.lives) if not only_lives or life in only_lives):
             self.breaches += breaches
             self.admitted += admitted
             self.counts += counts

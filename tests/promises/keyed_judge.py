@@ -169,7 +169,7 @@ class Screen:
             first_filters = [(None, {"op": "subscribe", "id": id, "filter": text, "leaves": process.options["leaves"]})
                              for id, text in enumerate(process.options.get("filters", []), 1)]
             self.changes, self.snapshots = collections.deque(first_filters + process.sent), collections.Counter()
-            self.counted_since, self.lines_of_key, self.connections = process.began, collections.Counter(), 0
+            self.counted_since, self.lines_of_key, self.early_flushes = process.began, collections.Counter(), 0
             for place, (time, line) in enumerate(process.got):
                 if time > self.keys.until:
                     return
@@ -193,7 +193,7 @@ class Screen:
         elif line["type"] == "error":
             raise Breach("answer", f"a sound change was answered {line}")
         elif line.get("state") == "connected":
-            self.connections += 1
+            self.early_flushes += 1
         elif line.get("code") == "data_lost":
             since = self.keys.events[self.start].sent if self.start in self.keys.events else self.start_time
             if not self.start or self.filters or not (since < max(0, time - self.keys.keep) or self.judge.is_disk_full(since, time)):
@@ -206,9 +206,10 @@ class Screen:
         if not is_leave and event.time < self.start_time:
             raise Breach("replay", f"{event.id} was saved before the start")
         self.cursors[event.history].take(2 * event.rank + is_leave, sorted(line["subscriptions"]))
+        self.early_flushes += len(str(line)) / self.keys.most_waiting_bytes if self.interval else 0
         if self.interval and not is_leave:
             self.lines_of_key[event.history, event.key] += 1
-            if self.lines_of_key[event.history, event.key] > 2 + self.connections + (time - self.counted_since) / self.interval:
+            if self.lines_of_key[event.history, event.key] > 2 + self.early_flushes + (time - self.counted_since) / self.interval:
                 raise Breach("conflation", f"{self.lines_of_key[event.history, event.key]} events of {event.key} came in {time - self.counted_since:.3f} s")
 
     def read_ack(self, process, place, time, line):
@@ -217,7 +218,7 @@ class Screen:
             raise Breach("answer", f"{line} answers {change}")
         for history, cursor in self.cursors.items():
             cursor.change(history.slots_between(sent, time)) if sent else cursor.settle(self.start_in(history))
-        self.counted_since, self.lines_of_key, self.connections, self.matched = sent or process.began, collections.Counter(), 0, {}
+        self.counted_since, self.lines_of_key, self.early_flushes, self.matched = sent or process.began, collections.Counter(), 0, {}
         self.filters.pop(id, None), self.leaves.discard(id)
         if change["op"] != "unsubscribe":
             self.filters[id] = accepts(change["filter"])
@@ -253,18 +254,20 @@ class KeyedJudge:
     def __init__(self, judge):
         self.judge, self.histories, self.events, world = judge, collections.defaultdict(History), {}, judge.notes["world"][0]
         self.epoch, self.keep = world["unix"], float(world["settings"].get("keep", "0s").removesuffix("s"))
+        self.most_waiting_bytes = int(world["settings"].get("client_backlog_bytes", "32768KiB").removesuffix("KiB")) << 10
         self.until = min((note["time"] for note in judge.notes["allow"] if note["code"] == "data_lost"), default=NEVER)
 
     def record_time(self, text):
         return datetime.datetime.fromisoformat(text).timestamp() - self.epoch
 
-    def run(self):
+    def run(self, only_lives):
         lives = collections.defaultdict(list)
         for process in self.judge.processes.values():
             process.role == "quoter" and self.read_publisher(process)
             process.role == "screen" and lives[process.life].append(process)
-        for processes in lives.values():
-            processes[0].began < self.until and Screen(self, processes).run()
+        for life, processes in lives.items():
+            if processes[0].began < self.until and (not only_lives or life in only_lives):
+                Screen(self, processes).run()
         for history in self.histories.values():
             timed = [event for event in history.events if event.time is not None]
             for earlier, later in zip(timed, timed[1:]):

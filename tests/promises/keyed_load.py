@@ -42,10 +42,11 @@ class KeyedActor:
             self.load.cluster.record.note("finished", process.number, ok=False)
         return process.answered >= process.sent and process.is_alive()
 
-    def work(self, seconds, rate, most, make):
+    def work(self, seconds, rate, most, burst_chance, make):
+        """Sends requests at that rate, with no more than `most` unanswered. A burst sends that many at once."""
         process, deadline = self.process, now() + seconds
         while now() < deadline and process.is_alive() and not self.load.is_ending:
-            for _ in range(self.rng.choice([1, 1, 1, 2, 8])):
+            for _ in range(most if self.rng.random() < burst_chance else self.rng.choice([1, 1, 1, 2, 8])):
                 process.sent - process.answered < most and process.send(make())
             is_hot = now() < self.load.cluster.heat
             pause = self.rng.expovariate(rate * (5 if is_hot else 1))
@@ -58,7 +59,7 @@ class Quoter(KeyedActor):
     def run(self):
         while not self.load.is_ending:
             self.process = Process(self)
-            self.work(self.rng.expovariate(1 / 30), 20, 500, self.next_event)
+            self.work(self.rng.expovariate(1 / 30), 20, 500, .002, self.next_event)
             self.await_answers(), self.process.kill()
         self.is_finished = True
 
@@ -86,7 +87,7 @@ class Screen(KeyedActor):
     def run(self):
         self.begin_session()
         while not self.load.is_ending:
-            self.work(self.rng.expovariate(1 / (4 if self.replays else 12)), self.rng.choice([0.2, 1.5]), 10, self.next_change)
+            self.work(self.rng.expovariate(1 / (4 if self.replays else 12)), self.rng.choice([0.2, 1.5]), 100, .02, self.next_change)
             self.disturb()
         wait(lambda: all(actor.is_finished for actor in self.load.keyed if actor.role == "quoter"), 100, 0.1)
         self.process.send({"op": "subscribe", "id": 1000, "filter": "level >= 0", "snapshot": True})
@@ -100,7 +101,7 @@ class Screen(KeyedActor):
         elif process.is_alive() and how == "deafen":
             self.load.cluster.record.note("signal", process.number, signal="DEAF")
             process.is_paused, process.deaf_until = True, now() + rng.uniform(1, 7)
-            self.work(process.deaf_until - now(), 1, 10, self.next_change), process.signal(signal.SIGCONT)
+            self.work(process.deaf_until - now(), 1, 10, 0, self.next_change), process.signal(signal.SIGCONT)
         elif self.await_answers() and how == "restart":
             sleep(rng.random()), process.signal(rng.choice([signal.SIGKILL, signal.SIGTERM])), process.reader.join(15), process.kill()
             wait(lambda: self.load.is_ending, rng.choice([0, 0, 1, 4, 15]), 0.1)
