@@ -159,7 +159,7 @@ void Placer::insert(const Placing& placing, Owner owner, std::uint32_t target, s
 void Placer::list_rows(Conditions term) {
   const Plan::Offer* offer = plan_->choose(term);
   Table* table = offer ? &plan_->table_of(*offer, term)
-                       : &unplanned_tables_.acquire(plan_->improvise(term), term, plan_->generation);
+                       : &unplanned_tables_.acquire(Plan::improvise(term), term, plan_->generation);
   const Tested tested = most_selective(*table, term);
   if (table->columns.size() == sizeof(Signature) && tested[0]) table = &with_room_for(*table, term, *tested[0]);
   catalog_.widen_screens(*table, term);

@@ -21,8 +21,13 @@ void Plan::add(Axis& axis) {
 
 void Plan::set_offers(std::vector<Offer> offers) {
   offers_ = std::move(offers);
-  for (Offer& offer : offers_)
+  std::erase_if(offers_, [&](const Offer& offer) {
+    return std::ranges::any_of(offer.cuts, [&](const Cut& cut) { return !axis_of(cut.feature); });
+  });
+  for (Offer& offer : offers_) {
+    offer.table = nullptr;
     for (const Cut& cut : offer.cuts) offer.features |= bit_of(cut.feature);
+  }
 }
 
 Axis* Plan::axis_of(Feature feature) const {
@@ -67,21 +72,19 @@ Table& Plan::table_of(const Offer& offer, Conditions term) {
   return *table;
 }
 
-// Every table costs each event a little, so a few terms are better left uncut. Otherwise a term is cut by its most
-// selective set. Its ranges go in boxes if it has no set, or if nothing is known of them and so no test can serve.
-Cuts Plan::improvise(Conditions term) const {
-  constexpr std::size_t kMostUncutRows = 48;
-  constexpr float kSelective = 0.1F;
+// The term is cut by its most selective set. Its ranges go in boxes if it has no set, or if nothing is known of them
+// and so no test can serve.
+Cuts Plan::improvise(Conditions term) {
   const Condition* set = nullptr;
-  const auto rank = [](const Condition* each) { return std::pair(each->feature.facet == Facet::boolean, each->share); };
-  float share = 1;
+  const auto rank = [](const Condition* each) {
+    constexpr float kShareOfAnInfix = 0.02F;
+    return std::pair(each->feature.facet == Facet::boolean,
+                     each->feature.facet == Facet::infix ? kShareOfAnInfix : each->share);
+  };
   for (const Condition* each : term) {
     if (each->is_exception) return {{each->feature, Cut::Kind::gate}};
-    share *= each->share;
     if (each->can_be_key() && (!set || rank(each) < rank(set))) set = each;
   }
-  if (share < kSelective && !offers_.empty() && (!catalog_.uncut() || catalog_.uncut()->rows < kMostUncutRows))
-    return {};
 
   Cuts cuts;
   if (set) cuts.push_back({set->feature, Cut::Kind::set});

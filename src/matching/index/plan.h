@@ -39,7 +39,7 @@ class Plan {
   const Offer* choose(Conditions term) const;
   Table& table_of(const Offer& offer, Conditions term);
   /// The cuts for a term that fits no offer.
-  Cuts improvise(Conditions term) const;
+  static Cuts improvise(Conditions term);
 
   std::string describe() const;
 

@@ -8,15 +8,19 @@ namespace weir::match {
 namespace {
 
 /// The cost model, in nanoseconds for each event. See journal/flat-index.md.
-constexpr double kCostOfARow = 0.9, kCostOfARowInATree = 3, kCostOfACheck = 30, kCostOfABucket = 34, kCostOfANode = 22,
+constexpr double kCostOfARow = 0.9, kCostOfARowInATree = 5, kCostOfACheck = 30, kCostOfABucket = 34, kCostOfANode = 22,
                  kCostOfABadTree = 2000;
 /// Of one more row for every filter, with a change for every ten events or so.
 constexpr double kCostOfACopy = 10, kCostOfACopyInATree = 55;
 /// For every event, for one that passes the gates, and for each of that one's cuts.
 constexpr double kCostOfATable = 3, kCostOfAKey = 7, kCostOfACut = 1.5;
+/// Matches are too rare for a sample to show. A term that could be spared its checks is taken to have this many more.
+constexpr double kUnseenChecks = 0.012;
 /// A split must save at least this much, or it is likely to be noise.
 constexpr double kLeastSaving = 4;
 
+/// A table that was fitted to so few terms is seldom better than an improvised one.
+constexpr std::size_t kFewTerms = 4;
 constexpr std::size_t kMostDrafts = 400, kMostCells = 16;
 /// How many cells a band may touch on average. In the last stage there is no limit, and it may go in a box instead.
 constexpr double kMostCellsByStage[] = {1.6, 2.4};
@@ -111,6 +115,7 @@ Sliced Planner::run(const Records& records, std::span<const std::string> events,
     for (Sliced part = adjust(drafts_.front()); !part.is_done();) co_yield part.advance();
     for (Sliced part = split(drafts_.front()); !part.is_done();) co_yield part.advance();
   }
+  for (Sliced part = offer_deciding_tables(); !part.is_done();) co_yield part.advance();
   plan_->set_offers(std::move(offers_));
   for (int round = 0; round < 2; ++round)
     for (Sliced part = prune(); !part.is_done();) co_yield part.advance();
@@ -120,8 +125,10 @@ Sliced Planner::run(const Records& records, std::span<const std::string> events,
   for (Sliced part = assign(*plan_, fresh); !part.is_done();) co_yield part.advance();
   // The new plan was fitted to this very sample, so it looks a little better than it is.
   constexpr double kCostOfReading = 50, kLeastShareSaved = 0.15;
-  expected_work_ = kCostOfReading + cost(*plan_, fresh);
-  saving_ = 1 - expected_work_ / (kCostOfReading + cost(current, old));
+  const double old_cost = cost(current, old), new_cost = cost(*plan_, fresh);
+  if (old_cost < new_cost) plan_->set_offers({current.offers().begin(), current.offers().end()});
+  expected_work_ = kCostOfReading + std::min(old_cost, new_cost);
+  saving_ = 1 - expected_work_ / (kCostOfReading + old_cost);
   if (sample_.has_new_axes()) saving_ = std::max(saving_, 0.5);
   plan_->generation = current.generation + (saving_ >= 0.5);
   if (saving_ < kLeastShareSaved) plan_.reset();
@@ -208,6 +215,26 @@ Sliced Planner::split(Draft& draft) {
   drafts_.push_back({draft.cuts, draft.terms, std::min(draft.stage + 1, kLastStage)});
 }
 
+// A table that decides a form outright saves its checks only with the last cut, so adding cuts one by one may never get
+// there. Each common form is offered one for nothing, and prune() withdraws it if it does not pay.
+Sliced Planner::offer_deciding_tables() {
+  boost::unordered_flat_map<std::uint64_t, std::size_t> terms_by_form;
+  for (const Sample::Term& term : sample_.terms()) {
+    co_yield 50;
+    if (!term.is_whole_filter || term.conditions.size() > kMaxSides + 1) continue;
+    Cuts cuts;
+    std::uint64_t form = 0;
+    for (const Condition* each : term.conditions) {
+      const Cut cut = each->feature.is_set ? Cut{each->feature} : Cut::boxing(*each);
+      if (cut.takes(*each) && cut.feature.facet != Facet::infix) cuts.push_back(cut);
+      form = SplitMix::scramble(form + cut.feature.bits()) + std::size_t(cut.kind);
+    }
+    if (cuts.size() == term.conditions.size() && std::ranges::count_if(cuts, &Cut::is_hashed) <= 1 &&
+        sides_of(cuts) > 0 && sides_of(cuts) <= kMaxSides && ++terms_by_form[form] == 1 + sample_.terms().size() / 10)
+      offers_.push_back({cuts});
+  }
+}
+
 Sliced Planner::assign(const Plan& plan, Assignment& assignment) const {
   const std::size_t offers = plan.offers().size();
   assignment.tallies.resize(offers + 1);
@@ -215,7 +242,12 @@ Sliced Planner::assign(const Plan& plan, Assignment& assignment) const {
   for (const Sample::Term& term : sample_.terms()) {
     const Plan::Offer* offer = plan.choose(term.conditions);
     const std::size_t index = offer ? offer - plan.offers().data() : offers;
-    const Member member = member_of(offer ? offer->cuts : Cuts(), term);
+    // Improvised tables are counted as one list, which is fair only to a few terms. The others count as uncut.
+    const bool is_among_few = !offer && assignment.terms[index].size() < 4 * kFewTerms;
+    const Member member = member_of(offer          ? offer->cuts
+                                    : is_among_few ? Plan::improvise(term.conditions)
+                                                   : Cuts(),
+                                    term);
     assignment.tallies[index].add(tally_of(member));
     assignment.terms[index].push_back(&term);
     co_yield 5 * kWorkOfACut + 2 * offers;
@@ -241,7 +273,11 @@ Sliced Planner::prune() {
     for (const Sample::Term* term : now.terms[index]) {
       const Plan::Offer* other = plan_->choose(term->conditions);
       const std::size_t to = destinations.emplace_back(other ? other - offers.data() : offers.size());
-      const Member member = member_of(cuts_of(to), *term);
+      const Member member =
+          member_of(other || now.terms[index].size() > kFewTerms || now.terms[to].size() >= 2 * kFewTerms
+                        ? cuts_of(to)
+                        : Plan::improvise(term->conditions),
+                    *term);
       tallies[to].add(tally_of(member));
       co_yield 5 * kWorkOfACut + 2 * offers.size();
     }
@@ -298,7 +334,7 @@ Planner::Tally Planner::tally_of(const Member& member) const {
           member.copies.exposure,
           double(count(member.reaching)),
           double(count(member.tested)),
-          is_checked * count(member.checked)};
+          is_checked * (count(member.checked) + member.term->is_whole_filter * kUnseenChecks)};
 }
 
 // An option replaces any cut that is on the same feature, and only a finer grid may do that.
@@ -349,7 +385,8 @@ void Planner::tally_options(const Cuts& cuts, const Member& member, const Sample
        cut.level >= Cut::kBitsInACell && cut.copies_of(trial) <= kMostCells; --cut.level) {
     const std::size_t finer = cut.level - Cut::kBitsInACell;
     const Copies copies = others.with(cut, trial);
-    add(finer, {1, copies.weight(), copies.exposure, reached[cut.level], tested[cut.level], checked[finer]});
+    add(finer, {1, copies.weight(), copies.exposure, reached[cut.level], tested[cut.level],
+                checked[finer] + member.term->is_whole_filter * kUnseenChecks});
   }
 }
 
@@ -377,13 +414,15 @@ double Planner::cost(const Cuts& cuts, double open, const Tally& tally) const {
   const double rows = for_each_event(std::max(tally.reached, 0.0)), buckets = rows * open / (rows + open + 1e-9);
   const double tested = for_each_event(std::max(tally.tested, 0.0));
   const double nodes = boxed > 0 && buckets > 0 ? buckets * nodes_read(rows / buckets, tested / buckets, boxed) : 0;
+  // A band that moves in a grid changes its tree, and so cannot start from its old leaf.
+  const bool has_grid = std::ranges::count(cuts, Cut::Kind::grid, &Cut::kind) > 0;
+  const double of_a_copy = boxed > 0 ? kCostOfACopyInATree * (has_grid ? 1.7 : 1) : kCostOfACopy;
   // A tree that does badly is taken for little worse than a list, or the first of two weak thresholds would never be
   // tried.
   const double of_a_list = kCostOfARow * tested;
   const double of_a_tree = std::min(kCostOfANode * nodes + kCostOfARowInATree * tested, of_a_list + kCostOfABadTree);
   return kCostOfATable + open * of_a_key + kCostOfABucket * buckets + (boxed > 0 ? of_a_tree : of_a_list) +
-         kCostOfACheck * for_each_event(tally.checked) +
-         (boxed > 0 ? kCostOfACopyInATree : kCostOfACopy) * tally.copies / sample_.filters();
+         kCostOfACheck * for_each_event(tally.checked) + of_a_copy * tally.copies / sample_.filters();
 }
 
 double Planner::cost(const Plan& plan, const Assignment& assignment) const {

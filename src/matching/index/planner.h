@@ -68,6 +68,7 @@ class Planner {
   Sliced run(const Records& records, std::span<const std::string> events, const Plan& current, SplitMix& random);
   Sliced adjust(Draft& draft);
   Sliced split(Draft& draft);
+  Sliced offer_deciding_tables();
   Sliced assign(const Plan& plan, Assignment& assignment) const;
   Sliced prune();
 
