@@ -71,7 +71,8 @@ bool Primary::is_checking_after_a_pause() {
   const Instant now = context_.clock.now;
   if (now - std::exchange(led_at_, now) > kLongPause + context_.settings[setting::heartbeat]) woke_at_ = now;
   if (woke_at_ == kNever) return false;
-  if (placements_.read_at(storage_.id()) >= woke_at_ || context_.clock.due(woke_at_ + kLongPause)) {
+  const Duration patience = kLongPause * std::min(context_.cluster.membership.backoff_factor(), 4u);
+  if (placements_.read_at(storage_.id()) >= woke_at_ || context_.clock.due(woke_at_ + patience)) {
     woke_at_ = kNever;
     return false;
   }

@@ -65,7 +65,7 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
   /// Otherwise a server that is slow would be made to do more handshakes, and so become slower.
   void abandon() {
     if (over_ || is_abandoned_) return;
-    if (!socket_ || request_.on_line || pool_.abandoned == kMostIdle) return end();
+    if (!is_connected_ || request_.on_line || pool_.abandoned == kMostIdle) return end();
     is_abandoned_ = true;
     ++pool_.abandoned;
     timer_.expires_after(kAbandonedFor);
@@ -89,6 +89,7 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
     if (!pool_.idle.empty()) {
       socket_ = std::move(pool_.idle.back());
       pool_.idle.pop_back();
+      is_connected_ = was_idle_ = true;
       return write();
     }
     pool_.connecting = this;
@@ -120,6 +121,7 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
 
   void time_out() {
     if (over_ || is_abandoned_) return;
+    if (was_idle_) pool_.idle.clear();  // They may all have been cut in silence.
     abandon();
     done_(0, {});
   }
@@ -148,7 +150,10 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
     socket_->socket().async_connect(endpoint, then(&Exchange::secure));
   }
 
-  void secure() { socket_->secure(state_.tls, request_.server.host, then(&Exchange::write)); }
+  void secure() {
+    is_connected_ = true;
+    socket_->secure(state_.tls, request_.server.host, then(&Exchange::write));
+  }
 
   void write() {
     stop_connecting();
@@ -198,7 +203,7 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
   beast::http::request<beast::http::string_body> message_;
   beast::flat_buffer input_;
   beast::http::response_parser<beast::http::string_body> parser_;
-  bool over_ = false, is_abandoned_ = false;
+  bool over_ = false, is_abandoned_ = false, is_connected_ = false, was_idle_ = false;
 };
 
 Client::Client(std::optional<os::Endpoint> source, tls::Context tls) : state_(std::make_unique<State>()) {
