@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "matching/filter/constraint_view.h"
+#include "matching/filter/draft_term.h"
 #include "matching/filter/expression.h"
 #include "matching/filter/filter.h"
 #include "matching/filter/like.h"
@@ -13,15 +13,12 @@
 namespace weir {
 namespace {
 
-using Terms = std::vector<Term>;
+using Terms = DraftList<DraftTerm>;
 
 // Each length is a dimension that an index must probe for every event, so there should not be many.
 constexpr std::size_t kMaxAffixBytes = 64;
 // An infix of each length in use is looked up at every position in a string, so only these lengths are used.
 constexpr std::size_t kInfixLengths[] = {16, 11, 7, 5, 4, 3, 2, 1, 0};
-
-/// Room is made for this many alternatives or constraints at once, since moving them takes much of the time.
-constexpr std::size_t kUsualParts = 4;
 
 /// The most keys and constraints that multiplying out may yield, and may handle on the way.
 constexpr std::size_t kMaxWeight = 2 * kMaxSelectorMembers, kMaxWork = 16 * kMaxWeight;
@@ -30,33 +27,50 @@ constexpr std::size_t kMaxWeight = 2 * kMaxSelectorMembers, kMaxWork = 16 * kMax
 std::size_t max_weight_for(Bytes program) { return std::min(kMaxWeight, 2048 + program.size() / 6); }
 std::size_t max_work_for(Bytes program) { return std::min(kMaxWork, 32'768 + 128 * program.size()); }
 
-std::size_t weight(const Term& term) {
+std::size_t weight(const DraftTerm& term) {
   std::size_t sum = 1;
-  for (const Constraint& constraint : term.constraints) sum += 4 + constraint.keys.size();
+  for (const ConstraintView& constraint : term) sum += 4 + constraint.key_count();
   return sum;
 }
 
 std::size_t weight(const Terms& terms) {
   std::size_t sum = 0;
-  for (const Term& term : terms) sum += weight(term);
+  for (const DraftTerm& term : terms) sum += weight(term);
   return sum;
 }
 
 /// Whether the hull of two terms accepts no more than they do.
-bool differ_in_one_set(const Term& a, const Term& b) {
+bool differ_in_one_set(const DraftTerm& a, const DraftTerm& b) {
   int differences = 0;
-  return std::ranges::equal(a.constraints, b.constraints, [&](const Constraint& of_a, const Constraint& of_b) {
-    return of_a == of_b || (of_a.dimension == of_b.dimension && of_a.is_set() && of_b.is_set() && ++differences == 1);
+  return std::ranges::equal(a, b, [&](const ConstraintView& of_a, const ConstraintView& of_b) {
+    if (of_a.compare_dimensions(of_b) != 0) return false;
+    if (of_a.keys == of_b.keys && of_a.interval == of_b.interval) return true;
+    return !of_a.keys.empty() && !of_b.keys.empty() && ++differences == 1;
   });
 }
 
-/// Leaves room in each copy for that many more constraints.
-void copy_with_room(const Terms& terms, std::size_t room, Terms& copies) {
-  copies.resize(terms.size());
-  for (std::size_t i = 0; i < terms.size(); ++i) {
-    copies[i].constraints.reserve(terms[i].constraints.size() + room);
-    copies[i] = terms[i];
+/// Returns where the term has its constraint on that dimension, or would have it, and whether it has.
+std::pair<std::size_t, bool> find_dimension(const DraftTerm& term, const ConstraintView& sought) {
+  std::size_t first = 0;
+  for (std::size_t end = term.size(); first < end;) {
+    const std::size_t middle = (first + end) / 2;
+    const std::strong_ordering order = term[middle].compare_dimensions(sought);
+    if (order == 0) return {middle, true};
+    if (order < 0)
+      first = middle + 1;
+    else
+      end = middle;
   }
+  return {first, false};
+}
+
+void encode_draft(Buffer& out, const DraftTerm& term) {
+  out.append_varint(term.size());
+  for (const ConstraintView& constraint : term) constraint.encode(out);
+}
+
+Bytes bytes_of(const Key* first, const Key* end) {
+  return {reinterpret_cast<const char*>(first), (end - first) * sizeof(Key)};
 }
 
 bool is_one_step(Bytes steps) {
@@ -97,50 +111,85 @@ class Expander {
         max_work_(max_work_for(program)),
         terms_that_fit_(max_terms) {}
 
-  Expansion run() {
-    Expansion expansion{Terms(1)};
-    expansion.terms[0].constraints.reserve(2 * kUsualParts);
-    narrow_by_each(expansion, program_);
-    if (!loosened_.empty()) narrow_by_loosened(expansion.terms);
+  void run(Expansion& expansion) {
+    expansion.terms.clear();
+    expansion.remainder.clear();
+    Terms terms = everything();
+    terms[0] = terms[0].clone(memory_, /*room=*/12);
+    narrow_by_each(terms, expansion.remainder, program_);
+    if (!loosened_.empty()) narrow_by_loosened(terms);
+    for (const DraftTerm& term : terms) encode_draft(expansion.terms, term);
     expansion.handled = std::min(work_, max_work_);
-    return expansion;
   }
 
   /// Less than `max_terms` if run() left a set out because there were too many terms to copy it into.
   std::size_t terms_that_fit() const { return terms_that_fit_; }
 
  private:
+  Terms everything() {
+    Terms terms;
+    terms.push_back(memory_, {});
+    return terms;
+  }
+
+  Bytes one_key(Key key) { return memory_.keep(bytes_of(&key, &key + 1)); }
+
+  /// The hull takes the place of `into`, and reuses its memory unless a set has grown.
+  [[gnu::noinline]] void widen(DraftTerm& into, const DraftTerm& other) {
+    Buffer encoded;
+    encode_draft(encoded, into);
+    encode_draft(encoded, other);
+    Term first, second;
+    Reader in(encoded.view());
+    read_term(in, first);
+    read_term(in, second);
+    const ConstraintView* held = into.begin();
+    std::size_t count = 0;
+    for (const Constraint& constraint : hull(first, second).constraints) {
+      ConstraintView joint = ConstraintView::of(constraint);
+      while (held->compare_dimensions(joint) != 0) ++held;
+      joint.attribute = held->attribute;
+      joint.keys = joint.keys == held->keys ? held->keys : memory_.keep(joint.keys);
+      into[count++] = joint;
+    }
+    into.shrink_to(count);
+  }
+
   /// Later steps only narrow the terms, so a step that the terms express exactly never needs to go in the remainder.
-  void narrow_by_each(Expansion& expansion, Bytes steps) {
+  void narrow_by_each(Terms& terms, Buffer& remainder, Bytes steps) {
     while (!steps.empty()) {
       const Bytes from = steps;
       const Step step = Step::take(steps);
       if (step.op == Op::all || (step.op == Op::any && is_one_step(step.operand))) {
-        narrow_by_each(expansion, step.operand);
+        narrow_by_each(terms, remainder, step.operand);
         continue;
       }
       exact_ = !needs_loosening(step);
       if (exact_)
-        narrow(expansion.terms, step);
+        narrow(terms, step);
       else
         loosened_.push_back(step);
-      if (!exact_) expansion.remainder.append(from.substr(0, from.size() - steps.size()));
+      if (!exact_) remainder.append(from.substr(0, from.size() - steps.size()));
     }
   }
 
   /// These steps come last and together, so that each exception adds one alternative and does not double the terms.
   void narrow_by_loosened(Terms& terms) {
-    Terms choices(1);
+    Terms choices = everything();
     for (const Step& step : loosened_) narrow(choices, step);
-    for (Constraint& exception : exceptions_) add_choice(choices, Term{{std::move(exception)}});
-    multiply(terms, std::move(choices));
+    for (const Constraint& exception : exceptions_) {
+      DraftTerm alone;
+      alone.push_back(memory_, ConstraintView::of(exception));
+      add_choice(choices, alone);
+    }
+    multiply(terms, choices);
   }
 
   void narrow_loosely(Terms& terms, const Step& test) {
     const Interval reach = reach_of(test);
     if (reach == Interval{} || exceptions_.size() >= kMaxTerms || !charge_work(test.attribute.size())) return;
     auto [bounds, exceptions] = loosen(test.attribute, reach);
-    for (Constraint& bound : bounds) require(terms, std::move(bound));
+    for (const Constraint& bound : bounds) require(terms, memory_.keep(bound));
     for (Constraint& added : exceptions) {
       const auto held = std::ranges::find(exceptions_, added.dimension, &Constraint::dimension);
       if (held == exceptions_.end())
@@ -157,7 +206,7 @@ class Expander {
       if (!is_shared_expression(step.attribute)) return narrow_loosely(terms, step);
       if (step.op == Op::present) {
         exact_ &= !step.negated;
-        if (!step.negated) require(terms, {{std::string(step.attribute), Facet::number}});
+        if (!step.negated) require(terms, {step.attribute, Facet::number});
         return;
       }
     }
@@ -168,7 +217,7 @@ class Expander {
       case Op::any:
         return narrow_to_any(terms, step.operand);
       case Op::present:
-        return require(terms, {{std::string(step.attribute), Facet::presence}, {Key{!step.negated}}});
+        return require(terms, {step.attribute, Facet::presence, 0, one_key(!step.negated)});
       case Op::member:
         return narrow_to_members(terms, step);
       case Op::range:
@@ -183,28 +232,31 @@ class Expander {
   void narrow_to_any(Terms& terms, Bytes steps) {
     if (is_one_step(steps)) return narrow(terms, Step::take(steps));
     Terms choices, branch;
-    choices.reserve(kUsualParts);
     while (!steps.empty()) {
       branch.clear();
-      branch.emplace_back().constraints.reserve(kUsualParts);
+      branch.push_back(memory_, {});
       narrow(branch, Step::take(steps));
-      for (Term& term : branch) add_choice(choices, std::move(term));
+      for (const DraftTerm& term : branch) add_choice(choices, term);
     }
-    multiply(terms, std::move(choices));
+    multiply(terms, choices);
   }
 
-  void add_choice(Terms& choices, Term term) {
-    if (!charge_work(weight(choices) + weight(term) * choices.size())) return choices.assign(1, Term{});
-    auto partner = std::ranges::find_if(choices, [&](const Term& other) { return differ_in_one_set(other, term); });
+  void add_choice(Terms& choices, const DraftTerm& term) {
+    if (!charge_work(weight(choices) + weight(term) * choices.size())) {
+      choices.clear();
+      return choices.push_back(memory_, {});
+    }
+    auto partner =
+        std::ranges::find_if(choices, [&](const DraftTerm& other) { return differ_in_one_set(other, term); });
     if (partner == choices.end()) {
-      if (choices.size() < max_terms_) return choices.push_back(std::move(term));
+      if (choices.size() < max_terms_) return choices.push_back(memory_, term);
       exact_ = false;
-      partner = std::ranges::max_element(choices, {}, [&](const Term& other) {
-        const auto shared = std::ranges::count_if(term.constraints, [&](auto& c) { return !!other.find(c.dimension); });
+      partner = std::ranges::max_element(choices, {}, [&](const DraftTerm& other) {
+        const auto shared = std::ranges::count_if(term, [&](auto& c) { return find_dimension(other, c).second; });
         return std::pair(shared, -static_cast<std::ptrdiff_t>(weight(other)));
       });
     }
-    *partner = hull(*partner, term);
+    widen(*partner, term);
   }
 
   void multiply(Terms& terms, Terms choices) {
@@ -212,64 +264,59 @@ class Expander {
     if (!charge_work(std::min(product_weight(), max_weight_) + weight(choices) * choices.size())) return;
     while (choices.size() > 1 && (terms.size() * choices.size() > max_terms_ || product_weight() > max_weight_)) {
       exact_ = false;
-      const Term last = std::move(choices.back());
-      choices.pop_back();
-      choices.back() = hull(choices.back(), last);
+      widen(choices[choices.size() - 2], choices.back());
+      choices.shrink_to(choices.size() - 1);
     }
-    if (terms.size() == 1 && terms[0].constraints.empty()) {
-      terms = std::move(choices);
+    if (terms.size() == 1 && terms[0].empty()) {
+      terms = choices;
       return;
     }
     Terms product, part;
-    product.reserve(terms.size() * choices.size());
-    for (Term& choice : choices) {
-      if (&choice == &choices.back())
-        part = std::exchange(terms, {});
-      else
-        copy_with_room(terms, choice.constraints.size(), part);
-      for (Constraint& constraint : choice.constraints) require(part, std::move(constraint));
-      std::ranges::move(part, std::back_inserter(product));
+    for (const DraftTerm& choice : choices) {
+      part.clear();
+      for (const DraftTerm& term : terms)
+        part.push_back(memory_, &choice == &choices.back() ? term : term.clone(memory_, choice.size() + 2));
+      for (const ConstraintView& constraint : choice) require(part, constraint);
+      for (const DraftTerm& term : part) product.push_back(memory_, term);
     }
-    terms = std::move(product);
+    terms = product;
   }
 
   void narrow_to_members(Terms& terms, const Step& step) {
+    if (step.negated && step.type != Facet::boolean) return narrow_to_type(terms, step);
     const Members members(step);
-    Constraint set{{std::string(step.attribute), step.type}};
+    Key* const first = memory_.allocate<Key>(members.size());
+    Key* end = first;
     if (step.negated) {
-      if (step.type != Facet::boolean) return narrow_to_type(terms, step);
       for (const bool value : {false, true})
-        if (!members.contains(Literal::of(value))) set.keys.push_back(value);
-      if (set.keys.empty()) return terms.clear();
-      return require(terms, std::move(set));
+        if (!members.contains(Literal::of(value))) *end++ = value;
+      if (end == first) return terms.clear();
+    } else {
+      for (std::size_t i = 0; i < members.size(); ++i) {
+        const Literal member = members[i];
+        *end++ = member.key();
+        exact_ &= member.has_own_key();
+      }
     }
-    set.keys.reserve(members.size());
-    for (std::size_t i = 0; i < members.size(); ++i) {
-      const Literal member = members[i];
-      set.keys.push_back(member.key());
-      exact_ &= member.has_own_key();
-    }
-    std::sort(set.keys.begin(), set.keys.end());
-    set.keys.erase(std::unique(set.keys.begin(), set.keys.end()), set.keys.end());
-    require(terms, std::move(set));
+    require(terms, {step.attribute, step.type, 0, bytes_of(first, sort_keys(first, end))});
   }
 
   /// A negation passes nearly every value of its type, so the term requires only the type and loses little.
   void narrow_to_type(Terms& terms, const Step& step) {
     exact_ = false;
-    require(terms, {{std::string(step.attribute), step.type == Facet::number ? Facet::number : Facet::order}});
+    require(terms, {step.attribute, step.type == Facet::number ? Facet::number : Facet::order});
   }
 
   void narrow_to_numbers(Terms& terms, const Step& step) {
     const auto bound = [&](Range::End end, const Literal& at, double outward) {
       if (end == Range::End::none) return outward;
       exact_ &= at.has_own_key();
-      return end == Range::End::open && at.has_own_key() ? std::nextafter(at.nearest, -outward) : at.nearest;
+      return end == Range::End::open && at.has_own_key() ? next_double(at.nearest, outward < 0) : at.nearest;
     };
     const Range range = Range::read(step);
     const Interval interval{bound(range.low_end, range.low, -Interval::kInfinity),
                             bound(range.high_end, range.high, Interval::kInfinity)};
-    require(terms, {{std::string(step.attribute), Facet::number}, {}, interval});
+    require(terms, {step.attribute, Facet::number, 0, {}, interval});
   }
 
   /// A string between two bounds starts with their common prefix, and is ordered by the bytes after that.
@@ -281,10 +328,10 @@ class Expander {
     const std::size_t common = has_low && has_high ? std::ranges::mismatch(low, high).in1 - low.begin() : 0;
     const auto skipped = static_cast<std::uint8_t>(std::min(common, kMaxAffixBytes) / 4 * 4);
     require_part(terms, step, Facet::prefix, low.substr(0, skipped));
-    Constraint order{{std::string(step.attribute), Facet::order, skipped}};
+    ConstraintView order{step.attribute, Facet::order, skipped};
     if (has_low) order.interval.low = text_order(low, skipped);
     if (has_high) order.interval.high = text_order(high, skipped);
-    require(terms, std::move(order));
+    require(terms, order);
   }
 
   void narrow_to_pattern(Terms& terms, const Step& step) {
@@ -309,45 +356,49 @@ class Expander {
 
   void require_part(Terms& terms, const Step& step, Facet facet, Bytes part) {
     if (part.empty()) return;
-    require(terms, {{std::string(step.attribute), facet, static_cast<std::uint8_t>(part.size())}, {text_key(part)}});
+    require(terms, {step.attribute, facet, static_cast<std::uint8_t>(part.size()), one_key(text_key(part))});
   }
 
-  void require(Terms& terms, Constraint&& constraint) {
+  void require(Terms& terms, const ConstraintView& constraint) {
     if (constraint.interval.low > constraint.interval.high) return terms.clear();
-    const std::size_t copies = terms.size() * constraint.keys.size();
+    const std::size_t copies = terms.size() * constraint.key_count();
     if (terms.size() > 1 && weight(terms) + copies > max_weight_ && copies > kMaxTerms) {
       exact_ = false;
-      terms_that_fit_ = std::clamp<std::size_t>(max_weight_ / constraint.keys.size() / 2, 1, terms_that_fit_);
+      terms_that_fit_ = std::clamp<std::size_t>(max_weight_ / constraint.key_count() / 2, 1, terms_that_fit_);
       return;
     }
     if (!charge_work(weight(terms) + copies)) return;
-    if (terms.size() != 1)
-      std::erase_if(terms, [&](Term& term) { return !intersect(term, Constraint(constraint)); });
-    else if (!intersect(terms[0], std::move(constraint)))
-      terms.clear();
+    std::size_t kept = 0;
+    for (DraftTerm& term : terms)
+      if (intersect(term, constraint)) terms[kept++] = term;
+    terms.shrink_to(kept);
   }
 
   /// False if the term can no longer accept anything.
-  bool intersect(Term& term, Constraint&& added) {
-    const auto held = std::ranges::lower_bound(term.constraints, added.dimension, {}, &Constraint::dimension);
-    if (held == term.constraints.end() || held->dimension != added.dimension) {
-      term.constraints.insert(held, std::move(added));
+  bool intersect(DraftTerm& term, ConstraintView added) {
+    const auto [place, is_held] = find_dimension(term, added);
+    if (!is_held) {
+      term.insert(memory_, place, added);
       return true;
     }
-    if (added.dimension.facet == Facet::infix) {  // One string can hold both.
+    if (added.facet == Facet::infix) {  // One string can hold both.
       exact_ = false;
       return true;
     }
-    if (!held->is_set() && !added.is_set()) {
-      held->interval = {std::max(held->interval.low, added.interval.low),
-                        std::min(held->interval.high, added.interval.high)};
-      return held->interval.low <= held->interval.high;
+    ConstraintView& held = term[place];
+    if (held.keys.empty() && added.keys.empty()) {
+      held.interval = {std::max(held.interval.low, added.interval.low),
+                       std::min(held.interval.high, added.interval.high)};
+      return held.interval.low <= held.interval.high;
     }
-    if (!held->is_set()) std::swap(*held, added);
-    const ConstraintView test = ConstraintView::of(added);
-    Keys& keys = held->keys;
-    keys.erase(std::remove_if(keys.begin(), keys.end(), [&](Key key) { return !test.admits(key); }), keys.end());
-    return !keys.empty();
+    if (held.keys.empty()) std::swap(held, added);
+    // Other terms may share the keys.
+    Key* const first = memory_.allocate<Key>(held.key_count());
+    Key* end = first;
+    for (std::size_t at = 0; at < held.keys.size(); at += sizeof(Key))
+      if (const auto key = load<Key>(held.keys.data() + at); added.admits(key)) *end++ = key;
+    held.keys = bytes_of(first, end);
+    return end != first;
   }
 
   /// Counts work against the limit, which bounds the time that a hostile selector can take. Returns false once it is
@@ -358,6 +409,7 @@ class Expander {
     return work_ <= max_work_;
   }
 
+  DraftMemory memory_;
   const Bytes program_;
   const std::size_t max_terms_, max_weight_, max_work_;
   std::size_t terms_that_fit_;
@@ -369,14 +421,14 @@ class Expander {
 
 }  // namespace
 
-Expansion expand(Bytes program) {
+void expand(Bytes program, Expansion& expansion) {
   Expander first(program, kMaxTerms);
-  Expansion expansion = first.run();
-  if (first.terms_that_fit() == kMaxTerms) return expansion;
+  first.run(expansion);
+  if (first.terms_that_fit() == kMaxTerms) return;
   // A large set rules out far more events than a few alternatives do, so try again with fewer terms and keep the set.
-  Expansion second = Expander(program, first.terms_that_fit()).run();
-  second.handled += expansion.handled;
-  return second;
+  const std::size_t handled_first = expansion.handled;
+  Expander(program, first.terms_that_fit()).run(expansion);
+  expansion.handled += handled_first;
 }
 
 }  // namespace weir

@@ -9,6 +9,21 @@
 namespace weir {
 namespace {
 
+struct CompilerScratch {
+  Buffer program;
+  Expansion expansion;
+};
+
+CompilerScratch& compiler_scratch() {
+  thread_local CompilerScratch scratch;
+  return scratch;
+}
+
+void clear_and_trim(Buffer& buffer) {
+  buffer.clear();
+  buffer.release_spare();
+}
+
 std::size_t length_of(Bytes attribute, EventView event) {
   const std::optional<Value> value = ConstraintView{.attribute = attribute, .facet = Facet::text}.value_in(event);
   return value ? Literal::of(*value).text.size() : 0;
@@ -41,20 +56,25 @@ void Filter::Block::destroy() const {
 }
 
 Result<Filter> Filter::parse(Bytes selector, SelectorOrigin origin) {
-  thread_local Buffer term, remainder;  // These stay small, because plain selectors are limited in size.
-  term.clear();
-  remainder.clear();
-  if (encode_if_plain(selector, term, remainder)) return Filter(term.view(), remainder.view());
-  Buffer program;
-  if (Error error = parse_selector(selector, program, origin); error.code != Code::ok) return error;
-  return compile(program.view());
+  CompilerScratch& scratch = compiler_scratch();
+  scratch.expansion.terms.clear();
+  scratch.expansion.remainder.clear();
+  if (encode_if_plain(selector, scratch.expansion.terms, scratch.expansion.remainder))
+    return Filter(scratch.expansion.terms.view(), scratch.expansion.remainder.view());
+  Error error = parse_selector(selector, scratch.program, origin);
+  Filter filter = error.code == Code::ok ? compile(scratch.program.view()) : Filter();
+  clear_and_trim(scratch.program);
+  if (error.code != Code::ok) return error;
+  return filter;
 }
 
 Filter Filter::compile(Bytes program) {
-  const auto [terms, remainder, handled] = expand(program);
-  Buffer encoded;
-  for (const Term& term : terms) encode_term(encoded, term);
-  return Filter(encoded.view(), remainder.view(), handled);
+  Expansion& expansion = compiler_scratch().expansion;
+  expand(program, expansion);
+  Filter filter(expansion.terms.view(), expansion.remainder.view(), expansion.handled);
+  clear_and_trim(expansion.terms);
+  clear_and_trim(expansion.remainder);
+  return filter;
 }
 
 Filter Filter::of(const Term& term, Bytes remainder) {

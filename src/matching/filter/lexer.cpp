@@ -70,7 +70,7 @@ std::string excerpt(Bytes text, std::size_t place) {
   token_ = Token::end;
 }
 
-[[gnu::flatten]] void Lexer::advance() {
+[[gnu::flatten, gnu::noinline]] void Lexer::advance() {
   std::size_t at = at_;  // A local, because a member would be stored at each step.
   while (at < text_.size() && is_space(text_[at])) ++at;
   start_ = at_ = at;

@@ -1,7 +1,6 @@
 #include "matching/filter/plain.h"
 
 #include <boost/container/static_vector.hpp>
-#include <cmath>
 
 #include "matching/filter/constraint_view.h"
 #include "matching/filter/lexer.h"
@@ -10,7 +9,6 @@ namespace weir {
 namespace {
 
 constexpr std::size_t kMaxBytes = 8 << 10, kMaxConstraints = 12, kMaxKeys = 128;
-constexpr double kInfinity = Interval::kInfinity;
 
 /// Reads one selector for encode_if_plain(), into arrays of fixed size.
 class PlainReader {
@@ -75,11 +73,11 @@ class PlainReader {
         return read_number(high);
       case Token::greater:
         if (!read_number(low)) return false;
-        low = std::nextafter(low, kInfinity);
+        low = next_double(low, /*is_above=*/true);
         return true;
       case Token::less:
         if (!read_number(high)) return false;
-        high = std::nextafter(high, -kInfinity);
+        high = next_double(high, /*is_above=*/false);
         return true;
       default:
         return false;
@@ -130,11 +128,7 @@ class PlainReader {
   Bytes keys_of_members() {
     Key* const first = keys_.data() + keys_.size();
     for (const Literal& member : members_) keys_.push_back(member.key());
-    Key* last = keys_.data() + keys_.size();
-    if (last - first > 1) {
-      std::sort(first, last);
-      last = std::unique(first, last);
-    }
+    const Key* const last = sort_keys(first, keys_.data() + keys_.size());
     return {reinterpret_cast<const char*>(first), (last - first) * sizeof(Key)};
   }
 
@@ -147,7 +141,7 @@ class PlainReader {
 
 }  // namespace
 
-bool encode_if_plain(Bytes selector, Buffer& term, Buffer& remainder) {
+[[gnu::flatten]] bool encode_if_plain(Bytes selector, Buffer& term, Buffer& remainder) {
   if (selector.size() > kMaxBytes) return false;
   PlainReader reader(selector, remainder);
   if (!reader.read()) return false;

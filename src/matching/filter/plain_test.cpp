@@ -19,7 +19,9 @@ bool is_plain_and_compiled_alike(const std::string& selector) {
   const Result<Filter> parsed = Filter::parse("(" + selector + ")");
   EXPECT_TRUE(parsed && parsed->encoded_terms() == term.view()) << selector;
   EXPECT_EQ(parse_selector(selector, program).code, Code::ok) << selector;
-  EXPECT_EQ(expand(program.view()).remainder.view(), remainder.view()) << selector;
+  Expansion expansion;
+  expand(program.view(), expansion);
+  EXPECT_EQ(expansion.remainder.view(), remainder.view()) << selector;
   return true;
 }
 

@@ -25,14 +25,18 @@ constexpr std::size_t kSlotBytes = 12;
 constexpr std::size_t kFewTexts = 8;
 
 void write_table(Buffer& out, std::span<const Literal> literals) {
-  std::uint64_t text_at = literals.size() * kSlotBytes;
+  std::size_t bytes = literals.size() * kSlotBytes;
+  for (const Literal& literal : literals) bytes += literal.text.size();
+  char* const table = out.room(bytes);
+  char *slot = table, *text = table + literals.size() * kSlotBytes;
   for (const Literal& literal : literals) {
     const bool is_text = literal.type == Facet::text;
-    out.append_fixed(is_text ? text_at : std::bit_cast<std::uint64_t>(literal.nearest));
-    out.append_fixed(is_text ? static_cast<std::int32_t>(literal.text.size()) : literal.residual);
-    text_at += literal.text.size();
+    store<std::uint64_t>(slot, is_text ? text - table : std::bit_cast<std::uint64_t>(literal.nearest));
+    store(slot + sizeof(double), is_text ? static_cast<std::int32_t>(literal.text.size()) : literal.residual);
+    slot += kSlotBytes;
+    text = store_bytes(text, literal.text);
   }
-  for (const Literal& literal : literals) out.append(literal.text);
+  out.commit(bytes);
 }
 
 Literal read_table(const char* table, Facet type, std::size_t index) {
@@ -96,9 +100,8 @@ std::size_t Step::open(Buffer& out) const {
 }
 
 void Step::close(Buffer& out, std::size_t opened) {
-  auto header = load<StepHeader>(out.data() + opened);
-  header.operand_bytes = out.size() - opened - sizeof header - header.attribute_bytes;
-  store(out.data() + opened, header);
+  const std::size_t head_bytes = sizeof(StepHeader) + load<StepHeader>(out.data() + opened).attribute_bytes;
+  store<std::uint32_t>(out.data() + opened + offsetof(StepHeader, operand_bytes), out.size() - opened - head_bytes);
 }
 
 Literal Literal::of(const Value& value) {

@@ -41,10 +41,24 @@ std::optional<Value> ConstraintView::value_in(const EventView& event) const {
   return std::nullopt;
 }
 
+/// Most sets have a few keys in no order, and sorting those without branches avoids a misprediction for each.
+Key* sort_keys(Key* first, Key* end) {
+  constexpr std::ptrdiff_t kFew = 12;
+  if (end - first > kFew) {
+    std::sort(first, end);
+    return std::unique(first, end);
+  }
+  for (Key* next = first; next < end; ++next) {
+    Key carried = *next;
+    for (Key* at = first; at < next; ++at) carried = std::max(std::exchange(*at, Key{std::min(*at, carried)}), carried);
+    *next = carried;
+  }
+  return std::unique(first, end);
+}
+
 Term& Term::set(Constraint constraint) {
   Keys& keys = constraint.keys;
-  std::sort(keys.begin(), keys.end());
-  keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
+  keys.resize(sort_keys(keys.data(), keys.data() + keys.size()) - keys.data());
   const auto place = std::ranges::lower_bound(constraints, constraint.dimension, {}, &Constraint::dimension);
   if (place != constraints.end() && place->dimension == constraint.dimension)
     *place = std::move(constraint);

@@ -12,13 +12,9 @@
 namespace weir {
 namespace {
 
-constexpr std::uint8_t kFacetMask = 7, kIsSet = 8, kHasLow = 16, kHasHigh = 32;
-
 /// No selector yields this many. The limit is needed because each takes a hundred bytes decoded, and as few as three
 /// encoded.
 constexpr std::size_t kMaxDecodedConstraints = 16'384;
-
-bool has_length(Facet facet) { return facet >= Facet::prefix; }
 
 /// The index places a short string by its bytes alone, so a key with anything after them would pass for that string.
 bool is_key_of_some_text(Key key) {
@@ -54,9 +50,9 @@ void ConstraintView::encode(Buffer& out) const {
              has_high = !is_set && interval.high != Interval{}.high;
   char* to = out.room(3 + attribute.size() + 2 * sizeof(double) + keys.size());
   *to++ = static_cast<char>(attribute.size());
-  to = std::copy(attribute.begin(), attribute.end(), to);
+  to = store_bytes(to, attribute);
   *to++ = static_cast<char>(static_cast<int>(facet) | is_set * kIsSet | has_low * kHasLow | has_high * kHasHigh);
-  if (has_length(facet)) *to++ = static_cast<char>(length);
+  if (has_length()) *to++ = static_cast<char>(length);
   if (has_low) {
     store(to, interval.low);
     to += sizeof(double);
@@ -72,22 +68,6 @@ void ConstraintView::encode(Buffer& out) const {
 void encode_term(Buffer& out, const Term& term) {
   out.append_varint(term.constraints.size());
   for (const Constraint& constraint : term.constraints) ConstraintView::of(constraint).encode(out);
-}
-
-ConstraintView ConstraintView::read(Reader& in) {
-  ConstraintView view{in.bytes(in.fixed<std::uint8_t>())};
-  const auto form = in.fixed<std::uint8_t>();
-  view.facet = static_cast<Facet>(form & kFacetMask);
-  if (has_length(view.facet)) view.length = in.fixed<std::uint8_t>();
-  if (form & kIsSet) {
-    const std::uint64_t count = in.varint();
-    if (count == 0 || count > in.rest().size()) in.fail();
-    view.keys = in.bytes(count * sizeof(Key));
-  } else {
-    if (form & kHasLow) view.interval.low = in.fixed<double>();
-    if (form & kHasHigh) view.interval.high = in.fixed<double>();
-  }
-  return view;
 }
 
 void read_term(Reader& in, Term& term) {
