@@ -6,6 +6,7 @@
 #include "core/log/placement/recovery.h"
 #include "core/log/primary.h"
 #include "core/log/standby.h"
+#include "core/log/third_copy.h"
 
 namespace weir {
 
@@ -101,6 +102,10 @@ class Replica {
   Status status() const;
   /// The broker that we are preparing to become a holder, if any.
   BrokerId learner() const { return change_.learner(); }
+  /// Whether we are the backup, and ought to lead.
+  bool expects_handover() const {
+    return state_.follower() && state_.follower()->intent() != replication::Intent::none;
+  }
   /// If we lead, and a copy ought to move but no broker that we can reach has room for it, returns the bytes that it
   /// needs.
   std::optional<std::uint64_t> bytes_of_blocked_move() { return mover_.bytes_of_blocked_move(); }
@@ -135,6 +140,7 @@ class Replica {
   void on(Link from, const replication::PlacementUpdate& update);
   void on(Link from, const replication::Fetch& fetch) { backfill_.on(from, fetch); }
   void on(Link from, const replication::Fetched& fetched) { backfill_.on(from, fetched); }
+  void on(Link from, const replication::Append& append);
   /// All other messages are from a source to its follower.
   template <class Message>
   void on(Link from, const Message& message) {
@@ -160,6 +166,7 @@ class Replica {
   Recovery recovery_{storage_, state_, backfill_, copy_, change_};
   CopyComparison comparison_{storage_, state_, backfill_, copy_, recovery_};
   Standby standby_{storage_, state_, backfill_, selector_, planner_, copy_, change_, recovery_, comparison_};
+  ThirdCopy third_copy_{storage_, state_, selector_};
 };
 
 }  // namespace weir

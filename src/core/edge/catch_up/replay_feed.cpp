@@ -81,16 +81,21 @@ bool ReplayFeed::poll(flow::Stream stream) {
 }
 
 ReplayFeed::Range ReplayFeed::read(flow::Stream stream, Offset stop, flow::EventList& events) {
-  if (std::unique_ptr<Replay>& replay = replays_[stream]) {
-    const flow::OwnedBatch owned = *replay->take();
-    const flow::Batch batch = owned.get();
-    if (replay->is_done()) replay.reset();
-    events.add(batch);
-    return {batch.from, batch.to, batch.lost, batch.events.size()};
-  }
-  // One piece of the buffer is too little to share among the workers.
-  const std::size_t enough = services_.flows.context.settings[setting::chunk_bytes];
+  // The workers must be woken and waited for once for each range, so they get more at a time.
+  const Context& context = services_.flows.context;
+  const std::size_t enough = context.settings[setting::chunk_bytes] * (context.workers.count() > 1 ? 3 : 1) / 2;
   Range range{group_.cursor[stream], group_.cursor[stream], false, 0};
+  if (std::unique_ptr<Replay>& replay = replays_[stream]) {
+    range.from = replay->peek().from;
+    do {
+      const flow::OwnedBatch owned = *replay->take();
+      const flow::Batch batch = owned.get();
+      events.add(batch);
+      range = {range.from, batch.to, batch.lost, range.bytes + batch.events.size()};
+    } while (!range.is_lost && range.bytes < enough && replay->has_batch() && !replay->peek().lost);
+    if (replay->is_done()) replay.reset();
+    return range;
+  }
   while (range.bytes < enough && range.to < stop) {
     const std::optional<flow::Batch> piece = services_.buffer.after(stream, range.to);
     if (!piece) break;

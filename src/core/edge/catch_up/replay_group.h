@@ -11,6 +11,7 @@ struct ReplayGroup : ReplayMembers {
   std::optional<ReplayFeed> feed;  ///< It is set as soon as the members have joined.
   bool is_far = false;             ///< See ReplayAdmission.
   Instant began;
+  Offsets origin;  ///< Where the cursor began.
   /// The first barrier that a member's change or close is waiting for. No stream goes beyond it until all are there,
   /// or else the streams that are quickest to read could keep a slow client's connection full for ever.
   OffsetVector barrier;
@@ -32,10 +33,18 @@ struct ReplayGroup : ReplayMembers {
     std::size_t next = 0;
     LongSearchResults long_searches;
   } batch;
-  flow::Stream first_stream = 0;  ///< The stream that it reads first in a turn.
   bool is_within_batch = false;
 
   bool waits_on(flow::Stream stream) const { return barrier && cursor[stream] >= (*barrier)[stream]; }
+  /// The most urgent stream is read first, so that the oldest events of all come before the newest of any. That is the
+  /// one with the largest share of its range left, except that events are older than they seem in one that has failed
+  /// over.
+  double urgency_of(flow::Stream stream, Offset live) const {
+    const double end = count_of(live);
+    const bool has_failed_over = epoch_of(origin[stream]) != epoch_of(live);
+    return (end - count_of(cursor[stream])) / std::max(end - count_of(origin[stream]), 1.0) +
+           (has_failed_over ? 0.75 : 0);
+  }
   bool is_starved() const { return !is_paused && feed->is_starved(); }
   /// Those that wait for a client or a stream do not count as running, so that they cannot keep others from starting.
   bool holds_a_place(bool far) const { return is_far == far && !is_paused && !is_starved(); }

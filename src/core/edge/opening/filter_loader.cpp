@@ -8,8 +8,8 @@ namespace {
 
 using State = Session::State;
 
-/// Borrowing so many takes a millisecond or two.
-constexpr std::ptrdiff_t kMostBorrowedInATurn = 32'768;
+/// Borrowing so many takes a few milliseconds.
+constexpr std::ptrdiff_t kMostBorrowedInATurn = 131'072;
 /// Loading pauses while the index has this much work waiting, so that changes never wait long behind it.
 constexpr Work kMostBacklogOfIndex = 2'000'000;
 
@@ -62,13 +62,14 @@ bool FilterLoader::is_borrower_due() const {
 
 /// The end of an update to the index brings a turn too.
 bool FilterLoader::has_filters_to_load() const {
-  if (!started_.empty() || (!indexing_.empty() && filters_.is_indexed(indexing_.front().ticket))) return true;
+  if ((!started_.empty() && !awaits_index_) || (!indexing_.empty() && filters_.is_indexed(indexing_.front().ticket)))
+    return true;
   return has_room_in_index() && (!to_load_.empty() || is_borrower_due());
 }
 
 void FilterLoader::work(int& budget) {
   for (const SessionRef& session : borrowed_.work()) sessions_.redirect(*session);
-  try_to_borrow();
+  if (!awaits_index_) try_to_borrow();
   while (!to_load_.empty() && advance(*to_load_.front(), budget)) to_load_.pop_front();
   while (to_load_.empty() && is_borrower_due() && advance(*borrowers_.front().session, budget)) borrowers_.pop_front();
   finish_indexing();
@@ -91,10 +92,10 @@ void FilterLoader::try_to_borrow() {
     if (!catch_up_.join_early(session)) awaiting_fence_.push_back(&session);
     const Duration heartbeat = context_.settings[setting::heartbeat];
     borrowers_.push_back({&session, context_.clock.now + context_.settings[setting::heartbeat_timeout]});
-    borrowers_start_at_ = std::min(borrowers_start_at_, context_.clock.now + heartbeat / 16);
+    borrowers_start_at_ = std::min(borrowers_start_at_, context_.clock.now + heartbeat / 2);
   }
   if (borrowers_start_at_ == kNever || !started_.empty()) return;
-  if (borrowed_.expects_more() && !context_.clock.due(borrowers_start_at_)) return;
+  if ((expects_group_ || borrowed_.expects_more()) && !context_.clock.due(borrowers_start_at_)) return;
   borrowers_start_at_ = kNever;
   catch_up_.start_replay_for_borrowers();
 }
