@@ -13,6 +13,8 @@ struct TurnClock {
   Instant next_turn = kNever;
   /// True for one turn in each heartbeat interval, in which work that is never urgent is done.
   bool housekeeping = false;
+  /// Events are reaching the edge much faster than usual. The Edge sets it. See base/bursts.h.
+  bool is_in_burst = false;
 
   /// Asks for a turn no later than `when`. The request lasts only until the next turn, so it must be made in each.
   void wake_at(Instant when) { next_turn = std::min(next_turn, when); }

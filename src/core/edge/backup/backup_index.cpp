@@ -9,7 +9,7 @@ constexpr Work kWorkOfANote = 100, kWorkOfARemoval = 1000;
 constexpr Work kMostDeferredWork = 30'000'000;
 constexpr std::size_t kMostDeferredBytes = 4 << 20;
 /// The cache misses of so many updates of the index overlap.
-constexpr std::size_t kUpdatedTogether = 16;
+constexpr std::size_t kUpdatedTogether = 16, kNotesTogether = 16 * kUpdatedTogether;
 using Handles = boost::container::static_vector<Index::Handle, kUpdatedTogether>;
 }  // namespace
 
@@ -41,8 +41,10 @@ std::size_t BackupIndex::read(Bytes notes, Work most, Blame blame) {
   Bytes rest = notes, note;
   for (Work work = 0; work < most;) {
     // A few notes are read between two rounds of updates, so that each has enough to prefetch.
-    for (std::size_t count = 0; count < 16 * kUpdatedTogether; ++count, work += kWorkOfANote) {
-      if ((count == 0 && has_work()) || wire::split_frame(rest, note, rest.size()) != wire::Split::frame) break;
+    const std::size_t most_notes = has_work() ? 0 : kNotesTogether;
+    prefetch_places(rest, most_notes);
+    for (std::size_t count = 0; count < most_notes; ++count, work += kWorkOfANote) {
+      if (wire::split_frame(rest, note, rest.size()) != wire::Split::frame) break;
       using Table = SessionTable;
       wire::dispatch<Table::FilterPut, Table::FilterRemoved, Table::FilterRun>(note,
                                                                                [&](const auto& one) { apply(one); });
@@ -53,6 +55,18 @@ std::size_t BackupIndex::read(Bytes notes, Work most, Blame blame) {
   }
   if (deferred_.empty()) selectors_.release();
   return notes.size() - rest.size();
+}
+
+/// The tables cannot be prefetched, but the cache misses of lookups in a tight loop overlap too.
+void BackupIndex::prefetch_places(Bytes notes, std::size_t count) const {
+  boost::container::static_vector<std::pair<const Filters*, wire::SubscriptionId>, kNotesTogether> sought;
+  for (Bytes note; count > 0 && wire::split_frame(notes, note, notes.size()) == wire::Split::frame; --count)
+    wire::dispatch<SessionTable::FilterPut, SessionTable::FilterRemoved>(note, [&](const auto& change) {
+      if (const auto session = sessions_.find(change.session); session != sessions_.end())
+        sought.emplace_back(&session->second.filters, change.id);
+    });
+  for (const auto& [filters, id] : sought)
+    if (const auto found = filters->find(id); found != filters->end()) prefetch(&found->second, sizeof(Place));
 }
 
 void BackupIndex::apply(const SessionTable::FilterPut& note) {
@@ -92,9 +106,11 @@ void BackupIndex::drop_deferred(Place& place) {
 }
 
 bool BackupIndex::is_oldest_due() const {
-  return !deferred_.empty() &&
-         (first_deferred_ <= std::max(due_through_, restated_through_) || deferred_work() > kMostDeferredWork ||
-          selectors_.size() + deferred_.size() * sizeof(Deferred) > kMostDeferredBytes);
+  if (deferred_.empty()) return false;
+  if (first_deferred_ <= std::max(due_through_, restated_through_)) return true;
+  const double counted = 1 - static_cast<double>(postponed_) / deferred_.size();
+  return counted * deferred_work() > kMostDeferredWork ||
+         counted * (selectors_.size() + deferred_.size() * sizeof(Deferred)) > kMostDeferredBytes;
 }
 
 void BackupIndex::pop_oldest() {

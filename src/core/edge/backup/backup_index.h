@@ -58,6 +58,9 @@ class BackupIndex {
   Serial last_deferred() const { return first_deferred_ + deferred_.size() - 1; }
   /// From now on read() indexes every selector up to that one.
   void set_due(Serial through) { due_through_ = through; }
+  /// So many more selectors may be deferred than the limits allow, unless they are due.
+  void set_postponed(std::size_t count) { postponed_ = count; }
+  std::size_t deferred() const { return deferred_.size(); }
   /// An estimate of what it would take to index all that is deferred.
   Work deferred_work() const { return wanted_ * work_of_a_filter_; }
 
@@ -80,6 +83,7 @@ class BackupIndex {
     wire::SubscriptionId id;
   };
 
+  void prefetch_places(Bytes notes, std::size_t count) const;
   void apply(const SessionTable::FilterPut& note);
   void apply(const SessionTable::FilterRun& note);
   void apply(const SessionTable::FilterRemoved& note);
@@ -98,7 +102,8 @@ class BackupIndex {
   std::deque<Deferred> deferred_;
   Buffer selectors_;  ///< Those of `deferred_`, one after another.
   Serial first_deferred_ = 1, due_through_ = 0, restated_through_ = 0;
-  std::size_t wanted_ = 0;        ///< How many of `deferred_` are.
+  std::size_t wanted_ = 0;  ///< How many of `deferred_` are.
+  std::size_t postponed_ = 0;
   Work work_of_a_filter_ = 2000;  ///< A moving average.
   std::vector<Tag> free_tags_;
   Tag end_of_tags_ = 0;

@@ -44,6 +44,9 @@ void WarmBackup::work(const SessionTable& table, const Situation& situation) {
     deferred_by_review_.pop_front();
   }
   index_->set_due(situation.need == Need::some_day ? deferred_by_review_.front() : kEverySerial);
+  const std::size_t added = index_->last_deferred() - std::exchange(last_deferred_, index_->last_deferred());
+  index_->set_postponed(
+      postponement_.update(context_.clock.now, context_.clock.is_in_burst, added, index_->deferred() / 3));
   tap_->is_warming = awaits_activity_ || !to_restate_.empty() ||
                      reading_.size() + copied_.size() > kMostBytesToFinish / 2 ||
                      index_->deferred_work() > kWorkOfAnUrgentJob / 4;

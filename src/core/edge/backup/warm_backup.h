@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/bursts.h"
 #include "core/cluster/context.h"
 #include "core/edge/backup/backup_index.h"
 
@@ -60,6 +61,8 @@ class WarmBackup {
   Context& context_;
   Markers& markers_;
   Situation situation_;
+  Postponement postponement_;
+  BackupIndex::Serial last_deferred_ = 0;               ///< The index's, when `postponement_` was last updated.
   std::deque<BackupIndex::Serial> deferred_by_review_;  ///< The index's last_deferred() at each of the latest reviews.
   const std::shared_ptr<SessionTable::Tap> tap_ = std::make_shared<SessionTable::Tap>();
   Buffer& copied_ = tap_->entries;  ///< The notes that come after `reading_`.

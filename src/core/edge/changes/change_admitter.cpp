@@ -7,8 +7,8 @@
 namespace weir {
 namespace {
 
-/// Nothing more is compiled while the index has this much work waiting.
-constexpr Work kMostBacklogOfIndex = 8'000'000;
+/// Nothing more is compiled while the index has this much work waiting. It is that of two long rounds in a burst.
+constexpr Work kMostBacklogOfIndex = 24'000'000;
 
 /// Calls `visit` with the first few changes of the run, and their results.
 template <class Visit>

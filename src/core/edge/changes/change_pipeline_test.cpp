@@ -231,6 +231,23 @@ TEST_F(ChangePipelineTest, AGracefulCloseWaitsForPendingChangesAndStoresTheLastO
   EXPECT_THAT(*log->table.find("s")->cursor, ElementsAre(101));
 }
 
+TEST_F(ChangePipelineTest, SomeFiltersThatAreReplacedInABurstLeaveTheIndexAfterItButMatchNothing) {
+  for (const Op op : {Op::subscribe, Op::modify}) {
+    for (int id = 0; id < 64; ++id) request(op, id, op == Op::modify ? "x = 2" : "x = 1");
+    for (int round = 0; round < 3; ++round) complete();
+    context.clock.is_in_burst = true;
+  }
+  clients.read(kClient);
+  deliver(1);
+  EXPECT_THAT(clients.read(kClient), IsEmpty());
+  EXPECT_EQ(dispatcher.filters().size(), 68u);
+  context.clock.is_in_burst = false;
+  context.clock.now += 1s;
+  work();
+  EXPECT_EQ(dispatcher.filters().size(), 64u);
+  EXPECT_EQ(upstream.summary().members(), 64u);
+}
+
 TEST_F(ChangePipelineTest, AMarkerIsDroppedOnceEveryQueueHasMoved) {
   const SessionRef marker = changes.mark_queues();
   changes.acknowledge();

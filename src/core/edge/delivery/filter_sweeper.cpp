@@ -60,6 +60,15 @@ bool FilterSweeper::remove_departed_from_index() {
 
 void FilterSweeper::collect() { has_cleared_a_large_filter_ |= filters_.collect_index_updates() > 2 * kLeastWork; }
 
+void FilterSweeper::remove_replaced() {
+  constexpr std::size_t kMostShareOfIndex = 16;
+  const bool may_wait = !clears_index_first_ && context_.tenants.shedder.shed().empty();
+  filters_.remove_replaced(postponement_.update(context_.clock.now, context_.clock.is_in_burst,
+                                                filters_.replaced() - postponed_,
+                                                may_wait ? filters_.size() / kMostShareOfIndex : 0));
+  postponed_ = filters_.replaced();
+}
+
 /// Retired filters are still matched until they leave the index, so removals get as much time as matching took. So do
 /// additions, or changes would starve while events are many.
 void FilterSweeper::sweep(const MatchingTime& time, bool is_round_coming) {
@@ -68,6 +77,7 @@ void FilterSweeper::sweep(const MatchingTime& time, bool is_round_coming) {
   clears_index_first_ |= time.walk_of_retired > std::max(kLeastWork, estimated_matching / 2);
   const Work per_turn = context_.settings[setting::matching_per_turn] / 1ns, most = std::max(kLeastWork, time.total);
   collect();
+  remove_replaced();
   if (clears_index_first_) {
     // Every session is waiting for these versions to leave the index, so that comes before the rest of their clearing.
     const bool has_queued = remove_departed_from_index();

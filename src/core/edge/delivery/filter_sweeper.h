@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include "base/bursts.h"
 
 #include "core/cluster/context.h"
 #include "core/edge/delivery/filter_table.h"
@@ -36,12 +37,15 @@ class FilterSweeper {
 
   void retire_departed(Work most);
   bool rests_from_clearing();
+  void remove_replaced();
   void clear_retired(Work most);
   /// Queues the removal of some versions that are not yet retired. Returns whether any were left.
   bool remove_departed_from_index();
 
   Context& context_;
   FilterTable& filters_;
+  Postponement postponement_;
+  std::size_t postponed_ = 0;  ///< The replaced versions that the last sweep left in the index.
   std::deque<Departure> departures_;
   bool clears_index_first_ = false;          ///< Until every version that matches nothing has left the index.
   bool has_cleared_a_large_filter_ = false;  ///< In the previous turn.

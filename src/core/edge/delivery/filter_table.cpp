@@ -83,16 +83,23 @@ void FilterTable::retire(Version version) {
     entry.session->summary_share.edit() -= charge.counted.share;
     keys_.remove(*charge.account, charge.counted);
   }
-  updater_.remove({version, /*is_retired=*/true, cost(version).work_to_load()});
+  const IndexUpdater::Removal removal{version, /*is_retired=*/true, cost(version).work_to_load()};
+  if (entry.session->is_active() && cost(version).bytes <= kMostCostKept)
+    replaced_.push_back(removal);
+  else
+    updater_.remove(removal);
+}
+
+void FilterTable::remove_replaced(std::size_t kept) {
+  for (; replaced_.size() > kept; replaced_.pop_front()) updater_.remove(replaced_.front());
 }
 
 void FilterTable::remove_from_summary(Version version) {
-  // Nobody is charged for unused filters, so they are few and small.
-  constexpr std::size_t kMostUnused = 1024, kMostCostOfAnUnused = 16 << 10;
+  constexpr std::size_t kMostUnused = 1024;
   const Summary::Member member = std::exchange(versions_[version].member, kNone);
   if (member == kNone) return;
   Filter filter = summary_.take(member);
-  if (unused_filters_.size() < kMostUnused && cost(version).bytes <= kMostCostOfAnUnused)
+  if (unused_filters_.size() < kMostUnused && cost(version).bytes <= kMostCostKept)
     unused_filters_.push_back(std::move(filter));
 }
 

@@ -157,6 +157,9 @@ class FilterTable {
     WEIR_CHECK(!is_frozen_);
     updater_.start(limits);
   }
+  /// Replaced versions of ordinary size stay in the index until the next call, which lets the newest `kept` stay on.
+  void remove_replaced(std::size_t kept);
+  std::size_t replaced() const { return replaced_.size(); }
   bool has_index_removals() const { return updater_.has_removals(); }
   /// For a void version that is not yet retired, and should not stay in the index until it is.
   void remove_from_index(Version version);
@@ -169,6 +172,8 @@ class FilterTable {
   static constexpr std::uint32_t kNone = ~0u;
   static constexpr std::size_t kVersionsOfATurn = 16'384;
   static constexpr std::size_t kAdditionsAhead = 4;
+  /// Nobody is charged for a retired filter, so one that costs more is never kept for later.
+  static constexpr std::size_t kMostCostKept = 16 << 10;
 
   /// What a tenant's version is counted for: its keys until it is retired, and its form until it is cleared.
   struct alignas(64) Charge {
@@ -191,6 +196,7 @@ class FilterTable {
   Summary& summary_;
   Slots<Entry> versions_;
   SparseArray<Charge> charges_;  ///< By version. One that has no tenant has no place.
+  std::deque<IndexUpdater::Removal> replaced_;
   std::vector<Version> to_clear_;
   std::vector<Filter> unused_filters_;
   std::vector<Overrun> overruns_;
