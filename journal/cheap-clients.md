@@ -1,6 +1,6 @@
 # Cheaper clients and a cheaper load generator
 
-**Status: stands. The aim of 3 cores was missed.** The generator checks filters after the run and has fewer threads, and a busy client
+**Status: partly replaced:** [the edge now spaces the packets](pace-of-changes.md). **The aim of 3 cores was missed.** The generator checks filters after the run and has fewer threads, and a busy client
 sends fewer packets.
 
 ## The problem

@@ -347,7 +347,7 @@ void Core::Parts::send_confirmations() {
     auto& waiting = link->unconfirmed;
     const auto end = std::ranges::upper_bound(waiting, confirmed, {}, &Link::Unconfirmed::checkpoint);
     if (end == waiting.begin()) continue;
-    wire::write(links.output_for_confirmation(*link, now), wire::Confirm{std::prev(end)->number});
+    wire::write(links.output(*link), wire::Confirm{std::prev(end)->number});
     waiting.erase(waiting.begin(), end);
   }
 }

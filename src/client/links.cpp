@@ -17,8 +17,8 @@ constexpr Duration kBetweenDirectTrials = 3s, kSteadyAfter = 3s;
 constexpr std::size_t kMostTrials = 3;  ///< For one address at a time.
 constexpr Duration kLeastSilence = 10ms;
 constexpr std::size_t kMostWaitingBytes = 16 << 10;
-/// A change whose answer is slow to come holds up no others beyond this.
-constexpr Duration kLongestWaitForAnAnswer = 10ms;
+/// A change whose answer is slow to come holds up no others beyond this. A busy edge's checkpoints come more often.
+constexpr Duration kLongestWaitForAnAnswer = 14ms;
 constexpr std::size_t kPaddedHelloBytes = 4000;  ///< A first frame may have 4 KiB.
 /// How long TCP may resend in vain on a short path, and how often it is asked.
 constexpr Duration kStalledAfter = 1s, kBetweenStallChecks = 500ms;
@@ -157,7 +157,6 @@ void Links::note_failure(const Link& link, std::string_view reason, bool was_ref
 
 Buffer& Links::output(Link& link) {
   Buffer& output = network_.output(link.connection);
-  link.has_written = true;
   if (link.waiting_until == kNever) return output;
   link.waiting_until = kNever;
   if (link.waiting_change.channel) link.unanswered_change = std::exchange(link.waiting_change, {});
@@ -186,26 +185,17 @@ Buffer& Links::output_for_events(Link& link, Instant now) {
 /// about one packet for each round of changes, however long the broker's load makes those.
 Buffer& Links::output_for_changes(Link& link, Instant now) {
   if (!link.unanswered_change.channel) return output(link);
-  return output_by(link, std::max(link.unanswered_change.at + kLongestWaitForAnAnswer, link.change_spacing.next()),
-                   now);
-}
-
-/// Each confirmation takes the waiting changes with it, and those bring another checkpoint. Without spacing, a busy
-/// link would have several such rounds under way at once.
-Buffer& Links::output_for_confirmation(Link& link, Instant now) {
-  return output_by(link, link.unanswered_change.channel ? link.change_spacing.next() : now, now);
+  return output_by(link, link.unanswered_change.at + kLongestWaitForAnAnswer, now);
 }
 
 void Links::on_changes_added(Link& link, Link::SentChange last) {
   (link.waiting_until == kNever ? link.unanswered_change : link.waiting_change) = last;
-  link.change_spacing.on_request(last.channel, last.number, last.at);
 }
 
 void Links::on_answered(Link& link, wire::Channel channel, std::uint64_t through, Instant now) {
-  link.change_spacing.on_answered(channel, through, now);
   if (channel != link.unanswered_change.channel || through < link.unanswered_change.number) return;
   link.unanswered_change = {};
-  if (link.waiting_change.channel) link.waiting_until = std::min(link.waiting_until, link.change_spacing.next());
+  if (link.waiting_change.channel) link.waiting_until = now;
 }
 
 void Links::on_welcome(Link& link, const wire::Welcome& welcome, Instant now) {
@@ -285,7 +275,6 @@ Instant Links::end_turn(Instant now) {
   for (std::size_t index = links_.size(); index-- > 0;) {
     Link& link = *links_[index];
     if (now >= link.waiting_until || link.waiting.size() > kMostWaitingBytes) output(link);
-    if (std::exchange(link.has_written, false)) link.change_spacing.on_packet(now);
     // While reading is paused, a trial can neither succeed nor time out, so it is closed like any unused link.
     const bool is_live_trial = link.is_trial && !paused_;
     const bool used = !link.channels.empty() || link.admin_requests > 0 || is_live_trial;

@@ -8,7 +8,6 @@
 
 #include "base/linger.h"
 #include "client/address_book.h"
-#include "client/packet_spacing.h"
 #include "client/proxy_policy.h"
 #include "client/routes.h"
 #include "ports/network.h"
@@ -84,8 +83,6 @@ struct Link {
   Buffer waiting;  ///< Lingering requests. They go with whatever is written next, or else at `waiting_until`.
   Instant waiting_until = kNever;
   Linger events{250us};
-  PacketSpacing change_spacing;
-  bool has_written = false;  ///< In this turn.
   wire::Channel last_to_publish = 0;
   /// The last change that has been written, until it is answered, and the last that is in `waiting`.
   SentChange unanswered_change, waiting_change;
@@ -134,7 +131,6 @@ class Links {
   /// These return the buffer for requests that linger if the link is busy, so that several share a packet.
   Buffer& output_for_events(Link& link, Instant now);
   Buffer& output_for_changes(Link& link, Instant now);
-  Buffer& output_for_confirmation(Link& link, Instant now);
   /// Call it after adding changes to their buffer, with the last of them.
   void on_changes_added(Link& link, Link::SentChange last);
   void on_answered(Link& link, wire::Channel channel, std::uint64_t through, Instant now);

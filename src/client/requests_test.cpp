@@ -146,31 +146,8 @@ TEST_F(Subscribing, AChangeBehindAnUnansweredOneLeavesWithAConfirmationOrTheAnsw
   EXPECT_EQ(harness.heard("a"), Lines{"change 1 #3 3 []"});
 
   EXPECT_EQ(heard_after_change(4), Lines{});
-  harness.pass(10ms);
+  harness.pass(14ms);
   EXPECT_EQ(harness.heard("a"), Lines{"change 1 #4 4 []"});
-}
-
-TEST_F(Subscribing, ChangesAndConfirmationsShareFewerPacketsOnlyWhileAnswersAreSlow) {
-  auto& desk = session();
-  open_at_a();
-  std::uint64_t changes = 0;
-  const auto packets_in_100_ms = [&](std::uint64_t answer_after_ms) {
-    int packets = 0;
-    for (int ms = 0; ms < 100; ++ms) {
-      desk.change(ChangeOp::unsubscribe, 1, "");
-      harness.say("a", wire::Checkpoint{++changes});
-      if (changes > answer_after_ms)
-        harness.say("a", wire::Answered{1, std::min(changes - answer_after_ms, desk.outbox().ever_sent())});
-      packets += !harness.heard("a").empty();
-      harness.pass(1ms);
-    }
-    return packets;
-  };
-  packets_in_100_ms(40);
-  packets_in_100_ms(40);
-  EXPECT_EQ(packets_in_100_ms(40), 10);
-  packets_in_100_ms(1);
-  EXPECT_EQ(packets_in_100_ms(1), 100);
 }
 
 TEST_F(Subscribing, KeepsWithinTheProtocolsWindow) {

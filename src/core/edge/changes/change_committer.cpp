@@ -13,9 +13,6 @@ namespace {
 using Phase = FilterTable::Phase;
 using State = Session::State;
 
-/// The cost of an opening, for its Linger. Changes may wait longer than events, so it is counted dearly. The limit
-/// keeps the wait below that of a client that has changes and no checkpoint (journal/pace-of-changes.md).
-constexpr std::size_t kWritesForAClient = 24, kMostWritesOfAnOpening = 1024;
 /// Opening so many changes takes about a millisecond.
 constexpr int kMostOpenedAtOnce = 4096;
 /// A session that is behind must then be summarised again for its replay.
@@ -28,6 +25,14 @@ constexpr std::size_t kMostBytesInABatch = 1 << 20;
 /// A record keeps each refusal until the client has heard it. A batch adds about this many bytes of them at most, and
 /// once the record has as many, the next batch waits for a checkpoint that proves that they were heard.
 constexpr std::size_t kMostRefusalBytes = 16 << 10;
+
+/// The cost of an opening, for its Linger. Changes may wait longer than events, so it is counted dearly. But a client
+/// that gets no checkpoint soon sends its changes by themselves, so a wait beyond about 8 ms saves little.
+std::size_t writes_of_an_opening(std::size_t clients, Duration linger) {
+  constexpr std::size_t kWritesForAClient = 24, kLeastLimit = 100;
+  const std::size_t most_lingers = 8ms / std::max<Duration>(linger, 1us);
+  return std::min(kWritesForAClient * clients, std::max(kLeastLimit, most_lingers * most_lingers));
+}
 
 std::size_t refusal_bytes(const std::string& message) { return sizeof(Refusal) + message.size(); }
 
@@ -134,7 +139,8 @@ void ChangeCommitter::open_batches() {
   const bool has_lingered = take_fenced();
   advance_queued();
   const std::size_t clients = std::min(opened_, sessions_.connections().size());
-  if (has_lingered) linger_.on_batch(context_.clock.now, std::min(kWritesForAClient * clients, kMostWritesOfAnOpening));
+  if (has_lingered)
+    linger_.on_batch(context_.clock.now, writes_of_an_opening(clients, context_.settings[setting::linger]));
 }
 
 bool ChangeCommitter::take_fenced() {
