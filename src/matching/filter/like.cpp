@@ -61,6 +61,7 @@ std::size_t search_in_one_pass(Bytes piece, Bytes text, std::size_t from) {
 
 std::size_t end_of_earliest(Bytes piece, Bytes text, std::size_t from) {
   if (piece.empty()) return from;
+  if (from == text.size()) return kNone;  // An empty text may have no address.
   if (piece.find(kAnyCharacter) == kNone) {
     const void* found = memmem(text.data() + from, text.size() - from, piece.data(), piece.size());
     return found ? static_cast<const char*>(found) - text.data() + piece.size() : kNone;
