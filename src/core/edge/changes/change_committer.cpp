@@ -96,7 +96,7 @@ ChangeCommitter::ChangeCommitter(Context& context, Network& network, Upstream& u
       admitter_(admitter),
       queries_(upstream.flows(), network, sessions, dispatcher, checkpoints,
                std::bind_front(&ChangeCommitter::queue, this)),
-      linger_(context.settings[setting::linger]) {}
+      linger_(context.settings[setting::linger], /*saved_up=*/20) {}
 
 void ChangeCommitter::start(Session& session, std::uint64_t client_has) {
   Session::Changes& changes = changes_of(session);

@@ -11,7 +11,7 @@ ChangePipeline::ChangePipeline(Context& context, Network& network, Upstream& ups
       sessions_(sessions),
       dispatcher_(dispatcher),
       checkpoints_(checkpoints),
-      linger_(context.settings[setting::linger], /*saved_up=*/20),
+      linger_(context.settings[setting::linger], /*saved_up=*/60),
       admitter_(context, upstream, dispatcher.filters(), quotas, load_pacer),
       intake_(context, sessions, quotas, pool_, admitter_),
       committer_(context, network, upstream, sessions, dispatcher, offsets, checkpoints, catch_up, quotas, pool_,
