@@ -40,7 +40,7 @@ struct Index::Parts {
     adapter.on_added(records[handle].rows.size(), placer.plan().unplanned() > unplanned);
   }
 
-  void remove(Handle handle, SparseLeaf sparse) {
+  void remove(Handle handle, Sparse sparse) {
     placer.remove(handle, sparse);
     adapter.on_removed();
   }
@@ -88,8 +88,8 @@ void Index::replace(Handle handle, const Term& term) { replace(handle, Filter::o
 
 void Index::prefetch(std::span<const Handle> handles) { parts_->placer.prefetch(handles); }
 
-void Index::remove(Handle handle) { parts_->remove(handle, SparseLeaf::dissolve); }
-void Index::remove_one_of_many(Handle handle) { parts_->remove(handle, SparseLeaf::keep); }
+void Index::remove(Handle handle) { parts_->remove(handle, Sparse::compact); }
+void Index::remove_one_of_many(Handle handle) { parts_->remove(handle, Sparse::keep); }
 
 void Index::match(Bytes event, std::vector<std::uint32_t>& tags) {
   match({&event, 1}, parts_->matches, parts_->scratch);
@@ -110,8 +110,9 @@ void Index::match(std::span<const Bytes> events, Matches& matches, Scratch& scra
 void Index::absorb(Scratch& scratch) {
   Scratch::State* state = scratch.state_.get();
   if (!state || state->index_serial != parts_->serial) return;
+  // These are near the planner's costs, with which the result is compared.
   const auto work_of = [](const MatchCounts& counts) {
-    return kWorkOfAVisit * (8 * counts.events + 2 * counts.lookups + counts.visits + 2 * counts.checks);
+    return 80 * counts.events + 35 * counts.lookups + 10 * counts.visits + 25 * counts.checks;
   };
   const MatchCounts now = state->lookup.counts(), before = std::exchange(state->absorbed, now);
   parts_->adapter.on_matched(state->events, now.events - before.events, work_of(now) - work_of(before));

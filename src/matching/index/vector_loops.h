@@ -1,7 +1,7 @@
 #pragma once
 
-// The inner loops of the R-trees, for kernels.cpp alone. They are written with the compiler's vectors, and inlined into
-// a function for each instruction set.
+// The inner loops of digests and R-trees, for kernels.cpp alone. They are written with the compiler's vectors, and
+// inlined into a function for each instruction set.
 
 #include <emmintrin.h>
 
@@ -13,14 +13,18 @@
 namespace weir::match {
 
 template <std::size_t kLanes, class Words, class Integers, unsigned (&signs_of)(const Integers&)>
-struct TreeKernels {
+struct VectorLoops {
   static constexpr std::size_t kParts = kFanout / kLanes;
 
   /// Lanes beyond the node's capacity hold nothing of use. A small node's slots are read repeatedly, because a loop of
   /// fixed length is cheaper than a mispredicted branch. FourWords slots may be read as eight, which what follows them
   /// in the node makes room for.
   static void load_part(const void* field, std::size_t part, std::size_t capacity, auto& words) {
-    std::memcpy(&words, static_cast<const Word*>(field) + (part * kLanes & (capacity - 1)), sizeof words);
+    struct [[gnu::packed, gnu::may_alias]] Unaligned {
+      Integers lanes;
+    };
+    words = std::remove_reference_t<decltype(words)>(
+        reinterpret_cast<const Unaligned*>(static_cast<const Word*>(field) + (part * kLanes & (capacity - 1)))->lanes);
   }
 
   static unsigned slots_holding(Node& node, const std::uint32_t* field, std::uint32_t wanted) {
@@ -33,16 +37,46 @@ struct TreeKernels {
     return slots & ((1u << node.count) - 1);
   }
 
-  static Box hull(Node& node) {
-    Box box{};
-    for (std::size_t s = 0; s < node.sides; ++s) {
-      const auto* parts = reinterpret_cast<const FourWords*>(node.side(s));
-      const auto least = [](FourWords a, FourWords b) { return a < b ? a : b; };
-      const std::size_t last = node.capacity / 4 - 1;
-      const FourWords all = least(least(parts[0], parts[1 & last]), least(parts[2 & last], parts[last]));
-      box[s] = std::min(std::min(+all[0], +all[1]), std::min(+all[2], +all[3]));
+  static void sift(Search& search, const Digest* digests) {
+    constexpr std::size_t kAhead = 96, kInALine = Pool::kLineBytes / sizeof(Digest);
+    const std::span<const DigestVisit> lines(search.digest_visits.begin(), search.digest_visits.end());
+    for (const DigestVisit& line : lines.first(std::min(kAhead, lines.size()))) prefetch_line_far(line.digests);
+    Visit* visit = search.visits.room(2 * lines.size());
+    for (std::size_t at = 0; at < lines.size(); ++at) {
+      prefetch_line_far(lines[std::min(at + kAhead, lines.size() - 1)].digests);
+      const DigestVisit line = lines[at];
+      unsigned passed = 0;
+#pragma GCC unroll 4
+      for (std::size_t part = 0; part < kInALine / kLanes; ++part) {
+        Integers words;
+        load_part(line.digests, part, kInALine, words);
+        passed |= signs_of((words & std::int32_t(digests[line.signature])) == 0) << part * kLanes;
+      }
+      append_visits({line.rows(), line.signature, std::uint16_t(passed & ((1u << line.count) - 1)), line.event}, visit);
     }
-    return box;
+    search.visits.commit_to(visit);
+  }
+
+  /// Takes a visit to 16 rows.
+  static void append_visits(Visit both, Visit*& out) {
+    *out = {both.rows, both.signature, std::uint16_t(both.wanted % 256), both.event};
+    out += both.wanted % 256 != 0;
+    *out = {both.rows + Visit::kMaxRows, both.signature, std::uint16_t(both.wanted / 256), both.event};
+    out += both.wanted / 256 != 0;
+  }
+
+  static Box hull(Node& node) {
+    __m128 sides[kMaxSides];
+    const std::size_t last = node.capacity - 4;
+#pragma GCC unroll 4
+    for (std::size_t s = 0; s < kMaxSides; ++s) {
+      const Word* words = node.side(std::min<std::size_t>(s, node.sides - 1));
+      const auto part = [&](std::size_t first) { return _mm_load_ps(words + (first & last)); };
+      sides[s] = _mm_min_ps(_mm_min_ps(part(0), part(4)), _mm_min_ps(part(8), part(12)));
+    }
+    _MM_TRANSPOSE4_PS(sides[0], sides[1], sides[2], sides[3]);
+    const __m128 least = _mm_min_ps(_mm_min_ps(sides[0], sides[1]), _mm_min_ps(sides[2], sides[3]));
+    return std::bit_cast<Box>(_mm_and_ps(least, _mm_cmplt_ps(_mm_setr_ps(0, 1, 2, 3), _mm_set1_ps(node.sides))));
   }
 
   // An event that enters a child pays for the new row, and one that enters only because the child was stretched pays
@@ -50,22 +84,24 @@ struct TreeKernels {
   static unsigned best_children(Node& node, const Box& box, const Selectivity& selectivity) {
     constexpr float kRowsBefore = 10'000;
     // Positive floats sort as their bits do.
-    alignas(Words) std::array<std::int32_t, kFanout> costs;
+    std::array<Integers, kParts> costs;
+#pragma GCC unroll 4
     for (std::size_t part = 0; part < kParts; ++part) {
-      std::array<Words, kMaxSides> boxes{}, stretched{};
-      for (std::size_t s = 0; s < selectivity.sides; ++s) {
-        load_part(node.side(s), part, kFanout, boxes[s]);
+      std::array<Words, kMaxSides> boxes, stretched;
+#pragma GCC unroll 4
+      for (std::size_t s = 0; s < kMaxSides; ++s) {
+        load_part(node.side(std::min(s, selectivity.sides - 1)), part, kFanout, boxes[s]);
         const Words added = Words{} + box[s];
         stretched[s] = boxes[s] < added ? boxes[s] : added;
       }
       Words before, after;
       selectivity.estimate(boxes, before);
       selectivity.estimate(stretched, after);
-      const Integers cost = (Integers(after + (after - before) * kRowsBefore) | (boxes[0] == kUnusedWord)) & INT32_MAX;
-      std::memcpy(&costs[part * kLanes], &cost, sizeof cost);
+      costs[part] = (Integers(after + (after - before) * kRowsBefore) | (boxes[0] == kUnusedWord)) & INT32_MAX;
     }
     std::int32_t least = INT32_MAX;
-    for (const std::int32_t cost : costs) least = std::min(least, cost);
+    for (const std::int32_t cost : std::bit_cast<std::array<std::int32_t, kFanout>>(costs))
+      least = std::min(least, cost);
     return slots_holding(node, reinterpret_cast<const std::uint32_t*>(costs.data()), least);
   }
 
@@ -147,11 +183,9 @@ struct TreeKernels {
       const auto [passed, in_doubt] = compare(words, probe, probe.capacity);
 
       Visit* visit = search.visits.room(2);
-      for (const unsigned first : {0, 8}) {
-        const std::uint8_t rows = (passed & in_doubt) >> first;
-        *visit = {reinterpret_cast<const Row*>(tags + probe.capacity) + first, probe.signature, rows, probe.event};
-        visit += rows != 0;
-      }
+      append_visits({reinterpret_cast<const Row*>(tags + probe.capacity), probe.signature,
+                     std::uint16_t(passed & in_doubt), probe.event},
+                    visit);
       search.visits.commit_to(visit);
 
       // Few slots pass, as a rule, so the first few are taken without a branch.
