@@ -14,16 +14,6 @@ constexpr std::ptrdiff_t kMostStarvedReplayGroups = 16;
 /// The sessions of a takeover come in a few waves. Any later ones wait for a place like the rest.
 constexpr std::ptrdiff_t kMostGroupsOfBorrowers = 6;
 
-/// The end of the shortest run of whole entries that begins at `first` and has at least so many bytes.
-std::size_t end_of_entries(const flow::EventList& events, std::size_t first, std::size_t least_bytes) {
-  std::size_t end = first;
-  for (std::size_t bytes = 0; end < events.size(); ++end) {
-    if (end > first && bytes >= least_bytes && events[end].offset != events[end - 1].offset) break;
-    bytes += events[end].publication.event.size();
-  }
-  return end;
-}
-
 bool needs_replay(const Session& joining) {
   return joining.progress().has_gap || (joining.progress().sent && !joining.record().selectors.empty());
 }

@@ -14,6 +14,16 @@ namespace {
 constexpr std::ptrdiff_t kMostPausedReplayGroups = 16;
 /// A member waits for its group's cursor if that will reach it within this many reviews, at the present pace.
 constexpr std::uint64_t kReviewsWorthWaiting = 4;
+/// The end of the shortest run of whole entries that begins at `first` and has at least so many bytes.
+std::size_t end_of_entries(const flow::EventList& events, std::size_t first, std::size_t least_bytes) {
+  std::size_t end = first;
+  for (std::size_t bytes = 0; end < events.size(); ++end) {
+    if (end > first && bytes >= least_bytes && events[end].offset != events[end - 1].offset) break;
+    bytes += events[end].publication.event.size();
+  }
+  return end;
+}
+
 }  // namespace
 
 std::vector<const Replay*> CatchUp::replays_waiting_since(Instant then) const {

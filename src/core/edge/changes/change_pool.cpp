@@ -28,7 +28,7 @@ void ChangePool::recycle(ChangePtr change) {
 }
 
 void ChangePool::drop(Session::Changes::Pending& pending) {
-  if (pending.size() > kMostDroppedAtOnce) dropped_.push_back(std::move(pending));
+  if (pending.size() > kMostDroppedAtOnce) dropped_.push_back(std::exchange(pending, {}));
   pending.clear();
   pending.shrink_to_fit();
 }

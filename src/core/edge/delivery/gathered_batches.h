@@ -1,5 +1,8 @@
 #pragma once
 
+#include <algorithm>
+#include <span>
+
 #include "base/check.h"
 #include "base/time.h"
 #include "core/flow/events.h"
