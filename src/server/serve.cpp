@@ -275,7 +275,7 @@ class BrokerProcess final : public loop::Protocol {
   void begin_turn(Instant now) override {
     if (has_had_sighup && has_had_sighup.exchange(false)) reload_ = std::async(std::launch::async, &Tls::reload, &tls_);
     pool_.wait_for_stuck_parts(now);
-    thread_loads_.on_turn(now);
+    thread_loads_.on_turn(now, pool_);
     broker_.begin_turn(now);
   }
   Instant end_turn() override {

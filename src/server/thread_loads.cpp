@@ -27,14 +27,14 @@ std::uint64_t percent_of(double share) { return std::lround(100 * std::clamp(sha
 
 }  // namespace
 
-void ThreadLoads::on_turn(Instant now) {
+void ThreadLoads::on_turn(Instant now, workers::Pool& pool) {
   if (now - checked_at_ < 1s) return;
   const Duration before = std::exchange(processor_time_, os::processor_time());
   const bool is_nearly_idle = 10 * (processor_time_ - before) < now - std::exchange(checked_at_, now);
-  take_sample(now, is_nearly_idle ? Times{} : os::read_thread_times());
+  take_sample(now, is_nearly_idle ? Times{} : os::read_thread_times(), pool.time_in_live_jobs());
 }
 
-void ThreadLoads::take_sample(Instant now, Times times) {
+void ThreadLoads::take_sample(Instant now, Times times, Duration time_in_live_jobs) {
   const double elapsed = (now - std::exchange(sampled_at_, now)) / 1ns;
   const Times before = std::exchange(times_, std::move(times));
   loads_.clear();
@@ -55,6 +55,13 @@ void ThreadLoads::take_sample(Instant now, Times times) {
     if (count == 0) continue;
     loads_.push_back(kind.shares_its_work ? Load{kind.name, kind.advice, sum.running / count, sum.queued / count}
                                           : busiest);
+  }
+  // An edge runs one round at a time, and parts of it cannot be shared, so rounds can be the limit while workers idle.
+  const double in_rounds = (time_in_live_jobs - std::exchange(time_in_live_jobs_, time_in_live_jobs)) / 1ns / elapsed;
+  const auto workers = std::ranges::find(loads_, "workers", &Load::kind);
+  if (workers != loads_.end() && in_rounds > workers->busy()) {
+    if (in_rounds > 2 * workers->busy()) workers->advice = kMoreBrokers;
+    workers->running = in_rounds - workers->queued;
   }
   std::ranges::stable_sort(loads_, std::greater<>{}, &Load::busy);
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "runtime/os/thread_times.h"
+#include "runtime/workers/pool.h"
 
 namespace weir::server {
 
@@ -16,8 +17,8 @@ class ThreadLoads {
   using Times = std::map<int, os::ThreadTimes>;
 
   /// Call it in each turn. It reads the threads' times once a second, unless the process is nearly idle.
-  void on_turn(Instant now);
-  void take_sample(Instant now, Times times);
+  void on_turn(Instant now, workers::Pool& pool);
+  void take_sample(Instant now, Times times, Duration time_in_live_jobs);
 
   /// Adds "threads", the busiest kind first, and a warning if that kind is holding events up.
   void add_to(boost::json::object& report) const;
@@ -32,8 +33,9 @@ class ThreadLoads {
 
   const int loop_thread_ = gettid();
   Instant checked_at_, sampled_at_;
-  Duration processor_time_{};  ///< At `checked_at_`.
-  Times times_;                ///< At `sampled_at_`.
+  Duration processor_time_{};     ///< At `checked_at_`.
+  Times times_;                   ///< At `sampled_at_`.
+  Duration time_in_live_jobs_{};  ///< Likewise.
   std::vector<Load> loads_;
 };
 

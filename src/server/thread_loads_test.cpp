@@ -10,12 +10,12 @@ namespace {
 using testing::HasSubstr;
 
 /// The report after a second in which the threads had these times.
-boost::json::object report_after(const ThreadLoads::Times& times, std::uint64_t behind_ms) {
+boost::json::object report_after(const ThreadLoads::Times& times, std::uint64_t behind_ms, Duration in_rounds = {}) {
   ThreadLoads loads;
   ThreadLoads::Times at_first = times;
   for (auto& [thread, its] : at_first) its.ran = its.queued = {};
-  loads.take_sample(Instant(1h), at_first);
-  loads.take_sample(Instant(1h + 1s), times);
+  loads.take_sample(Instant(1h), at_first, {});
+  loads.take_sample(Instant(1h + 1s), times, in_rounds);
   boost::json::object report{{"warnings", boost::json::array()}, {"gauges", {{"behind_ms", behind_ms}}}};
   loads.add_to(report);
   return report;
@@ -45,6 +45,13 @@ TEST(ThreadLoads, WarnsOfABusyThreadOnlyIfEventsAreLateOrItIsFull) {
       HasSubstr("limited by its workers (80% busy), and its deliveries are 2000 ms behind; give it more cores"));
   EXPECT_THAT(warnings_after({{gettid(), {"weir", 990ms}}}, 0), HasSubstr("limited by its loop (99% busy)"));
   EXPECT_THAT(warnings_after({{gettid(), {"weir", 400ms, 500ms}}}, 900), HasSubstr("50% of the time went on waiting"));
+}
+
+TEST(ThreadLoads, WorkersAreTheLimitIfRoundsFillTheTimeThoughMostAreIdle) {
+  const ThreadLoads::Times times{
+      {gettid(), {"weir", 500ms}}, {-1, {"weir-worker", 300ms}}, {-2, {"weir-worker", 300ms}}};
+  EXPECT_THAT(boost::json::serialize(report_after(times, 2000, /*in_rounds=*/900ms).at("warnings")),
+              HasSubstr("limited by its workers (90% busy), and its deliveries are 2000 ms behind; add brokers"));
 }
 
 TEST(ThreadLoads, TheKernelKnowsThisThread) { EXPECT_TRUE(os::read_thread_times().contains(gettid())); }

@@ -1,8 +1,11 @@
 """What operators see: metrics, alerts, `weir top` and `weir explain`."""
 
+import fcntl
 import json
+import os
 import re
 import subprocess
+import termios
 import unittest
 from pathlib import Path
 
@@ -60,6 +63,24 @@ class Top(WeirTest):
         after = overview()
         self.assertEqual(after["brokers"][0]["state"], "down")
         self.assertIn("took_over", [item["what"] for item in after["notices"]])
+
+    def test_a_narrow_terminal_shows_the_limit_and_q_leaves_it_as_it_was(self):
+        self.up("--brokers", 3)
+        screen, terminal = os.openpty()
+        self.addCleanup(os.close, screen)
+        self.addCleanup(os.close, terminal)
+        termios.tcsetwinsize(terminal, (24, 80))
+        usual_mode = termios.tcgetattr(terminal)
+        top = subprocess.Popen([WEIR, "top", "--server", self.brokers["a1"]["client"]], stdin=terminal, stdout=terminal,
+                               start_new_session=True, preexec_fn=lambda: fcntl.ioctl(0, termios.TIOCSCTTY, 0))
+        self.addCleanup(top.kill)
+        page = b""
+        while b"\x1b[J" not in page:
+            page += os.read(screen, 65536)
+        self.assertRegex(page.decode(), r"(?s)flush \S+ / \S+.*p99 ms .* lag +limit +behind")
+        os.write(screen, b"q")
+        wait_until(lambda: top.poll() is not None, "its end")
+        self.assertEqual((top.returncode, termios.tcgetattr(terminal)), (0, usual_mode))
 
     def test_it_and_status_name_the_session_that_is_behind(self):
         self.up("--brokers", 3, "--set", "watermark_interval=100ms")

@@ -113,6 +113,11 @@ void Pool::wait_for_stuck_parts(Instant now) {
   }
 }
 
+Duration Pool::time_in_live_jobs() {
+  const Lock lock(mutex_);
+  return time_in_live_jobs_ + (in_live_ > 0 ? Instant::clock::now() - in_live_since_ : Duration{});
+}
+
 void Pool::wake_and_unlock(Lock& lock, Priority priority, std::size_t most) {
   std::size_t parts = 0, coming = waking_;
   for (const QueuedJob* job : queue_of(priority)) parts += job->ready - job->begun;
@@ -169,7 +174,9 @@ void Pool::work(Thread& self, std::size_t index) {
       continue;
     }
     const std::size_t part = job->take_part();
-    std::size_t& running = job->priority == Priority::live ? in_live_ : in_background_;
+    const Priority priority = job->priority;
+    std::size_t& running = priority == Priority::live ? in_live_ : in_background_;
+    if (priority == Priority::live && running == 0) in_live_since_ = Instant::clock::now();
     ++running;
     ++self.progress;
     wake_and_unlock(lock, job->priority, kMostWokenByAWorker);
@@ -177,8 +184,8 @@ void Pool::work(Thread& self, std::size_t index) {
     lock.lock();
     ++self.progress;
     --running;
+    if (priority == Priority::live && running == 0) time_in_live_jobs_ += Instant::clock::now() - in_live_since_;
     const bool is_awaited = job->is_awaited;
-    const Priority priority = job->priority;
     if (!end_part(*job) || is_awaited) continue;
     lock.unlock();
     wake_loop_(priority);

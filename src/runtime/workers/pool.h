@@ -41,6 +41,8 @@ class Pool final : public Workers {
   /// Call it in each turn. It waits for any part that has run for between one and two times `longest_part`. A broker
   /// with a hung worker then falls silent and is failed over, where its heartbeats would have kept its sessions stuck.
   void wait_for_stuck_parts(Instant now);
+  /// For how long, in all, some part of a live job has been running on the pool's threads.
+  Duration time_in_live_jobs();
   /// By the workers' indexes.
   const std::vector<os::ThreadId>& thread_ids() const { return thread_ids_; }
 
@@ -82,6 +84,8 @@ class Pool final : public Workers {
   std::vector<Thread*> asleep_;               ///< The last to fall asleep is woken first, since its cache is warm.
   std::size_t waking_ = 0;                    ///< Threads that have been woken, and have yet to take a part.
   std::size_t in_live_ = 0, in_background_ = 0, most_in_background_ = 0;
+  Instant in_live_since_;
+  Duration time_in_live_jobs_{};
   bool is_own_thread_waiting_ = false, is_stopping_ = false;
 };
 

@@ -23,10 +23,20 @@ struct TopFlags : ClientFlags {
 std::string paragraph(const std::string& text) { return text.empty() ? text : '\n' + text; }
 std::size_t lines_in(const std::string& text) { return std::ranges::count(text, '\n'); }
 
+/// Breaks each line that is too long after one of its commas. The text must end with a newline.
+std::string wrapped(std::string text, std::size_t width) {
+  for (std::size_t start = 0; start < text.size(); start = text.find('\n', start) + 1) {
+    if (text.find('\n', start) - start <= width) continue;
+    const std::size_t comma = text.rfind(", ", start + width - 1);
+    if (comma != std::string::npos && comma > start) text[comma + 1] = '\n';
+  }
+  return text;
+}
+
 /// The table of brokers gets whatever lines the other parts leave.
 std::string page(const admin::Overview& overview, std::size_t lines, std::size_t width) {
   const std::size_t few = std::max<std::size_t>(lines / 10, 2);
-  const std::string head = totals_of(overview);
+  const std::string head = wrapped(totals_of(overview), width);
   const std::string foot = paragraph(stream_table(overview, few + few / 2)) +
                            paragraph(slow_session_table(overview, few)) + paragraph(notice_lines(overview, few));
   const std::size_t taken = lines_in(head) + lines_in(foot) + 3;
