@@ -34,18 +34,30 @@ struct Screen {
 
 /// The rows of all the terms that have the same cuts. Each row counts as a use.
 struct Table : Registered {
-  explicit Table(Pool& pool) : keys(pool), pages(pool) {}
+  explicit Table(Pool& pool) : keys(pool), pages(pool, digester) {}
 
+  /// Zero if there is none.
+  std::size_t column_of(const Axis& axis, std::uint8_t level) const {
+    std::size_t found = 0;
+    for (std::size_t c = 1; c < columns.size(); ++c)
+      if (columns[c].axis == &axis && columns[c].level == level) found = c;
+    return found;
+  }
   bool has_gates() const { return !cuts.empty() && cuts.front().kind == Cut::Kind::gate; }
   bool has_trees() const { return geometry.sides > 0; }
 
   KeyTable keys;
+  Digester digester;
   Pages pages;
   Geometry geometry;
   std::size_t rows = 0;
   Cuts cuts;                   ///< In the order of their kinds, but with an infix last.
   bool has_only_sets = false;  ///< In its keys. Then the key and all but one of its values determine that one.
   std::vector<Screen> screens;
+  /// By column, for the first terms, after which the digester gets its bits. Each that has tests is a use of its
+  /// column.
+  std::vector<Digester::Usage> usage;
+  std::size_t terms_seen = 0;
   std::vector<Interval> gates;  ///< Those that it has had a bucket for. The index gives the key.
   boost::container::static_vector<Axis*, kMaxCuts> axes;  ///< Of the cuts.
   std::vector<Column> columns = std::vector<Column>(1);   ///< Column zero is for tests that pass everything.
@@ -55,6 +67,7 @@ struct Table : Registered {
 struct Attribute : Registered {
   std::vector<const Table*> tables;  ///< Those whose first cut is on it. Events that lack it skip them.
   bool is_expression = false;
+  bool is_popular = false;         ///< See Catalog::mark_as_popular().
   bool is_from_loosening = false;  ///< No selector can have this expression.
 };
 
@@ -66,8 +79,9 @@ class Catalog {
 
   Attribute& acquire(Bytes name);
   Axis& acquire(const Encoding& encoding);
-  /// The term must have a condition for each cut, which supplies the axis.
-  Table& acquire(Cuts cuts, Conditions term);
+  /// The term must have a condition for each cut, which supplies the axis. Each generation has its own, but only one is
+  /// uncut.
+  Table& acquire(Cuts cuts, Conditions term, std::uint32_t generation);
 
   /// Gives up one use of an attribute, an axis or a table.
   void release(auto& item) {
@@ -76,6 +90,11 @@ class Catalog {
     else
       forget(item);
   }
+
+  /// Terms cannot have an expression with unusual constants, but many filters may have the very same one in their
+  /// remainders. Tests on a popular expression become conditions.
+  void mark_as_popular(Attribute& expression) { popular_ += !std::exchange(expression.is_popular, true); }
+  std::size_t popular_expressions() const { return popular_; }
 
   /// Call it for each term before it is added.
   void widen_screens(Table& table, Conditions term);
@@ -105,6 +124,7 @@ class Catalog {
   Registry<Table> tables_;
   const Table* uncut_ = nullptr;
   std::set<AttributeId> expressions_;
+  std::size_t popular_ = 0;
   Buffer name_;
 };
 

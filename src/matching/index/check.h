@@ -26,8 +26,9 @@ struct Check {
       texts,       ///< `count` strings, each after a byte for its length.
       like,        ///< A compiled pattern, after a byte for its length.
       arithmetic,  ///< `count` Operations in postfix order, and an Interval for the result.
+      comparison,  ///< Only Operations. `source` has a bit for each of the results -1, 0 and 1 that passes.
       constraint,  ///< A Facet and a length, and then `count` keys or else an Interval.
-      step,        ///< A Step of a program.
+      step,        ///< An Interval of numbers that surely pass, and a Step of a program after its size.
     };
     static constexpr std::size_t kMaxCount = 63, kMaxSource = (1 << 20) - 1;
 
@@ -61,8 +62,8 @@ struct Check {
 };
 
 /// A link holds the check's line, and in the three lowest bits how many more a run of it reads.
-inline Link link_to_check(Pool::Line line, const Check& check) {
-  return line << 3 | std::min<Link>(Pool::lines_for(sizeof(Check) + check.instruction_bytes) - 1, 7);
+inline Link link_to_check(Pool::Line line, std::size_t bytes_read) {
+  return line << 3 | std::min<Link>(Pool::lines_for(bytes_read) - 1, 7);
 }
 inline Pool::Line line_of(Link link) { return link >> 3; }
 inline const Check& check_at(const Pool& pool, Link link) {
