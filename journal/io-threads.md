@@ -1,5 +1,7 @@
 # Sockets and TLS on other threads
 
+**Status: partly replaced.** [where-the-time-goes.md](where-the-time-goes.md) has the present rule for when sockets leave the loop.
+
 ## The problem
 
 At 47954efc the event loop did every read, all decryption and most writes. A `SocketWriter` thread took a round of writes when there were 12 or

@@ -8,7 +8,7 @@ namespace weir {
 namespace {
 
 /// An entry costs two flushes, and a packet on every link from here to the edges. Those need not linger again.
-constexpr std::size_t kWritesForAnEntry = 25;
+constexpr std::size_t kWritesForAnEntry = 64;
 
 }  // namespace
 
