@@ -22,7 +22,7 @@ class Pool final : public Workers {
     std::size_t threads = 0;
     WorkClock* own_clock = nullptr;  ///< That of the broker's thread.
     /// Called on the pool's thread that ends a job, to cause a turn.
-    std::function<void()> wake_loop;
+    std::function<void(Priority)> wake_loop;
     Duration longest_part = 1h;  ///< See wait_for_stuck_parts().
   };
 
@@ -32,7 +32,7 @@ class Pool final : public Workers {
   std::size_t count() const override { return 1 + threads_.size(); }
   std::unique_ptr<Job> start(Priority priority, Stages stages, Task task) override;
   Worker own_thread() const override { return inline_.own_thread(); }
-  void wake_loop() override { wake_loop_(); }
+  void wake_loop() override { wake_loop_(Priority::live); }
 #ifdef WEIR_SANITIZED
   /// Tests are too small to be worth a thread, and a sanitizer would then see none.
   Duration least_part() const override { return 1ns; }
@@ -41,6 +41,8 @@ class Pool final : public Workers {
   /// Call it in each turn. It waits for any part that has run for between one and two times `longest_part`. A broker
   /// with a hung worker then falls silent and is failed over, where its heartbeats would have kept its sessions stuck.
   void wait_for_stuck_parts(Instant now);
+  /// For how long, in all, some part of a live job has been running on the pool's threads.
+  Duration time_in_live_jobs();
   /// By the workers' indexes.
   const std::vector<os::ThreadId>& thread_ids() const { return thread_ids_; }
 
@@ -69,7 +71,7 @@ class Pool final : public Workers {
   template <class Condition>
   void wait_on_own_thread(Lock& lock, Condition condition);
 
-  const std::function<void()> wake_loop_;
+  const std::function<void(Priority)> wake_loop_;
   const Duration longest_part_;
   InlineWorkers inline_;
   std::vector<std::unique_ptr<Thread>> threads_;
@@ -82,6 +84,8 @@ class Pool final : public Workers {
   std::vector<Thread*> asleep_;               ///< The last to fall asleep is woken first, since its cache is warm.
   std::size_t waking_ = 0;                    ///< Threads that have been woken, and have yet to take a part.
   std::size_t in_live_ = 0, in_background_ = 0, most_in_background_ = 0;
+  Instant in_live_since_;
+  Duration time_in_live_jobs_{};
   bool is_own_thread_waiting_ = false, is_stopping_ = false;
 };
 
