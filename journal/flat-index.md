@@ -43,3 +43,26 @@ A visit was up to 13 lines in the first column, and is 2 to 5 in the others. `lo
 Also nothing in the filters says how selective a threshold is, so a plan made before any event was 50 times too slow on seed 329. Trees need no statistics. They stayed, cut down to four bounds, with no masks and no exact bounds.
 
 Highway went with the wide trees. The one shuffle kernel is written for AVX2, and the trees' loops with the compiler's vectors.
+
+## What each later change gained by itself
+
+Counts are for each event at 333,000 filters, and do not depend on the machine. Times on the development machine moved twofold from one minute to the next, so most choices were made by counts.
+
+| What was wrong | The change | Gain |
+|---|---|---|
+| Loosened bounds allowed for variables 2^36 times the constant, and so were a thousandth of it too wide | 2^30, in finer steps, so the least headroom is as before | Seed 15: 27 checks to 4.3 |
+| Up to 256 neighbouring 64-bit identifiers had one key | A list in the remainder becomes a set of exact integers | Seed 330: 35 checks to 3.2. Seed 305: 32 to 3.9 |
+| Every event hashed 17 prefixes and suffixes on `logs` | *Screens*: what all of a table's rows require is tested first, and keys are made only for events that pass | Hashing 165 ns to 42 |
+| Rows were read only to be rejected | A four-byte digest of each, side by side | Lines: `adverts` 60 to 21, `listings` 74 to 43. A tenth less time over 16 hard loads at once, but five of them were slower. Mixed tables pass a fifth of their digests |
+| The first grid took all the copies that a term could afford | Grids are limited to 1.6, then 2.4 cells a band, and bands go in boxes last | Seed 1: 342 visits to 181 with the first form of this |
+| That first form made copies 16 times dearer instead, so a list of symbols looked too dear a key | The limit on cells | Tidewater's plan was three times too slow. Seed 505: 127 lines to 50 |
+| A table's price was its mean, so broad thresholds flocked to the table of the extreme ones | The price rises with the term's own shares, and exceptions get their own tables | Seed 315: 284 visits to 28 |
+| Tidewater's plan varied with the sample, and each change moved every filter | A common form is offered the table that decides it. A worse plan never replaces a better | The best plan on 12 of 12 samples, where it was on 6 |
+| A table without cuts took the first 96 stragglers, to spare tables | Removed. Its signature cost more than their tables | Tidewater at 25,000 filters: 190 ns to 41 |
+| `0.3 * bid + 0.7 * ask > 5` had no term | It is bounded by the greatest and least of its attributes | 5,000 checks to under 12 visits and checks |
+| Nor had `1.0375 * a * a - 17 * b > 5`, even if every filter had that expression | The planner counts expressions, and a popular one becomes an attribute | 5,000 checks to under 8 |
+
+**No gain: prefetching in bursts** (`experiments/index-prefetch-bursts.patch`). Four fifths of the time in the loop over checks is on its first prefetch, which looked like walks of the page tables that do
+not overlap. Issuing 32 at a time changed no load by more than 2%, and made a change on `adverts` a quarter slower. The processor is simply waiting for memory.
+
+**A wrong answer, caught by the tests before it was merged.** Tables were given generations, so that a new plan would learn its digests afresh. There could then be two tables without cuts, and only one was searched.
