@@ -25,6 +25,15 @@ the log said that a tenant had changed, but not who had changed what. A firm cou
 - Audit lines were notices. A monitor could read them, and an administrator could use up their rate limit and then act unrecorded.
 - A credential issued and revoked during a deletion could have left a session to the name's next owner. The last step now holds only if the record is unchanged.
 
-## Not built
+## Widening an entitlement in place
 
-Widening an entitlement in place needs the session's log to record the point at which each version began, or a replay would bring events from before it.
+A replay must not bring events from before the widening, so some record must say where it began.
+
+**First try, wrong:** one offset for each stream, in the tenant's record, read just before that is written. It needs no note in any session's log.
+But an edge hears of the record some milliseconds later, and until then it withholds what the old entitlement rejects. A successor that replayed that stretch
+got those events for the first time, after later ones. The promise check found it (seed 455483), and a feed of 2,000 events a second showed it every time.
+
+**Options:** hold the tenant's deliveries in a first phase (a pause for every firm, and a second record to go wrong); make every session replay from the offsets
+(the same process has then seen later events already); or log for each session where it really happened. The last was chosen. A group's primary writes its own offsets
+in the turn in which it hears, for every session of the tenant, and a replay uses the later of the two points. A new primary waits for its takeover's fence,
+since its predecessor may have delivered further. The price is that a session whose broker fails just then gets the wider entitlement a failover later.

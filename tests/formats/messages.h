@@ -64,6 +64,7 @@ void for_each_message(Visit&& visit) {
   visit("weir.session_log.FilterPut", SessionTable::FilterPut{});
   visit("weir.session_log.FilterRemoved", SessionTable::FilterRemoved{});
   visit("weir.session_log.LeavesWanted", SessionTable::LeavesWanted{});
+  visit("weir.session_log.Widened", SessionTable::Widened{});
   visit("weir.session_log.Refused", SessionTable::Refused{});
   visit("weir.session_log.RequestsTaken", SessionTable::RequestsTaken{});
   visit("weir.session_log.Ended", SessionTable::Ended{});

@@ -118,6 +118,7 @@ struct Accounts : std::map<std::string, Account, std::less<>> {
   bool has_several_in_use = false;
   RateLimiter questions;              ///< Those of all tenants together.
   SharedTime shared_time;             ///< `loading` and `advertising` are charged through it.
+  std::uint64_t widened_records = 0;  ///< How many records with widenings have been read.
   bool has_unreported_usage = false;  ///< Some quota or usage has changed since the other brokers were last told.
   std::uint64_t pending_bytes = 0, queued_event_bytes = 0,
                 checkpoint_bytes = 0;  ///< Used in a cluster without security.

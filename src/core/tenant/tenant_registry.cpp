@@ -77,7 +77,8 @@ void TenantRegistry::set_record(const std::string& name, const Directory::Value&
   account.record = value.bytes;
   if (entitlement && tenant.entitlement != account.tenant.entitlement) account.entitlement = std::move(*entitlement);
   account.earlier_entitlements =
-      tenant.widenings.empty() ? nullptr : std::make_shared<const EarlierEntitlements>(tenant.widenings);
+      tenant.widenings.empty() ? nullptr : std::make_shared<const EarlierEntitlements>(tenant);
+  if (account.earlier_entitlements) ++accounts_.widened_records;
   const Tenant before = std::exchange(account.tenant, std::move(tenant));
   // Reset a limiter whose quota has changed, or charges made at a low rate would go on applying after it was raised.
   if (account.tenant.quotas.publishing != before.quotas.publishing) account.publishing = {};

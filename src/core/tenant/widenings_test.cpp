@@ -28,7 +28,7 @@ TEST(Widenings, AnEventIsJudgedByTheEntitlementOfItsOffset) {
   ASSERT_EQ(set("n < 2", {10, 20}), Code::ok);
   ASSERT_EQ(set("n < 3", {30, 40}), Code::ok);
   EXPECT_FALSE(tenant.has_narrowed_since(0));
-  const EarlierEntitlements earlier(tenant.widenings);
+  EarlierEntitlements earlier(tenant);
   const auto accept = [&](std::size_t stream, Offset offset, int n) {
     return earlier.accept(stream, offset, EventView(Event().set("n", n).bytes()));
   };
@@ -38,6 +38,14 @@ TEST(Widenings, AnEventIsJudgedByTheEntitlementOfItsOffset) {
   EXPECT_FALSE(accept(1, 11, 1));
   EXPECT_FALSE(accept(1, 40, 2));
   EXPECT_TRUE(accept(1, 41, 2));
+
+  earlier = EarlierEntitlements(earlier, {{0, {15, 5}}, {1, {30, 45}}});
+  EXPECT_FALSE(accept(0, 15, 1));
+  EXPECT_TRUE(accept(0, 16, 1));
+  EXPECT_FALSE(accept(1, 20, 1));
+  EXPECT_TRUE(accept(1, 21, 1));
+  EXPECT_FALSE(accept(1, 45, 2));
+  EXPECT_TRUE(accept(1, 46, 2));
 
   ASSERT_EQ(set("n < 2", {}), Code::ok);
   EXPECT_TRUE(tenant.has_narrowed_since(2));

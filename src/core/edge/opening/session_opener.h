@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/edge/opening/filter_loader.h"
-#include "core/edge/opening/takeover_fencing.h"
+#include "core/edge/opening/widening_points.h"
 
 namespace weir {
 
@@ -20,7 +20,8 @@ class SessionOpener {
   };
 
   SessionOpener(Telemetry& telemetry, std::mt19937_64& random, Network& network, SessionRegistry& sessions,
-                const TakeoverFencing& fencing, CrashGuard& crash_guard, FilterLoader& loader);
+                const TakeoverFencing& fencing, const WideningPoints& widening_points, CrashGuard& crash_guard,
+                FilterLoader& loader);
 
   /// The group must be accepting. The binding matters only for a name that the group does not know. A request on a
   /// channel that is in use is ignored.
@@ -50,6 +51,7 @@ class SessionOpener {
   Network& network_;
   SessionRegistry& sessions_;
   const TakeoverFencing& fencing_;
+  const WideningPoints& widening_points_;
   CrashGuard& crash_guard_;
   FilterLoader& loader_;
 };

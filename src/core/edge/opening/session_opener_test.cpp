@@ -63,7 +63,9 @@ struct OpeningTest : ChangesFixture {
   CrashGuard crash_guard{context, peers, sessions};
   FilterLoader loader{context, upstream,   sessions, dispatcher.filters(), catch_up,
                       quotas,  load_pacer, changes,  crash_guard};
-  SessionOpener opener{context.telemetry, context.random, clients, sessions, fencing, crash_guard, loader};
+  WideningPoints widening_points{context.tenants.accounts, upstream, 1, sessions, fencing};
+  SessionOpener opener{context.telemetry, context.random,  clients,     sessions,
+                       fencing,           widening_points, crash_guard, loader};
 };
 
 TEST_F(OpeningTest, ANewSessionIsOpenedOnceTheLogIsSavedAndIsLiveAfterAFence) {
@@ -165,6 +167,32 @@ TEST_F(OpeningTest, AfterATakeoverOnlyResumingNeedNotWaitForTheFence) {
   open(ConnectionId{7}, {.instance = 2});
   save();
   EXPECT_THAT(clients.read(ConnectionId{7}), ElementsAre("opened after 0"));
+}
+
+TEST_F(OpeningTest, AWideningIsLoggedOnceAtOffsetsThatNoPrimaryHasPassed) {
+  group->write(SessionTable::SessionOpened{1, "acme/s", /*instance=*/1, /*binding=*/9, /*entitlement=*/4});
+  save();
+  take_over(/*revision=*/10);
+  Accounts& accounts = context.tenants.accounts;
+  accounts["acme"].tenant = {.entitlement_version = 5, .widenings_in_a_row = 1};
+  ++accounts.widened_records;
+  const auto points = [&] {
+    widening_points.work();
+    return group->session_table().at(1).widening_points;
+  };
+  EXPECT_THAT(points(), IsEmpty());
+  deliver(1);
+  pass_fences();
+  const Offset heard_at = head;
+  ASSERT_EQ(points().size(), 1u);
+  deliver(1);
+  widening_points.on_leading(group->id());
+  EXPECT_THAT(points(), ElementsAre(testing::FieldsAre(4, ElementsAre(heard_at))));
+
+  // As a successor would that has not heard of the widening.
+  group->write(SessionTable::SessionOpened{1, "acme/s", /*instance=*/1, /*binding=*/9, /*entitlement=*/4});
+  ++accounts.widened_records;
+  EXPECT_THAT(points(), ElementsAre(testing::FieldsAre(4, ElementsAre(heard_at + 1))));
 }
 
 TEST_F(OpeningTest, NewsOfALaterTakeoverRedirectsTheGroupsSessionsAtOnce) {

@@ -13,6 +13,7 @@ constexpr std::size_t kMostUnreadBytes = 128 << 10;
 std::size_t SessionTable::Session::bytes_held() const {
   std::size_t bytes = sizeof *this + selectors.bytes_held() + outcomes.refusals.capacity() * sizeof(Refusal);
   for (const Refusal& refusal : outcomes.refusals) bytes += refusal.message.capacity();
+  for (const WideningPoint& point : widening_points) bytes += sizeof point + point.until.size() * sizeof(Offset);
   constexpr std::size_t kBytesOfANode = 48;
   return bytes + bookmark.size() + wanting_leaves.size() * kBytesOfANode;
 }
@@ -30,6 +31,7 @@ void SessionTable::apply(const SessionOpened& note) {
   ++turnover_;
   session.is_stopped_at_gap = false;
   session.entitlement = note.entitlement;
+  std::erase_if(session.widening_points, [&](const WideningPoint& point) { return point.version >= note.entitlement; });
   session.claim = note.claim;
   session.rank = note.rank;
   session.log_start = note.log_start;
@@ -62,6 +64,13 @@ void SessionTable::apply(Session& session, const FilterCost& note) {
   const bool has_fallen = note.cost.bytes < session.cost.bytes;
   session.cost = note.cost;
   if (has_fallen && session.selectors.bytes_held() > kFewBytes + 2 * note.cost.bytes) session.selectors.release_spare();
+}
+
+void SessionTable::apply(Session& session, const Widened& note) {
+  std::vector<WideningPoint>& points = session.widening_points;
+  if (!points.empty() && points.back().version >= note.version) return;
+  if (points.size() == kMostWideningsKept) points.erase(points.begin());
+  points.push_back({note.version, note.until});
 }
 
 void SessionTable::apply(Session& session, const Ended& note) {
@@ -202,6 +211,7 @@ void SessionTable::restate(Buffer& out, const Session& session) {
   if (!session.unfinished_loads.empty()) wire::write(out, LoadAttempts{number, session.unfinished_loads});
   if (session.reported_by) wire::write(out, CrashReported{number, true, *session.reported_by});
   if (session.is_stopped_at_gap) wire::write(out, StoppedAtGap{number});
+  for (const auto& [version, until] : session.widening_points) wire::write(out, Widened{number, version, until});
   if (session.ended != Code::ok) wire::write(out, Ended{number, session.ended});
   if (!session.cursor) return;
   wire::write(out, CurrentOffsets{*session.cursor});

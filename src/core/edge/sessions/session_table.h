@@ -9,6 +9,7 @@
 #include "core/edge/sessions/offset_vector.h"
 #include "core/edge/sessions/selectors.h"
 #include "core/log/storage/state_machine.h"
+#include "core/tenant/widenings.h"
 #include "matching/filter/cost.h"
 #include "protocol/channel_key.h"
 #include "protocol/name_holder.h"
@@ -50,6 +51,7 @@ class SessionTable : public StateMachine {
     /// See wire::Close. A change drops it, since the offsets then cover all that earlier processes were sent.
     std::string bookmark;
     std::set<wire::SubscriptionId> wanting_leaves;
+    std::vector<WideningPoint> widening_points;  ///< Oldest first.
 
     /// The memory that the record takes, at the group's primary and again at its backup.
     std::size_t bytes_held() const;
@@ -67,6 +69,7 @@ class SessionTable : public StateMachine {
     ended,
     erased,
     leaves_wanted = 40,
+    widened,
     filter_cost = 32,
     load_attempts,
     crash_reported,
@@ -173,6 +176,14 @@ class SessionTable : public StateMachine {
     static constexpr int kFieldNumbers[] = {1};
     Number session;
   };
+  /// See WideningPoint. It is dropped if the session is opened under that version again.
+  struct Widened {
+    static constexpr auto kType = Note::widened;
+    static constexpr int kFieldNumbers[] = {1, 2, 3};
+    Number session;
+    std::uint64_t version;
+    Offsets until;
+  };
 
   const std::map<Number, Session>& sessions() const { return current().sessions_; }
   const std::map<std::string_view, Session*>& by_name() const { return current().by_name_; }
@@ -213,7 +224,7 @@ class SessionTable : public StateMachine {
  private:
   using Notes = wire::NoteReader<OffsetsReached, FilterPut, RequestsTaken, CurrentOffsets, FilterRemoved, FilterCost,
                                  SessionOpened, Refused, Ended, Erased, LoadAttempts, CrashReported, StoppedAtGap,
-                                 FilterRun, LeavesWanted>;
+                                 FilterRun, LeavesWanted, Widened>;
 
   /// Writes the notes that rebuild all of a session except its filters.
   static void restate(Buffer& out, const Session& session);
@@ -251,6 +262,7 @@ class SessionTable : public StateMachine {
     session.reported_by = note.is_reported ? std::optional(note.by) : std::nullopt;
   }
   void apply(Session& session, const StoppedAtGap&) { session.is_stopped_at_gap = true; }
+  void apply(Session& session, const Widened& note);
   void apply(Session& session, const Ended& note);
   void apply(Session& session, const Erased&);
 
