@@ -300,7 +300,7 @@ void Core::Parts::send_requests(Channel& channel, Link& link, wire::Channel numb
     return channel.send(is_alone ? links.output(link) : links.output_for_events(link, now), number);
   }
   const bool fills_its_window = channel.unanswered() >= wire::kMaxUnansweredChanges;
-  channel.send(fills_its_window ? links.output(link) : links.output_for_changes(link, now), number);
+  channel.send(fills_its_window ? links.output(link) : links.output_for_changes(link, number, now), number);
   links.on_changes_added(link, {number, channel.outbox().ever_sent(), now});
 }
 

@@ -19,6 +19,8 @@ constexpr Duration kLeastSilence = 10ms;
 constexpr std::size_t kMostWaitingBytes = 16 << 10;
 /// A change whose answer is slow to come holds up no others beyond this. A busy edge's checkpoints come more often.
 constexpr Duration kLongestWaitForAnAnswer = 14ms;
+/// Its own session's later changes could not be answered before it anyway.
+constexpr Duration kLongestWaitForOwnAnswer = 200ms;
 constexpr std::size_t kPaddedHelloBytes = 4000;  ///< A first frame may have 4 KiB.
 /// How long TCP may resend in vain on a short path, and how often it is asked.
 constexpr Duration kStalledAfter = 1s, kBetweenStallChecks = 500ms;
@@ -183,9 +185,10 @@ Buffer& Links::output_for_events(Link& link, Instant now) {
 
 /// An unanswered change is about to bring a checkpoint, and later ones can leave with its confirmation. So a link makes
 /// about one packet for each round of changes, however long the broker's load makes those.
-Buffer& Links::output_for_changes(Link& link, Instant now) {
+Buffer& Links::output_for_changes(Link& link, wire::Channel channel, Instant now) {
   if (!link.unanswered_change.channel) return output(link);
-  return output_by(link, link.unanswered_change.at + kLongestWaitForAnAnswer, now);
+  const Duration wait = channel == link.unanswered_change.channel ? kLongestWaitForOwnAnswer : kLongestWaitForAnAnswer;
+  return output_by(link, link.unanswered_change.at + wait, now);
 }
 
 void Links::on_changes_added(Link& link, Link::SentChange last) {

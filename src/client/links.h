@@ -130,7 +130,7 @@ class Links {
   }
   /// These return the buffer for requests that linger if the link is busy, so that several share a packet.
   Buffer& output_for_events(Link& link, Instant now);
-  Buffer& output_for_changes(Link& link, Instant now);
+  Buffer& output_for_changes(Link& link, wire::Channel channel, Instant now);
   /// Call it after adding changes to their buffer, with the last of them.
   void on_changes_added(Link& link, Link::SentChange last);
   void on_answered(Link& link, wire::Channel channel, std::uint64_t through, Instant now);

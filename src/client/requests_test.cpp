@@ -146,7 +146,9 @@ TEST_F(Subscribing, AChangeBehindAnUnansweredOneLeavesWithAConfirmationOrTheAnsw
   EXPECT_EQ(harness.heard("a"), Lines{"change 1 #3 3 []"});
 
   EXPECT_EQ(heard_after_change(4), Lines{});
-  harness.pass(14ms);
+  harness.pass(100ms);
+  EXPECT_EQ(harness.heard("a"), Lines{});
+  harness.pass(100ms);
   EXPECT_EQ(harness.heard("a"), Lines{"change 1 #4 4 []"});
 }
 

@@ -133,13 +133,14 @@ void ChangeCommitter::mark_queues(const SessionRef& marker) {
 void ChangeCommitter::open_batches() {
   sweeper_.collect();
   queries_.work();
+  has_just_opened_ = false;
   if (admitter_.admitted().empty() && to_open_.empty()) return;
   passed_ = offsets_.passed();
   opened_ = 0;
-  const bool has_lingered = take_fenced();
+  has_just_opened_ = take_fenced();
   advance_queued();
   const std::size_t clients = std::min(opened_, sessions_.connections().size());
-  if (has_lingered)
+  if (has_just_opened_)
     linger_.on_batch(context_.clock.now, writes_of_an_opening(clients, context_.settings[setting::linger]));
 }
 

@@ -35,6 +35,8 @@ class ChangeCommitter : ChangeStep {
   }
   bool has_batches_to_open() const { return !to_open_.empty(); }
   void open_batches();
+  /// Whether batches were opened so lately that the next must wait, though not by the last open_batches().
+  bool is_between_openings() const { return !has_just_opened_ && context_.clock.now < linger_.next(); }
   void log_batch(Session& session, const OffsetVector& offsets);
   void on_batches_saved(std::vector<SessionRef> sessions);
   void acknowledge();
@@ -78,6 +80,7 @@ class ChangeCommitter : ChangeStep {
 
   flow::FenceNumber passed_ = 0;  ///< LiveOffsets::passed(), during open_batches().
   Linger linger_;
+  bool has_just_opened_ = false;
   std::size_t opened_ = 0;  ///< The batches that open_batches() has opened so far.
   std::deque<SessionRef> to_open_;
   std::vector<SessionRef> to_acknowledge_;

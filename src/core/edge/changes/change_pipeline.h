@@ -73,6 +73,8 @@ class ChangePipeline final : public Checkpoints::Listener, ChangeStep {
   void wake(Session& session);
   /// Takes back a session that the LoadPacer held on its way to step 2.
   void resume_admitting(SessionRef session) { admitter_.resume(std::move(session)); }
+  /// Routine checkpoints should wait meanwhile, so that their confirmations need no packets of their own.
+  bool is_between_openings() const { return committer_.is_between_openings(); }
   bool has_batches_to_open() const { return committer_.has_batches_to_open(); }
 
   /// For the health check. It puts a session that has already ended at the back of the queues for steps 2, 3 and 6.
