@@ -23,3 +23,16 @@ What is postponed is bounded: a sixteenth of the edge's index, and half as much 
 removed at once, and so is everything while a tenant is being shed.
 
 Two things are not postponed. Every review reads the session tables, so the loop would have to apply what had piled up. And routine checkpoints bound the replay after a failure, which may come just after a burst.
+
+## What it gains
+
+One build with a switch, on 32 quiet virtual cores with TLS. Each figure is one run of 9 s, with the same seed, in ms.
+
+| Load | Worst second without | With | Change p99 without | With |
+|---|--:|--:|--:|--:|
+| Tidewater on nine brokers | 65 | 63 | 92 | 92 |
+| Tidewater on three | 62 | 46 | 131 | 168 |
+| `rides` on six | 74 | 62 | 98 | 92 |
+
+The gain on nine is within the noise, although by arithmetic it should have been the largest. It is larger where an edge has more changes, probably because removals lengthen its rounds.
+The changes on three brokers were waiting for [slices of index updates](pace-of-changes.md#limits-that-throttled-changes).

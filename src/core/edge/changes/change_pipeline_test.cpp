@@ -248,6 +248,22 @@ TEST_F(ChangePipelineTest, SomeFiltersThatAreReplacedInABurstLeaveTheIndexAfterI
   EXPECT_EQ(upstream.summary().members(), 64u);
 }
 
+TEST_F(ChangePipelineTest, ASliceOfIndexUpdatesTakesWhatTheLastLeftAndWhatHasComeSince) {
+  FakeWorkClock slow(1ms);  // A slice then has time for three.
+  context.work_clock = &slow;
+  wire::SubscriptionId id = 0;
+  const auto indexed_after_adding = [&](int count) {
+    for (; count > 0; --count) {
+      CompiledFilter stored = compiled_for(nullptr, "x = 1");
+      changes.add_stored_filter(*session, ++id, stored);
+    }
+    dispatcher.sweep();
+    return dispatcher.filters().size();
+  };
+  ASSERT_EQ(indexed_after_adding(4), 3u);
+  EXPECT_EQ(indexed_after_adding(2), 6u);
+}
+
 TEST_F(ChangePipelineTest, AMarkerIsDroppedOnceEveryQueueHasMoved) {
   const SessionRef marker = changes.mark_queues();
   changes.acknowledge();

@@ -69,8 +69,8 @@ void FilterSweeper::remove_replaced() {
   postponed_ = filters_.replaced();
 }
 
-/// Retired filters are still matched until they leave the index, so removals get as much time as matching took. So do
-/// additions, or changes would starve while events are many.
+/// Retired filters are still matched until they leave the index, so removals get as much time as matching took.
+/// Additions get twice that, since changes wait for them, and matching may be cheap while changes are many.
 void FilterSweeper::sweep(const MatchingTime& time, bool is_round_coming) {
   // The walk is only estimated, so it is compared with the other estimates and not with the time that was measured.
   const Work estimated_matching = time.total - std::min(time.total, time.missed_by_estimates);
@@ -89,7 +89,9 @@ void FilterSweeper::sweep(const MatchingTime& time, bool is_round_coming) {
   }
   retire_departed(std::clamp(time.total, per_turn / 8, per_turn / 2));
   const bool clears = time.total >= kLeastWork || !rests_from_clearing();
-  filters_.start_index_update({.additions = most, .removals = clears ? most : 0, .is_for_next_round = is_round_coming});
+  filters_.start_index_update({.additions = std::max(kLeastWork, 2 * time.total),
+                               .removals = clears ? most : 0,
+                               .is_for_next_round = is_round_coming});
   collect();
   if (clears) clear_retired(most);
   const bool has_more = filters_.backlog_of_index() > 0 || (clears && filters_.has_index_removals());

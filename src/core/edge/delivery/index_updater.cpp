@@ -18,6 +18,11 @@ Work IndexUpdater::Queue<Update>::take(Work enough) {
     if (taken.capacity() > kFew) taken.shrink_to_fit();
     taken.swap(queued);
     next = collected = 0;
+  } else if (taken.size() - next <= std::max(kFew, next)) {
+    // Otherwise a few that are left would have a whole slice to themselves.
+    taken.erase(taken.begin(), taken.begin() + next);
+    std::ranges::move(std::exchange(queued, {}), std::back_inserter(taken));
+    next = collected = 0;
   }
   Work work = 0;
   for (std::size_t at = next; at < taken.size() && work <= enough; ++at) work += taken[at].estimated;
@@ -56,9 +61,12 @@ bool IndexUpdater::can_start(Limits limits) const {
 }
 
 void IndexUpdater::start(Limits limits) {
+  limits.additions = unused_for_additions_ = std::max(limits.additions, unused_for_additions_);
+  if (additions_.empty()) unused_for_additions_ = 0;
   for_round_ = limits.is_for_next_round ? std::optional(limits) : std::nullopt;
   if (for_round_ || !can_start(limits)) return;
   is_uncollected_ = true;
+  unused_for_additions_ = 0;
   // The broker's thread does not wait for the job, so less work than usual is worth handing over.
   const Work least = workers_.least_part() / 4ns;
   if (additions_.take(least) + removals_.take(least) <= least) return apply(limits, workers_.own_thread());
@@ -70,6 +78,7 @@ std::function<void(Worker)> IndexUpdater::take_for_round() {
   const std::optional<Limits> limits = std::exchange(for_round_, std::nullopt);
   if (!limits || !can_start(*limits)) return nullptr;
   is_uncollected_ = true;
+  unused_for_additions_ = 0;
   additions_.take(0);
   removals_.take(0);
   return std::bind_front(&IndexUpdater::apply, this, *limits);

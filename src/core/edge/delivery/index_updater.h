@@ -106,6 +106,7 @@ class IndexUpdater {
   Queue<Removal> removals_;
   Ticket last_queued_ = 0, last_added_ = 0;
   Work backlog_ = 0;
+  Work unused_for_additions_ = 0;  ///< The highest limit that start() was given since the last slice began.
   std::size_t size_ = 0, spare_bytes_ = 0;
   bool is_uncollected_ = false;
   std::optional<Limits> for_round_;
