@@ -50,3 +50,12 @@ Logging a change while its confirmation travels would save a step too. It was no
 - **A compile job held 128 changes**, a broker with three threads ran one job at a time, and in a burst that waited for the round to end. On three brokers the p99 from arrival to admission was 98 ms. With 512 it is 5.
 - **Slices of index updates went by an estimate that grows with the number of a tenant's forms.** `listings` has thousands, so its changes queued for 1 to 5 s while the workers had time.
   The tenant is still charged by that estimate, but slices go by the plain one and by the clock.
+- **What one slice of additions left over had the next slice to itself,** and a slice had only as much time as matching, or 2 ms if the edge worked twice between two rounds. Now it also takes what has
+  come since, and has twice the time of matching. On three brokers and a shared machine, the p99 from arrival to opening went from 82 and 82 ms to 41 and 57. The events' worst second was 60 and 44 before, and 54 and 70 after.
+
+## Two more packets saved
+
+Neither was measured alone.
+
+- Routine checkpoints wait for the next opening, so that their confirmations need no packet of their own. By arithmetic that is 3,000 packets a second on nine brokers.
+- A change behind an unanswered one of its own session waits for a confirmation or the answer for up to 200 ms. With a connection for each session and slow rounds, nearly every change had its own packet.
