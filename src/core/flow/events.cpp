@@ -26,7 +26,8 @@ char* EventWriter::write_with_new_shape(char* to, const Event& event) {
   // append() rewrites the first offset, so nothing may refer to that.
   const bool is_there = !shape.empty() && place >= kMaxVarintBytes && place + shape.size() <= bytes_.size() &&
                         bytes_.view().substr(place, shape.size()) == shape;
-  if (is_there && distance >> 8 * kShapeReferenceBytes == 0) {
+  const bool gives_its_size = EventView(event.publication.event).shape().size() == shape.size();
+  if (is_there && gives_its_size && distance >> 8 * kShapeReferenceBytes == 0) {
     parts.shape = {reinterpret_cast<const char*>(&distance), kShapeReferenceBytes};
     return delta_encoder_.write(to, parts, event.dictionary_ids);
   }

@@ -2,29 +2,33 @@
 
 namespace weir {
 namespace {
-constexpr std::uint32_t kEventsInASlice = 192;
+/// Each slice has its own output for every child, so they are small only if there are workers to share them.
+constexpr std::uint32_t kEventsInASharedSlice = 192, kEventsInASlice = 1024;
 /// Fewer events are matched in about the time that it takes to wake a worker.
-constexpr std::uint64_t kEventsWorthSharing = 2 * kEventsInASlice;
+constexpr std::uint64_t kEventsWorthSharing = 2 * kEventsInASharedSlice;
 }  // namespace
 
 void Selection::make(Index& index, std::span<const flow::Batch> batches, const std::vector<bool>& slots) {
   std::size_t used = 0;
   std::uint64_t events = 0;
+  for (const flow::Batch& batch : batches) events += batch.count;
+  const bool is_shared = workers_.count() > 1 && events >= kEventsWorthSharing;
+  const std::uint32_t size = is_shared ? kEventsInASharedSlice : kEventsInASlice;
   first_slices_.assign(1, 0);
   for (const flow::Batch& batch : batches) {
-    for (std::uint32_t skip = 0; skip < batch.count; skip += kEventsInASlice, ++used) {
+    for (std::uint32_t skip = 0; skip < batch.count; skip += size, ++used) {
       if (used == slices_.size()) slices_.emplace_back();
       slices_[used].batch = &batch;
       slices_[used].skip = skip;
+      slices_[used].size = size;
     }
     first_slices_.push_back(used);
-    events += batch.count;
   }
 
   const auto task = [&](std::size_t part, Worker worker) {
     select(index, slots, slices_[part], scratch_[worker.index]);
   };
-  if (events >= kEventsWorthSharing) {
+  if (is_shared) {
     // The loop helps and waits, because the index and the children must not change meanwhile.
     workers_.start(Workers::Priority::live, used, task)->wait();
   } else {
@@ -41,7 +45,7 @@ void Selection::select(const Index& index, const std::vector<bool>& slots, Slice
     output.matched = 0;
   }
   scratch.events.clear();
-  scratch.events.add(*slice.batch, slice.skip, kEventsInASlice);
+  scratch.events.add(*slice.batch, slice.skip, slice.size);
   scratch.matcher.run(index, scratch.events.each(), [&](const flow::Event& event, const BatchMatcher::Tags& tags) {
     slice.matched += !tags.empty();
     for (const std::uint32_t slot : tags) {

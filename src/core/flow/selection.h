@@ -34,7 +34,7 @@ class Selection {
   };
   struct alignas(64) Slice {
     const flow::Batch* batch = nullptr;
-    std::uint32_t skip = 0, matched = 0;
+    std::uint32_t skip = 0, size = 0, matched = 0;
     std::vector<Output> outputs;  ///< By slot.
   };
   struct alignas(64) Scratch {
