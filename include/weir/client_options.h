@@ -40,6 +40,7 @@ struct Delivery {
   std::span<const SubscriptionId> subscriptions;  ///< The session's subscriptions whose filters accept the event.
   /// When its stream saved it, if SessionOptions::wants_times is set. It is zero if version 0.1.0 did.
   Time time{};
+  bool has_key = false;  ///< This is known when the time is.
 };
 
 /// `Code::ok` means that the event is saved. Anything else means that it will never be delivered.
@@ -171,6 +172,9 @@ struct SessionOptions {
   std::chrono::milliseconds conflate{};
   /// Replays what the streams have kept since then, and goes on with live events. The session must be new.
   std::optional<ReplayStart> from;
+  /// The library holds snapshots until they are whole. Beyond so many bytes it drops rows, and reports
+  /// `quota_exceeded`.
+  std::size_t snapshot_bytes = SIZE_MAX;
 };
 
 /// Stands for every delivery that a client had made when it was issued. Later ones are greater.

@@ -28,7 +28,7 @@ OnDelivery starting_at(const std::optional<ReplayStart>& from, OnDelivery on_del
 }
 
 Delivery delivery_of(Bytes source, std::uint64_t number, Bytes event, std::span<const SubscriptionId> ids) {
-  return {wire::Source(source).name(), number, event, ids, Time(wire::Source(source).time() * 1ns)};
+  return {wire::Source(source).name(), number, event, ids, Time(wire::Source(source).time() * 1ns), /*has_key=*/true};
 }
 
 }  // namespace
@@ -36,13 +36,15 @@ Delivery delivery_of(Bytes source, std::uint64_t number, Bytes event, std::span<
 SessionChannel::SessionChannel(SessionOptions options, bool temporary, Inbox& inbox, Identity identity,
                                DirtyChannels& dirty_channels)
     : Channel(options, options.window_changes, identity, dirty_channels),
-      listener_(inbox.add(starting_at(options.from, std::move(options.on_event)))),
+      listener_(inbox.add(
+          without_older_series(options.conflate > 0s, starting_at(options.from, std::move(options.on_event))))),
       temporary_(temporary),
       mode_(options.from && options.mode == OpenMode::either ? OpenMode::create : options.mode),
       accept_gap_(options.accept_gap),
       on_answer_(std::move(options.on_answer)),
       on_waiting_(std::move(options.on_waiting)),
       inbox_(inbox),
+      most_snapshot_bytes_(options.snapshot_bytes),
       wants_times_(options.wants_times),
       conflate_(options.conflate),
       from_(std::move(options.from)),
@@ -50,18 +52,46 @@ SessionChannel::SessionChannel(SessionOptions options, bool temporary, Inbox& in
       on_left_(starting_at(from_, std::move(options.on_left))),
       on_snapshot_end_(std::move(options.on_snapshot_end)) {}
 
-void SessionChannel::on(const wire::SnapshotRow& row) { wire::write(snapshots_[row.change].rows, row); }
+void SessionChannel::on(const wire::SnapshotRow& row) {
+  Snapshot& snapshot = snapshots_[row.change];
+  if (snapshot_bytes_ >= most_snapshot_bytes_) {
+    if (snapshot.incomplete.code == Code::ok) snapshot.incomplete = {Code::quota_exceeded, "the snapshot is too large"};
+    return;
+  }
+  snapshot_bytes_ -= snapshot.rows.size();
+  wire::write(snapshot.rows, row);
+  snapshot_bytes_ += snapshot.rows.size();
+}
 
 void SessionChannel::on(const wire::SnapshotIncomplete& notice) {
   snapshots_[notice.change].incomplete = {notice.code, std::string(notice.message)};
+}
+
+/// Repeats are told apart within each series. After a failover, that would let through a value of an older one that was
+/// conflated away the first time, and it would then pass for its key's last.
+bool SessionChannel::is_of_an_older_series(const Delivery& delivery) {
+  auto newest = newest_series_.find(delivery.publisher);
+  if (newest == newest_series_.end()) newest = newest_series_.emplace(delivery.publisher, 0).first;
+  newest->second = std::max(newest->second, wire::series_of(delivery.number));
+  return wire::series_of(delivery.number) < newest->second;
+}
+
+OnDelivery SessionChannel::without_older_series(bool conflates, OnDelivery on_event) {
+  if (!conflates || !on_event) return on_event;
+  return [this, on_event = std::move(on_event)](const Delivery& delivery) {
+    if (!delivery.has_key || !is_of_an_older_series(delivery)) on_event(delivery);
+  };
 }
 
 /// A leave has its place directly after its event, whether or not that was delivered.
 void SessionChannel::on(const wire::Left& left) {
   const Delivery delivery = delivery_of(left.source, left.number, left.key, left.subscriptions);
   std::uint64_t& highest = inbox_.highest(listener_, delivery.publisher, left.number);
-  if (left.number < highest || std::exchange(last_left_[std::string(delivery.publisher)], left.number) == left.number)
+  if (left.number < highest || (conflate_ > 0s && is_of_an_older_series(delivery))) return;
+  if (std::exchange(last_left_[{std::string(delivery.publisher), wire::series_of(left.number)}], left.number) ==
+      left.number)
     return;
+
   highest = left.number;
   if (on_left_) on_left_(delivery);
 }
@@ -69,6 +99,7 @@ void SessionChannel::on(const wire::Left& left) {
 void SessionChannel::give_snapshot(SubscriptionId id, std::uint64_t change) {
   const Snapshot snapshot = std::move(snapshots_[change]);
   snapshots_.erase(change);
+  snapshot_bytes_ -= snapshot.rows.size();
   Bytes rows = snapshot.rows.view();
   for (Bytes frame; listening() && wire::split_frame(rows, frame, rows.size()) == wire::Split::frame;)
     wire::dispatch<wire::SnapshotRow>(frame, [&](const wire::SnapshotRow& row) {
@@ -140,7 +171,8 @@ wire::Open SessionChannel::open_message() const {
 bool SessionChannel::on_opened(const wire::Opened& opened) {
   close_sent_ = false;
   takes_bookmark_ = opened.takes_bookmark;
-  snapshots_.erase(snapshots_.upper_bound(opened.taken), snapshots_.end());
+  for (auto next = snapshots_.upper_bound(opened.taken); next != snapshots_.end(); next = snapshots_.erase(next))
+    snapshot_bytes_ -= next->second.rows.size();
   if (!search.ever_opened) earlier_bookmark_ = opened.bookmark;
   return Channel::on_opened(opened);
 }

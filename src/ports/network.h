@@ -56,8 +56,15 @@ class Network {
   /// if a copy would be better. An owner also keeps the frames that were read with it, so do not hold it for long.
   virtual std::shared_ptr<const void> retain(Bytes /*input*/) { return nullptr; }
 
+  /// For a caller that is about to write to thousands of connections. The second reads what the first fetches.
+  virtual void prefetch_connection(ConnectionId) const {}
+  virtual void prefetch_output(ConnectionId) const {}
+
   /// How many bytes are waiting because the other side has not taken them.
   virtual std::size_t backlog(ConnectionId connection) const = 0;
+
+  /// The host that an accepted connection came from, for a line of the log.
+  virtual std::string caller(ConnectionId) const { return "an unknown host"; }
 
   /// How much of a frame that is still arriving has come. On a slow link it is the only sign of life for a while.
   virtual std::size_t partial_bytes(ConnectionId) const { return 0; }
@@ -87,6 +94,10 @@ class Network {
 
   /// What this turn writes to that port has lingered already, or is the last, so it leaves when the turn ends.
   virtual void end_batch(Port) {}
+
+  /// Sends the peers' output as the end of the turn would, so that it need not wait for the rest of the turn's work.
+  /// References to that output are no longer good.
+  virtual void send_to_peers() {}
 
   /// Sends what it can without waiting, and closes. Nothing more is reported of the connection, not even the close.
   virtual void close(ConnectionId connection) = 0;

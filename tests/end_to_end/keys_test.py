@@ -4,7 +4,9 @@ import json
 import unittest
 from datetime import UTC, datetime
 
-from harness import PATIENCE, Subscriber, WeirTest, weir
+from harness import PATIENCE, Subscriber, WeirTest, stop, weir
+from secure_harness import SecureTest
+from stomp_socket import StompSocket
 
 
 class Keys(WeirTest):
@@ -43,6 +45,10 @@ class Keys(WeirTest):
         self.assertEqual(desk.next(), {"type": "left", "id": fall["id"], "subscriptions": [1], "key": {"symbol": "AAB"}})
         self.assertEqual(desk.next()["id"], rise["id"])
         self.assertEqual(desk.next(), {"type": "left", "id": deletion["id"], "subscriptions": [1], "key": {"symbol": "ZZZ"}})
+        stop(desk.process)
+        desk = self.resume(next(name for name in self.brokers if name != edge), "desk")
+        self.quote({"symbol": "MMM", "price": 101}, {"symbol": "MMM", "price": 1})
+        self.assertEqual([desk.next()["type"] for _ in range(2)], ["event", "left"])
         print(json.dumps({"op": "modify", "id": 1, "filter": "symbol IN ('AAB', 'ZZZ')", "snapshot": True}), file=desk.process.stdin, flush=True)
         self.assertEqual(self.snapshot(desk, 1), {fall["id"]: {"symbol": "AAB", "price": 99}})
 
@@ -68,6 +74,7 @@ class Keys(WeirTest):
         start = datetime.now(UTC)
         ids = [answer["id"] for answer in self.quote(*({"n": n} for n in range(1, 101)), key="")]
         self.kill("a1")
+        self.assertEqual(self.resume("a3", "by-id", "--from", "feed:99999999999", "n >= 0").next()["code"], "data_lost")
         by_time = self.resume("a2", "by-time", "--from", start.isoformat(), "n < 50", "n >= 50")
         by_id = self.resume("a3", "by-id", "--from", ids[89], "n >= 0")
         self.assertEqual([subscriber.next()["type"] for subscriber in (by_time, by_time, by_id)], ["ack"] * 3)
@@ -87,6 +94,40 @@ class Keys(WeirTest):
                                (["--from", "feed:1", "--snapshot"], "exclude each other"), (["--from", "2020-01-01T00:00:00Z"], "no longer kept")]:
             result = weir("sub", "--server", self.servers, *options, "TRUE")
             self.assertIn(words, result.stderr)
+
+
+class OverStomp(SecureTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.up_secure(3, 1, "--set", "keep=1h")
+        self.feed = self.call(self.operator, {"client-id": "feed", "key": "symbol"})
+
+    def call(self, credential: str, headers: dict[str, object]) -> StompSocket:
+        return StompSocket(self, self.brokers["a1"]["stomp"], credential, headers)
+
+    def quote(self, symbol: str, price: int, **more: str) -> None:
+        self.feed.request("SEND", {"destination": "/topic/quotes", "symbol": symbol, "price": price} | more)
+
+    def test_a_snapshot_and_a_leave_show_nothing_beyond_the_entitlement(self) -> None:
+        screen = self.call(self.tenant("add", "firm", "--rights", "subscribe", "--entitlement", "price < 200"), {"conflate": 10})
+        self.quote("007", 101)
+        self.quote("008", 300)
+        screen.request("SUBSCRIBE", {"id": 1, "destination": "/topic/quotes", "selector": "symbol IN (7, 8)", "snapshot": "true", "leaves": "true"})
+        self.quote("007", 250, secret="x")
+        row, end, left = (screen.next() for _ in range(3))
+        self.assertEqual([row["weir-type"], row["symbol"], row["price"]], ["snapshot", "007", "101"])
+        self.assertEqual([end["weir-type"], end.get("incomplete")], ["snapshot-end", None])
+        self.assertEqual([left["weir-type"], left["symbol"], left.get("price"), left.get("secret")], ["left", "007", None, None])
+
+    def test_a_new_durable_subscription_replays_the_past(self) -> None:
+        start = int(datetime.now(UTC).timestamp() * 1000)
+        self.quote("AAB", 1)
+        headers = {"id": 1, "destination": "/topic/quotes", "from": start}
+        self.assertIn("durable", self.call(self.operator, {}).request("SUBSCRIBE", headers)["message"])
+        reader = self.call(self.operator, {"client-id": "back-test"})
+        reader.request("SUBSCRIBE", headers | {"durable": "true"})
+        self.quote("AAB", 2)
+        self.assertEqual([reader.next()["price"] for _ in range(2)], ["1", "2"])
 
 
 if __name__ == "__main__":

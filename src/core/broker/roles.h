@@ -3,6 +3,7 @@
 #include "core/broker/binding_audit.h"
 #include "core/broker/clients/rank_issuer.h"
 #include "core/broker/front_end.h"
+#include "core/broker/group_balancer.h"
 #include "core/broker/health_check.h"
 #include "core/broker/listing_watcher.h"
 #include "core/broker/offset_queries.h"
@@ -20,6 +21,9 @@ struct Roles {
         Logs::Found found, FrontEnd::Ask ask, InspectDirectory inspect_directory, CheckGateway check_gateway);
 
   void on_peer_frame(Link from, Bytes frame);
+  /// The work of streams, logs and relays. It comes first in a turn, since the events of other brokers wait for it.
+  void work_in_transit();
+  /// All other work.
   void work();
 
   LogServices& services;
@@ -33,6 +37,7 @@ struct Roles {
   BindingAudit binding_audit;
   ListingWatcher listing_watcher;
   SiteSurvey site_survey;
+  GroupBalancer group_balancer;
   OffsetQueries offset_queries{services.context, edge};
   UsageAggregator usage_aggregator{services.context, services.peers, services.placements};
   RankIssuer rank_issuer{directory, services.context.cluster.membership[services.context.cluster.self].name,

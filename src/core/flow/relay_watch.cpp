@@ -11,6 +11,7 @@ constexpr int kRoundTripsToFirstAnswer = 4;
 /// A relay is first passed over for this many times `failback_delay`.
 constexpr int kFirstPause = 10;
 constexpr int kMostDoublings = 5;
+constexpr std::uint32_t kTurnsForEachBackoff = 3;
 }  // namespace
 
 void StreamProbe::do_housekeeping() {
@@ -36,11 +37,17 @@ bool RelayWatch::observe(flow::Stream stream, const StreamReceiver& receiver, co
   Progress& progress = streams_[stream];
   if (progress.flow != relay.id() || progress.cursor != receiver.cursor() || progress.passed != receiver.passed())
     progress = {relay.id(), receiver.cursor(), receiver.passed(), now};
-  if (now - progress.since < 2 * flows_.context.settings[setting::heartbeat_timeout]) return false;
+  const ClusterView& cluster = flows_.context.cluster;
+  const Duration period = 2 * flows_.context.settings[setting::heartbeat_timeout];
+  const std::uint32_t backoff = cluster.membership.backoff_factor();
+  if (now - progress.since < backoff * period) return false;
   if (receiver.passed() >= fence) {
     progress.since = now;
     return true;
   }
+  // The children of a large cluster take turns, or all would call a primary just as it takes over.
+  const std::uint32_t place = raw(cluster.self) % (kTurnsForEachBackoff * (backoff - 1) + 1);
+  if (now - progress.since < (backoff + place) * period) return false;
   if (!progress.probe) progress.probe = std::make_unique<StreamProbe>(flows_, stream);
   progress.probe->do_housekeeping();
   if (progress.probe->head_start() > patience() + allowance) {

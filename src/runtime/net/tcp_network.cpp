@@ -29,13 +29,14 @@ std::string tls_required_reply() {
 TcpNetwork::TcpNetwork(os::Inbox& inbox, Options options)
     : inbox_(inbox),
       options_(std::move(options)),
-      ports_{PortState(options_.linger, options_.peer_offload), PortState(options_.linger, options_.client_offload)} {
+      ports_{PortState(options_.linger, options_.peer_offload),
+             PortState(options_.linger, options_.client_offload, options_.client_writes)} {
   for (const auto& [port, threads] :
        {std::pair(Port::peer, options_.peer_threads), {Port::client, options_.client_threads}}) {
     PortState& state = state_of(port);
     state.has_threads = threads > 0;
     while (state.agents.size() < std::max<std::size_t>(threads, 1))
-      state.agents.push_back(std::make_unique<IoAgent>(port, connections_, inbox_, options_.linger));
+      state.agents.push_back(std::make_unique<IoAgent>(port, connections_, news_, options_.linger));
   }
 }
 
@@ -130,6 +131,7 @@ void TcpNetwork::take_accepted(Port port, Receiver& receiver) {
     ++counters_.accepted;
     counters_.bytes_read += accepted->bytes.size();
     Connection& connection = add(port);
+    connection.caller = os::remote_host(accepted->socket);
     const Bytes bytes = accepted->bytes;
     const std::size_t whole = whole_frames(bytes, port).bytes;
     Buffer frames, rest;
