@@ -159,7 +159,9 @@ BrokerOptions broker_options(const Config& config, loop::EventLoop& loop, Worker
   };
   return {.self = config.broker.member(),
           .founders = config.founders,
-          .settings = with_memory_limit(config.tuning).with(setting::linger, linger_of(config.tuning)),
+          .settings = with_memory_limit(config.tuning)
+                          .with(setting::linger, linger_of(config.tuning))
+                          .with(setting::relay_work, relay_work_of(config.tuning)),
           .seed = random_number(),
           .notice = os::log,
           .operator_hash = config.security ? config.security->operator_hash : "",

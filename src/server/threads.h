@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/cluster/settings.h"
+#include "core/transit/relay/settings.h"
 #include "runtime/os/control_groups.h"
 #include "runtime/os/memory.h"
 #include "server/settings.h"
@@ -34,6 +35,13 @@ inline Duration linger_of(const Settings& tuning) {
 /// A small write takes about 20 µs, so at this pace writing to clients takes a quarter of the broker's cores.
 inline Duration time_between_client_writes(const Settings& tuning) {
   return std::chrono::duration_cast<Duration>(80us / cores_of(tuning));
+}
+
+/// Where brokers outnumber their machine's cores, another relay brings no processor with it, and repeats the upkeep of
+/// every summary. So a relay there sheds streams only when it needs a whole core (journal/relays-follow-the-load.md).
+inline Duration relay_work_of(const Settings& tuning) {
+  const bool is_default = tuning[setting::relay_work] == Settings()[setting::relay_work];
+  return is_default && cores_of(tuning) < 1 ? Duration(1s) : tuning[setting::relay_work];
 }
 
 }  // namespace weir::server

@@ -28,19 +28,24 @@ BrokerId Layout::home_of(LogId group) const {
   return membership.has(home) && membership[home].is_in_service() ? home : origin;
 }
 
-bool Layout::is_dedicated_relay(BrokerId broker) const {
+bool Layout::has_few_relays(const std::vector<BrokerId>& ring) const {
+  const std::size_t relays = rings_.membership().shape.lanes;
+  return ring.size() >= std::max(2 * rings_.streams_in_site() + relays, 5 * relays);
+}
+
+std::optional<std::uint32_t> Layout::dedicated_lane(BrokerId broker) const {
   const std::vector<BrokerId>& ring = rings_.ring_of(broker);
-  const std::size_t first = 2 * rings_.streams_in_site(), relays = rings_.membership().shape.lanes;
-  return ring.size() >= std::max(first + relays, 5 * relays) &&
-         std::count(ring.begin() + first, ring.begin() + first + relays, broker) > 0;
+  if (relay_fanout_ == 0 || !has_few_relays(ring)) return std::nullopt;
+  for (std::uint32_t lane = 0; lane < rings_.membership().shape.lanes; ++lane)
+    if (ring[2 * rings_.streams_in_site() + lane] == broker) return lane;
+  return std::nullopt;
 }
 
 /// The brokers that may take over this one's sessions.
 std::vector<BrokerId> Layout::failover_targets_in_site(BrokerId broker) const {
   std::vector<BrokerId> ring = rings_.ring_of(broker);
   const std::size_t first = 2 * rings_.streams_in_site();
-  if (first < ring.size() && is_dedicated_relay(ring[first]))
-    ring.erase(ring.begin() + first, ring.begin() + first + rings_.membership().shape.lanes);
+  if (has_few_relays(ring)) ring.erase(ring.begin() + first, ring.begin() + first + rings_.membership().shape.lanes);
   return ring;
 }
 

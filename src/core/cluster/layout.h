@@ -28,8 +28,8 @@ class Layout {
   std::vector<BrokerId> relays(BrokerId child, std::uint32_t lane, std::uint32_t tier) const {
     return RelayLayout(rings_, relay_fanout_).relays(child, lane, tier);
   }
-  /// Whether it is a lane's relay in a site so large that sessions can be kept away from those.
-  bool is_dedicated_relay(BrokerId broker) const;
+  /// The lane whose relay it is, if its site is so large that sessions can be kept away from the relays.
+  std::optional<std::uint32_t> dedicated_lane(BrokerId broker) const;
   /// The most relays that one stream may have to itself. It is zero if there are no brokers besides the lanes' relays.
   std::uint32_t most_spread(BrokerId child, std::uint32_t tier) const {
     return RelayLayout(rings_, relay_fanout_).most_spread(child, tier);
@@ -61,6 +61,7 @@ class Layout {
   bool can_keep_copies_apart() const { return can_keep_copies_apart_; }
 
  private:
+  bool has_few_relays(const std::vector<BrokerId>& ring) const;
   std::vector<BrokerId> failover_targets_in_site(BrokerId broker) const;
   std::vector<BrokerId> stream_holders(LogId stream) const;
   std::vector<BrokerId> stream_holders_in_two_sites(LogId stream) const;

@@ -1,6 +1,7 @@
 #include "core/flow/downstream.h"
 
 #include "base/check.h"
+#include "base/linger.h"
 #include "core/flow/metrics.h"
 #include "matching/summary/exclusions.h"
 
@@ -108,6 +109,7 @@ void Downstream::offer(std::span<const flow::Batch> batches, std::span<Child* co
   }
   const bool needs_matching = selecting > 0;
   if (needs_matching) {
+    if (events > 0) selecting_until_ = context_.clock.now + Linger::kLongest;
     Stopwatch stopwatch(context_.work_clock);
     selection_.make(index_, batches, selected_slots_);
     if (bypass_.observe(context_.clock.now, stopwatch.lap() * 1ns, events, bytes * selecting))

@@ -96,6 +96,8 @@ class Downstream {
     matcher_.report_to(index_);
   }
 
+  /// Whether it has just been selecting events for some child.
+  bool is_selecting() const { return context_.clock.now < selecting_until_; }
   /// How many events have been offered so far, and how many of those matched some child or were not matched at all.
   std::uint64_t offered() const { return events_; }
   std::uint64_t wanted() const { return events_wanted_; }
@@ -123,6 +125,7 @@ class Downstream {
   MatchBypass bypass_;
   Selection selection_{context_.workers};
   std::uint64_t events_ = 0, events_wanted_ = 0;
+  Instant selecting_until_;
   BatchMatcher matcher_;
   SummaryEntry scratch_;
 };

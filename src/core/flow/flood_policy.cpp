@@ -12,9 +12,10 @@ constexpr double kByte = 1.5;                 ///< Copied, encrypted, sent, decr
 constexpr double kByteBetweenSites = 4;       ///< In addition.
 /// A parent's matching holds up its loop and all its children, and the parent's own parent may have to match too.
 constexpr double kAtAParent = 1.5;
-/// Replacing a member, here and at each parent. It counts double, because it is done on their loops. Boxes absorb most
-/// changes, and unmerged terms few.
-constexpr double kMergedChange = 8000, kUnmergedChange = 28'000;
+/// Replacing a member, here and at each parent. Boxes absorb most changes, and unmerged terms few.
+constexpr double kMergedChange = 4000, kUnmergedChange = 14'000;
+/// With few siblings, the parents are the same few loops that do everything else.
+constexpr double kAmongFewSiblings = 2;
 
 /// What a good summary pulls for each event that is wanted.
 constexpr double kLeastPulledForEachWanted = 1.25;
@@ -76,7 +77,8 @@ double FloodPolicy::return_on_precision(double seconds, const Totals& sample, co
   // that a quiet spell does not leave the child flooding when the feed returns.
   const double changes_for_an_event = std::min(sample.added, sample.removed) / seconds / peak_feed_;
 
-  const double change = situation.is_merged ? kMergedChange : kUnmergedChange;
+  const double change = (situation.is_merged ? kMergedChange : kUnmergedChange) *
+                        (situation.siblings <= kFewSiblings ? kAmongFewSiblings : 1);
   const double saved = (1 - share) * (match + bytes * (kByte + situation.share_between_sites * kByteBetweenSites));
   const double spent = kAtAParent * match / situation.siblings + share * kEncoding + changes_for_an_event * change;
   return saved / spent;

@@ -16,7 +16,9 @@ void Parent::handle_deferred() {
   using namespace flow;
   const Settings& settings = context_.settings;
   const auto& children = downstream().children();
-  const std::ptrdiff_t budget = settings[setting::chunk_bytes] / 4;
+  // Turns follow one another at once while entries are left. So a small budget delays them only when events make the
+  // turns long, and events then go first.
+  const std::ptrdiff_t budget = settings[setting::chunk_bytes] / (downstream().is_selecting() ? 64 : 4);
   entry_budget_ = budget;
   for (std::size_t step = 0; step < children.size(); ++step) {
     Child* child = children[(next_deferred_ + step) % children.size()].get();

@@ -7,6 +7,7 @@
 #include "core/flow/entries.h"
 #include "core/flow/metrics.h"
 #include "core/flow/settings.h"
+#include "matching/summary/tuning.h"
 
 namespace weir {
 namespace {
@@ -34,8 +35,25 @@ Upstream::Upstream(FlowTable& flows, BatchSink& sink, std::uint32_t tier)
 /// hold several of them during a failover, and have no tenant to shed for that.
 std::unique_ptr<Summary> Upstream::make_policy() const {
   constexpr std::uint64_t kShareOfMemory = 4;
-  const std::string_view precise = is_merged() ? "merged" : "unmerged";
-  return make_summary(floods_ ? "flood" : precise, flows_.context.settings[setting::memory_limit] / kShareOfMemory);
+  constexpr std::uint64_t kFewestEntriesOfARelay = 1 << 17;  // A dozen boxes for each of 10,000 keys.
+  const std::uint64_t memory = flows_.context.settings[setting::memory_limit];
+  std::uint64_t most_bytes = memory / std::max(kShareOfMemory, is_edge() ? siblings() : 1);
+  if (memory > 0 && !is_edge()) most_bytes = std::max(most_bytes, kFewestEntriesOfARelay * summary::kBytesOfAnEntry);
+  return make_summary(floods_ ? "flood" : is_merged() ? "merged" : "unmerged", most_bytes);
+}
+
+std::size_t Upstream::children_in_site() const {
+  const Context& context = flows_.context;
+  const std::size_t brokers = context.cluster.layout.brokers_in_site(context.cluster.self);
+  if (is_edge()) return brokers;
+  return relay_tier_ == 1 ? 1 : brokers / std::max<std::size_t>(context.settings[setting::relay_fanout], 1) + 1;
+}
+
+std::size_t Upstream::siblings() const {
+  const Context& context = flows_.context;
+  const std::size_t in_site = children_in_site(), fanout = context.settings[setting::relay_fanout];
+  return std::max<std::size_t>(
+      parent_tier() == 0 ? in_site * context.cluster.membership.shape.sites : std::min(in_site, fanout), 1);
 }
 
 std::uint32_t Upstream::parent_tier() const {
@@ -77,17 +95,11 @@ void Upstream::choose_precision(std::uint64_t wanted) {
 
   // An edge that floods makes its relays flood too, so it answers for its share of what crosses to its site.
   const double sites = context.cluster.membership.shape.sites;
-  const std::size_t in_site = context.cluster.layout.brokers_in_site(context.cluster.self);
-  const std::size_t fanout = context.settings[setting::relay_fanout];
-  const std::size_t children_in_site = is_edge()          ? in_site
-                                       : relay_tier_ == 1 ? 1
-                                                          : in_site / std::max<std::size_t>(fanout, 1) + 1;
-  const std::size_t siblings = parent_tier() == 0 ? children_in_site * sites : std::min(children_in_site, fanout);
   const bool floods =
       flood_policy_.decide(context.clock.now, totals_,
                            {.members = summary_.members(),
-                            .siblings = std::max<std::size_t>(siblings, 1),
-                            .share_between_sites = (1 - 1 / sites) / children_in_site,
+                            .siblings = siblings(),
+                            .share_between_sites = (1 - 1 / sites) / children_in_site(),
                             .is_settled = !summary_.is_switching() && !uplinks_.are_syncing_summary(),
                             .is_merged = is_merged(),
                             .is_behind = behind() > context.settings[setting::heartbeat] + 2 * quickest_fence_});
@@ -95,7 +107,7 @@ void Upstream::choose_precision(std::uint64_t wanted) {
   if (floods != floods_) {
     floods_ = floods;
     context.telemetry.notice(floods ? "flooding_began" : "flooding_ended", is_edge() ? "at the edge" : "at a relay");
-  } else if (!choose_whether_to_merge(std::max<std::size_t>(siblings, 1)) || floods_) {
+  } else if (!choose_whether_to_merge() || floods_) {
     return;
   }
   summary_.switch_to(make_policy());
@@ -104,8 +116,8 @@ void Upstream::choose_precision(std::uint64_t wanted) {
 
 /// A parent holds the summaries of all its children, and has no tenant to shed for them. So together they may take half
 /// of its memory, which is taken to be like ours. Returns whether the choice has changed.
-bool Upstream::choose_whether_to_merge(std::size_t siblings) {
-  const std::uint64_t most_bytes = flows_.context.settings[setting::memory_limit] / (2 * siblings);
+bool Upstream::choose_whether_to_merge() {
+  const std::uint64_t most_bytes = flows_.context.settings[setting::memory_limit] / (2 * siblings());
   if (most_bytes > 0 && summary_.unbounded_bytes() > most_bytes) {
     too_many_members_ = summary_.members() + 1;
     flows_.context.telemetry.notice("summary_merged", "this edge's filters would take too much of its relays' memory");

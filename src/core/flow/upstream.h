@@ -64,9 +64,12 @@ class Upstream {
   bool is_edge() const { return !relay_tier_; }
   bool is_merged() const { return !is_edge() || too_many_members_ > 0; }
   std::uint32_t parent_tier() const;
+  /// How many edges the site has, or relays of this tier for one stream.
+  std::size_t children_in_site() const;
+  std::size_t siblings() const;  ///< See FloodPolicy::Situation.
   std::unique_ptr<Summary> make_policy() const;
   void choose_precision(std::uint64_t wanted);
-  bool choose_whether_to_merge(std::size_t siblings);
+  bool choose_whether_to_merge();
   void narrow();
   void sync_summary();
   void send_changes();

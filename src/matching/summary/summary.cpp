@@ -9,10 +9,7 @@ namespace weir {
 
 std::unique_ptr<Summary> make_summary(std::string_view policy, std::uint64_t most_bytes) {
   summary::Tuning tuning;
-  constexpr std::size_t kFewestEntries = 1 << 17;  // A dozen boxes for each of 10,000 keys.
-  if (most_bytes)
-    tuning.max_keyed_entries =
-        std::clamp(most_bytes / summary::kBytesOfAnEntry, kFewestEntries, tuning.max_keyed_entries);
+  if (most_bytes) tuning.max_keyed_entries = std::min(tuning.max_keyed_entries, most_bytes / summary::kBytesOfAnEntry);
   if (policy == "merged") return std::make_unique<summary::MergedSummary>(tuning);
   if (policy == "unmerged") return std::make_unique<summary::UnmergedSummary>();
   if (policy == "exact") return std::make_unique<summary::ExactSummary>();

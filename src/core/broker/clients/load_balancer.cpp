@@ -23,7 +23,7 @@ std::uint64_t average(std::uint64_t rate, std::uint64_t count, Duration elapsed)
 
 BrokerLoad LoadBalancer::update(Reading own, Loads others, Instant now) {
   const Duration elapsed = now - std::min(read_at_, now);
-  own_ = {own.takes_sessions && !own.is_dedicated_relay, own.sessions,
+  own_ = {own.takes_sessions && !own.dedicated_lane, own.sessions,
           average(own_.deliveries_per_second, own.deliveries - last_reading_.deliveries, elapsed),
           average(own_.events_per_second, own.events - last_reading_.events, elapsed)};
   last_reading_ = own;
@@ -46,12 +46,25 @@ BrokerId LoadBalancer::place_session(BrokerId preferred, std::uint64_t later) {
   const BrokerId other =
       is_clearly_busier_than(preferred, later) && !is_clearly_more(others_.at(preferred), others_.at(least_busy()))
           ? preferred
-          : least_busy();
+      : last_reading_.dedicated_lane ? next_in_rotation()
+                                     : least_busy();
   if (!is_clearly_busier_than(other, later)) return cluster_.self;
   own_.sessions -= own_.sessions > 0;
   ++others_[other].sessions;
   ++sent_[other];
   return other;
+}
+
+/// A site's relays all send sessions away at the same time, and would all choose the same least busy broker. So each
+/// goes round those that are not clearly busier, from a place of its own.
+BrokerId LoadBalancer::next_in_rotation() {
+  const BrokerId least = least_busy();
+  std::vector<BrokerId> choices;
+  for (const auto& [broker, load] : others_)
+    if (load.takes_sessions && !is_clearly_more(load, others_.at(least))) choices.push_back(broker);
+  if (choices.empty()) return kNoBroker;
+  const std::size_t lanes = cluster_.membership.shape.lanes;
+  return choices.rbegin()[(rotation_++ * lanes + last_reading_.dedicated_lane.value_or(0)) % choices.size()];
 }
 
 BrokerId LoadBalancer::least_busy() const {
@@ -69,7 +82,7 @@ bool LoadBalancer::is_clearly_busier_than(BrokerId other, std::uint64_t left_out
   const BrokerLoad* theirs = load_of(other);
   BrokerLoad own = own_;
   own.sessions -= std::min(own.sessions, left_out);
-  return theirs && theirs->takes_sessions && (last_reading_.is_dedicated_relay || is_clearly_more(own, *theirs));
+  return theirs && theirs->takes_sessions && (last_reading_.dedicated_lane || is_clearly_more(own, *theirs));
 }
 
 bool LoadBalancer::has_busier_streams(BrokerId broker, BrokerId other) const {

@@ -17,8 +17,8 @@ class LoadBalancer {
   struct Reading {
     bool takes_sessions = false;
     std::uint64_t sessions = 0, deliveries = 0, events = 0;
-    /// All of its site waits for such a broker, so it counts as the busiest even before the feed starts.
-    bool is_dedicated_relay = false;
+    /// See Layout. All of its site waits for such a broker, so it counts as the busiest even before the feed starts.
+    std::optional<std::uint32_t> dedicated_lane = {};
   };
   using Loads = std::map<BrokerId, BrokerLoad>;
 
@@ -38,6 +38,7 @@ class LoadBalancer {
 
  private:
   BrokerId least_busy() const;
+  BrokerId next_in_rotation();
   bool is_clearly_more(const BrokerLoad& load, const BrokerLoad& other) const;
   bool is_clearly_busier_than(BrokerId other, std::uint64_t left_out = 0) const;
   const BrokerLoad* load_of(BrokerId broker) const;
@@ -49,6 +50,7 @@ class LoadBalancer {
   /// The sessions that were lately sent to each, and that its last heartbeat may not have counted.
   std::map<BrokerId, std::uint64_t> sent_;
   Reading last_reading_;
+  std::size_t rotation_ = 0;
   Instant read_at_ = kNever;
 };
 

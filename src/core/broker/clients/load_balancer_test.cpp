@@ -36,12 +36,25 @@ TEST_F(LoadBalancerTest, SendsNoSessionToABrokerThatTakesNone) {
 }
 
 TEST_F(LoadBalancerTest, ADedicatedRelayKeepsASessionOnlyIfNobodyElseTakesAny) {
-  const LoadBalancer::Reading relay{.takes_sessions = true, .is_dedicated_relay = true};
+  const LoadBalancer::Reading relay{.takes_sessions = true, .dedicated_lane = 0};
   EXPECT_FALSE(balancer.update(relay, {{kOne, {true, 5000}}, {kTwo, {true, 500}}}, now).takes_sessions);
   EXPECT_TRUE(balancer.add_session());
   EXPECT_EQ(balancer.place_session(kOne), kTwo);
   balancer.update(relay, {{kOne, {false}}}, now);
   EXPECT_FALSE(balancer.add_session());
+}
+
+TEST_F(LoadBalancerTest, DedicatedRelaysSendConnectionsToDifferentBrokers) {
+  cluster.membership.shape.lanes = 3;
+  LoadBalancer::Loads loads;
+  for (std::uint32_t broker = 1; broker <= 12; ++broker) loads[BrokerId{broker}] = {true, broker};
+  std::set<BrokerId> chosen;
+  for (std::uint32_t lane = 0; lane < 3; ++lane) {
+    LoadBalancer relay{settings, cluster};
+    relay.update({.dedicated_lane = lane}, loads, now);
+    for (int connection = 0; connection < 4; ++connection) chosen.insert(relay.place_session(kNoBroker));
+  }
+  EXPECT_EQ(chosen.size(), 12);
 }
 
 TEST_F(LoadBalancerTest, AFewSessionsWithManyDeliveriesMakeABrokerBusy) {

@@ -185,8 +185,7 @@ BrokerLoad NameResolver::update_loads(LoadBalancer::Reading own, LoadBalancer::L
                        std::ranges::any_of(logs_.session_groups(), [&](LogId group) {
                          return cluster.layout.home_of(group) == cluster.self && logs_.is_accepting(group);
                        });
-  own.is_dedicated_relay =
-      cluster.layout.relay_tiers(cluster.self) > 0 && cluster.layout.is_dedicated_relay(cluster.self);
+  own.dedicated_lane = cluster.layout.dedicated_lane(cluster.self);
   own.sessions += invitations_.size();
   for (const auto& [connection, channels] : channels_) own.sessions += channels.resolving.size();
   return balancer_.update(own, std::move(others), context_.clock.now);

@@ -29,6 +29,7 @@ std::vector<RelayLoad::Move> RelayLoad::decide(Instant now, const std::vector<Ca
 void RelayLoad::shed(Instant now, Duration most, std::vector<Move>& moves) {
   Duration total{};
   for (const Stream& stream : streams_) total += stream.work;
+  if (!std::exchange(was_overloaded_, total > most)) return;
   while (total > most) {
     const auto dearest = std::ranges::max_element(streams_, {}, &Stream::work);
     total -= std::exchange(dearest->work, {});

@@ -11,8 +11,9 @@ namespace weir {
 /// fewer. The Relay owns it. Each relay looks only at its own load, and tells only its own children, so no agreement is
 /// needed. See flow::MoveStream.
 ///
-/// A relay with too much work sheds its dearest streams. A stream that is away from its lane's relay is sent back once
-/// it is so cheap that the whole lane would fit there twice over. So under a steady load nothing moves.
+/// A move takes seconds and adds work meanwhile, so it cannot help with a burst. A relay that has too much work in two
+/// samples in a row sheds its dearest streams. A stream that is away from its lane's relay is sent back once it is so
+/// cheap that the whole lane would fit there twice over. So under a steady load nothing moves.
 class RelayLoad {
  public:
   struct Limits {
@@ -53,6 +54,7 @@ class RelayLoad {
   const Limits limits_;
   std::vector<Stream> streams_;
   Instant sample_began_;
+  bool was_overloaded_ = false;  ///< In the last sample.
 };
 
 }  // namespace weir

@@ -32,6 +32,13 @@ TEST_F(RelayLoadTest, ShedsOnlyItsDearestStreamsAndGivesThemTimeToLeave) {
   EXPECT_THAT(run(10, {150, 20, 300, 100}), ElementsAre(Move{2, true}, Move{0, true}));
 }
 
+TEST_F(RelayLoadTest, MovesNothingForABurst) {
+  for (int round = 0; round < 5; ++round) {
+    EXPECT_THAT(run(1, {200, 200, 200, 200}), IsEmpty());
+    EXPECT_THAT(run(1, {50, 50, 50, 50}), IsEmpty());
+  }
+}
+
 TEST_F(RelayLoadTest, SpreadsAStreamThatIsTooDearByItself) {
   carried = {{}, {.children = 20}, {}, {}};
   EXPECT_THAT(run(5, {0, 400}), ElementsAre(Move{1, true}));
