@@ -60,7 +60,7 @@ TEST_F(FloodPolicyTest, BuildsNoSummaryWhileItIsBehind) {
 }
 
 TEST_F(FloodPolicyTest, StaysAsItIsBetweenTheTwoThresholds) {
-  const Load between{.wanted = 0.32, .pulled = 0.4};
+  const Load between{.wanted = 0.48, .pulled = 0.6};
   EXPECT_EQ(run(60, between), 0);
   run(1, {.wanted = 1, .pulled = 1});
   EXPECT_EQ(run(60, between), 60);

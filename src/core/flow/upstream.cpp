@@ -114,10 +114,11 @@ void Upstream::choose_precision(std::uint64_t wanted) {
   narrowing_ = {};
 }
 
-/// A parent holds the summaries of all its children, and has no tenant to shed for them. So together they may take half
-/// of its memory, which is taken to be like ours. Returns whether the choice has changed.
+/// A parent holds the summaries of all its children, and has no tenant to shed for them. So each has a share of its
+/// memory, which is taken to be like ours. Returns whether the choice has changed.
 bool Upstream::choose_whether_to_merge() {
-  const std::uint64_t most_bytes = flows_.context.settings[setting::memory_limit] / (2 * siblings());
+  constexpr std::size_t kSharesOfTheParent = 4;
+  const std::uint64_t most_bytes = flows_.context.settings[setting::memory_limit] / (siblings() + kSharesOfTheParent);
   if (most_bytes > 0 && summary_.unbounded_bytes() > most_bytes) {
     too_many_members_ = summary_.members() + 1;
     flows_.context.telemetry.notice("summary_merged", "this edge's filters would take too much of its relays' memory");

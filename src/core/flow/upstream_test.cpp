@@ -24,7 +24,7 @@ class UpstreamTest : public testing::Test, protected TestBroker, BatchSink {
 };
 
 TEST_F(UpstreamTest, AnEdgeMergesItsSummaryWhileThatWouldFillItsParents) {
-  context.settings[setting::memory_limit] = setting::kMiB;
+  context.settings[setting::memory_limit] = 5 * setting::kMiB / 2;
   Summary& summary = upstream.summary();
   std::vector<Summary::Member> members;
   const auto resize_to = [&](std::size_t size) {
