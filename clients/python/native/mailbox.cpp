@@ -38,12 +38,14 @@ void Mailbox::post(Notification notification, std::size_t bytes) {
 }
 
 std::vector<Notification> Mailbox::take() {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   if (notifications_.empty()) return {};
   eventfd_t count;
   ::eventfd_read(*wakeup_fd_, &count);
   std::vector<Notification> taken = std::exchange(notifications_, {});
   const bool was_paused = std::exchange(bytes_, 0) > kPauseAtBytes;
+  // The client calls post() under a lock of its own. If this undoes a newer pause, the next post() repeats that.
+  lock.unlock();
   if (was_paused) client_.pause_reading(false);
   return taken;
 }
