@@ -44,7 +44,10 @@ void Axis::locate(Condition& condition) {
     condition.test = Test::of_range(byte_of_place(condition.first), byte_of_place(condition.last));
     if (!scale.is_fitted() && (condition.has_low() || condition.has_high())) return;
   }
-  condition.share = share_passing(condition.test);
+  // A test that all sampled events pass still gets a spare place in a row, since they may have been made up.
+  constexpr float kMostShare = 0.95F;
+  const bool names_values = feature.is_set || condition.has_low() || condition.has_high();
+  condition.share = std::min(share_passing(condition.test), names_values ? kMostShare : 1);
 }
 
 Test Axis::test_of_set(const Condition& set) const {

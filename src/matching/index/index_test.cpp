@@ -608,6 +608,13 @@ TEST(IndexPlan, IndexesAveragesWithWeightsOfTheirOwn) {
   EXPECT_LT(load.settle(event), 12);
 }
 
+TEST(IndexPlan, KeepsTheTestsOfAlternativesThatLookedWeakBeforeAnyEvent) {
+  Load load;
+  load.add(5000, [&] { return fmt::format("k = {} AND (status >= 500 OR millis > 90)", load.any(500)); });
+  EXPECT_LT(load.settle([&] { return Event().set("k", load.any(500)).set("status", 200).set("millis", load.any(91)); }),
+            5);
+}
+
 TEST(IndexPlan, TellsApartIdentifiersThatDoublesCannot) {
   constexpr std::int64_t kFirst = std::int64_t{1} << 62;
   Load load;

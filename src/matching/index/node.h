@@ -108,10 +108,10 @@ struct Node {
 
 inline Node& node_at(const Pool& pool, NodeId id) { return reinterpret_cast<Node*>(pool[id / 2])[-1]; }
 
-/// Starts to load what a change to the node needs.
+/// Starts to load all but the rows. A change only reads most of that, so other cores keep their copies.
 inline void prefetch_node(const Pool& pool, NodeId id, std::size_t sides, std::size_t capacity = kFanout) {
-  prefetch_to_write(pool[id / 2] - Node::lines_before(capacity, is_leaf(id)) * Pool::kLineBytes,
-                    Node::lines(sides, capacity, is_leaf(id)) * Pool::kLineBytes);
+  const std::size_t before = Node::lines_before(capacity, is_leaf(id)) * Pool::kLineBytes;
+  prefetch(pool[id / 2] - before, before + Node::searched_bytes(sides, capacity));
 }
 
 /// What becomes of a leaf or a page that a removal leaves with few rows.

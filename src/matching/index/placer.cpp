@@ -83,8 +83,9 @@ void Placer::prefetch_rows(std::span<const Location> locations) const {
   }
   for (const Location& location : locations) {
     if (!catalog_.tables()[location.table].has_trees()) continue;
-    if (const Node& leaf = node_at(pool_, location.position); leaf.parent)
-      prefetch_node(pool_, leaf.parent, leaf.sides);
+    Node& leaf = node_at(pool_, location.position);
+    prefetch_line(leaf.rows() + leaf.count - 1);
+    if (leaf.parent) prefetch_node(pool_, leaf.parent, leaf.sides);
   }
 }
 
@@ -230,7 +231,7 @@ void Placer::note_usage(Table& table, Conditions term) {
 }
 
 // Two terms that lie in the same buckets share their rows, if that lets few more events through. Behind a gate that is
-// always so. Otherwise they may differ in one test, as the halves of NOT BETWEEN do.
+// always so. Otherwise they may differ in one range, as the halves of NOT BETWEEN do.
 bool Placer::merge(Listed& earlier, const Listed& added) {
   const auto only_in = [](const Tested& one, const Tested& other) {
     unsigned tests = 0;
@@ -239,18 +240,15 @@ bool Placer::merge(Listed& earlier, const Listed& added) {
   };
   unsigned lost = only_in(earlier.tested, added.tested);
   if (lost && !earlier.table->has_gates()) {
-    constexpr float kWeak = 0.6F;
     const unsigned gained = only_in(added.tested, earlier.tested);
     if (!std::has_single_bit(lost) || !std::has_single_bit(gained)) return false;
     const std::size_t index = std::countr_zero(lost);
     const Condition &one = *earlier.tested[index], &other = *added.tested[std::countr_zero(gained)];
     if (cut_taking(*added.table, one) || cut_taking(*added.table, other)) return false;
-    if (const Test held = placings_[earlier.first].row.test(index);
-        one.axis == other.axis && !one.feature.is_set && held == one.test) {
-      retest(earlier, index, Test::of_both_ranges(held, other.test));
-      return true;
-    }
-    if (one.share + other.share < kWeak) return false;
+    const Test held = placings_[earlier.first].row.test(index);
+    if (one.axis != other.axis || one.feature.is_set || held != one.test) return false;
+    retest(earlier, index, Test::of_both_ranges(held, other.test));
+    return true;
   }
   for (; lost; lost &= lost - 1) retest(earlier, std::countr_zero(lost), std::nullopt);
   return true;

@@ -95,6 +95,7 @@ void TreeWriter::add_slot(Node& node, const Slot& slot) {
 
 void TreeWriter::split(Node& node, const Slot& added) {
   if (node.parent) prefetch_node(pool_, node.parent, node.sides);
+  if (is_leaf(node.id)) prefetch(node.rows(), kFanout * sizeof(Row));
   Node& sibling = make_node(kFanout, is_leaf(node.id));
   Overflow slots;
   for (std::size_t i = 0; i < kFanout; ++i) {
@@ -145,7 +146,8 @@ void TreeWriter::tighten(Node* node) {
 Row TreeWriter::erase(NodeId id, Owner owner, Sparse sparse) {
   Node& leaf = at(id);
   const std::size_t slot = slot_of_owner(kernels_, leaf, owner);
-  const Slot erased = leaf.read(slot);
+  // A row that has a tag beside it has no tests, and is not worth a cache miss.
+  const Slot erased{leaf.box(slot), 0, leaf.targets()[slot] == kUndecided ? leaf.rows()[slot] : Row()};
   leaf.remove(slot);
   if (leaf.parent && leaf.count < (sparse == Sparse::keep ? 1 : kSparsestLeaf)) {
     dissolve(leaf);
