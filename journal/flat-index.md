@@ -59,6 +59,7 @@ Counts are for each event at 333,000 filters, and do not depend on the machine. 
 | A table's price was its mean, so broad thresholds flocked to the table of the extreme ones | The price rises with the term's own shares, and exceptions get their own tables | Seed 315: 284 visits to 28 |
 | Tidewater's plan varied with the sample, and each change moved every filter | A common form is offered the table that decides it. A worse plan never replaces a better | The best plan on 12 of 12 samples, where it was on 6 |
 | A table without cuts took the first 96 stragglers, to spare tables | Removed. Its signature cost more than their tables | Tidewater at 25,000 filters: 190 ns to 41 |
+| Made-up events all passed `status >= 500`, so its rows had no test, and the planner did not know | Spare places in a row are always used | `logs`: 17 checks to 0.8 |
 | `0.3 * bid + 0.7 * ask > 5` had no term | It is bounded by the greatest and least of its attributes | 5,000 checks to under 12 visits and checks |
 | Nor had `1.0375 * a * a - 17 * b > 5`, even if every filter had that expression | The planner counts expressions, and a popular one becomes an attribute | 5,000 checks to under 8 |
 
@@ -66,3 +67,43 @@ Counts are for each event at 333,000 filters, and do not depend on the machine. 
 not overlap. Issuing 32 at a time changed no load by more than 2%, and made a change on `adverts` a quarter slower. The processor is simply waiting for memory.
 
 **A wrong answer, caught by the tests before it was merged.** Tables were given generations, so that a new plan would learn its digests afresh. There could then be two tables without cuts, and only one was searched.
+
+## Results
+
+One core, AVX2, 222,000 filters, a change for every ten events, after the index had adapted. "Before" is `5a48eec9`. Times are in nanoseconds.
+
+**Fifty seeds that nobody had looked at** (9001 to 9050), on the benchmark machine, ten at a time and once each, at `71190430`. A single run moved by up to a half. Two did not finish in 16 s before, and count as the worst.
+
+| | Before | Now | Target | |
+|---|--:|--:|---|---|
+| An event, median | 1,088 | 887 | 5 times Tidewater's | Missed: 6 times its 145 in this sitting, and 12 times the 74 that it took before |
+| The worst that finished | 45,271 | 6,361 | 15 times | Missed |
+| Loads over 2 µs | 11 | 3 | | |
+| A change, median | 2,738 | 2,242 | 2,000 | Missed |
+| The slowest operation | 9.7 ms | 1.7 ms | 1 ms | Missed on three loads |
+| From 20,000 to 2M filters | | 6 to 17 times | 4 times | Missed on seven seeds, and three did not load in 45 s. The small index fits in the cache |
+
+**The named shapes.** The first pair is one short run on the benchmark machine, at that commit. The second is of the final code on the busy development machine, old and new sharing one core, and each operation at its least of three runs.
+
+| | An event, before and now | Again | A change, before and now | Again | Bytes a filter |
+|---|--:|--:|--:|--:|--:|
+| Tidewater | 74, 145 | 74, 87 | 1,782, 3,260 | 1,663, 1,757 | 310, 349 |
+| `adverts` | 755, 473 | 435, 467 | 6,627, 3,042 | 4,382, 2,495 | 1,086, 899 |
+| `listings` | 622, 459 | 376, 357 | 1,868, 1,181 | 1,276, 812 | 304, 242 |
+| `telemetry` | 454, 394 | 323, 258 | 1,625, 1,307 | 1,178, 853 | 547, 327 |
+| `rides` | 447, 380 | 182, 261 | 2,328, 1,526 | 1,146, 1,062 | 207, 245 |
+| `logs` | 638, 940 | 404, 519 | 1,932, 1,186 | 1,113, 1,220 | 375, 283 |
+| `gauges` | 241, 492 | 163, 237 | 1,206, 1,757 | 940, 1,034 | 135, 194 |
+| `payments` | 144, 351 | 128, 128 | 1,169, 1,772 | 731, 702 | 473, 408 |
+
+So the cliffs are mostly gone, and the dearest changes cost half as much. **The simple loads paid for it.** Tidewater's event was between level and twice as dear over several sittings, and its change between level and 83% dearer.
+`gauges` and `logs` were slower in every sitting of the final design. In a running cluster of six, early in this work, matching took a fifth of all processor time on `adverts`, at 1.2 µs an event: twice what it takes alone.
+
+## What is left
+
+- A leaf no longer has exact bounds, so a price that equals a bound costs a check, 0.4 to 2 an event on Tidewater. Each such filter also has a check written only for that.
+  Exact bounds in place of the unused row would undo most of the loss.
+- A flat row has either a tag or a link. With both, a filter such as `card = 'x' AND amount > 5` would need no check unless its bytes tie.
+- The planner knows nothing of screens, digests or the limit of four tests. It counts too few of the lookups that find a bucket, so seeds 4, 223 and 9016 have 14 to 20.
+- The first plan made from real events moves every filter, which takes 0.3 to 5 s of processor time, in slices.
+- An infix that is not a key has no test, and only one can be a key (seed 9009). A weighted sum with weights of both signs, each subscriber's own, is still only checked.
