@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/keyed_hash.h"
 #include "base/split_mix.h"
 #include "matching/index/filter_reader.h"
 #include "matching/index/plan.h"
@@ -95,7 +96,7 @@ class Sample {
   std::vector<Filter> filters_;
   std::vector<SampledEvents> made_from_;  ///< By filter, the events that have a value made up from it.
   std::deque<std::string> listed_keys_;
-  boost::unordered_flat_map<std::uint64_t, std::size_t> expression_counts_;  ///< By hash.
+  boost::unordered_flat_map<std::uint64_t, std::size_t, KeyedHash> expression_counts_;  ///< By hash.
   std::deque<Trial> trials_;
   std::vector<Term> terms_;
   std::vector<Dimension> dimensions_;
