@@ -4,6 +4,7 @@ import json
 import os
 import queue
 import random
+import signal
 import socket
 import subprocess
 import sys
@@ -72,7 +73,8 @@ class Subscriber:
     def _read(self):
         with self.process.stdout as output:
             for line in output:
-                self.lines.put(json.loads(line))
+                if line.endswith("\n") or self.process.wait() != -signal.SIGKILL:  # A kill can cut the last line short.
+                    self.lines.put(json.loads(line))
         self.lines.put({"type": "ended"})
 
     def next(self):

@@ -260,6 +260,29 @@ class Entitlements(TenantTest):
         self.assertCountEqual(present.events(6), owed)
         self.assertCountEqual(self.session(acme, "away").events(6), owed)
 
+    def test_a_widening_in_a_busy_feed_is_at_the_same_point_for_the_sessions_next_process(self):
+        acme = self.tenant("add", "acme", "--entitlement", "tier < 1")
+        reader, is_over, seen = self.listen(acme, "algo"), threading.Event(), {}
+        feed = self.spawn(WEIR, "pub", "--server", self.server, "--name", "feed", stdin=subprocess.PIPE, stdout=subprocess.DEVNULL)
+
+        def publish():
+            with feed.stdin:
+                for n, _ in enumerate(iter(lambda: is_over.wait(0.0005), True)):
+                    print(json.dumps({"n": n, "tier": n % 5}), file=feed.stdin, flush=True)
+        publisher = threading.Thread(target=publish)
+        publisher.start()
+        self.addCleanup(publisher.join)
+        self.addCleanup(is_over.set)
+        for tier in range(1, 5):
+            self.tenant("set", "acme", "--entitlement", f"tier <= {tier}")
+            reader.process.kill()
+            while (line := reader.next())["type"] != "ended":
+                seen.setdefault(line["attributes"]["n"])
+            reader, count = self.session(acme, "algo"), len(seen)
+            while len(seen) < count + 50:
+                seen.setdefault(reader.events(1)[0]["n"])
+            self.assertEqual(list(seen), sorted(seen), "an event came for the first time after a later one")
+
 
 class Isolation(TenantTest):
     def setUp(self):

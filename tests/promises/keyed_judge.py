@@ -76,30 +76,36 @@ class Cursor:
             raise Breach(rule, f"{self.describe(slot)} came again, out of order, or from before its change or start")
         if not subscriptions or subscriptions != self.due(slot):
             raise Breach(rule, f"{self.describe(slot)} came for {subscriptions}")
-        for skipped in filter(self.due, range(max(start for start in self.slots if start <= slot), slot)):
+        for skipped in filter(self.due, range(self.last_start(slot), slot)):
             raise self.passed_over(skipped)
         self.slots = [slot + 1]
 
-    def first_owed(self, point):
-        """A slot before that point whose line should have come, if there is one."""
-        return next(filter(self.due, range(max(start for start in self.slots if start <= point), point)), None)
+    def first_owed(self, points):
+        """For each point, a slot before it whose line should have come, or None."""
+        return [next(filter(self.due, range(self.last_start(point), point)), None) for point in points]
+
+    def last_start(self, slot):
+        return self.slots[bisect.bisect_right(self.slots, slot) - 1]
 
     def change(self, points):
         points = [point for point in points if point >= self.slots[0]]
         if not points:
             raise Breach("keyed_event", "a change took effect before what had come already")
-        self.settle([point for point in points if self.first_owed(point) is None] or self.fail(points[0]))
-
-    def fail(self, point):
-        raise self.passed_over(self.first_owed(point))
+        owed = self.first_owed(points)
+        if None not in owed:
+            raise self.passed_over(owed[0])
+        self.settle([point for point, slot in zip(points, owed) if slot is None])
 
     def settle(self, points):
         self.slots = self.at_change = points
 
-    def snapshot(self, id, rows):
+    def snapshot(self, id, shown):
+        rows = {row.id for row in shown}
+
         def wrong(point):
             return rows ^ {event.id for event in self.history.table_at(point) if id in self.session.matches(event)}
-        points = [point for point in self.slots if not wrong(point)]
+        since, until = max((row.rank for row in shown), default=-1), min((row.replaced_at for row in shown), default=NEVER)
+        points = [point for point in self.slots if since < point // 2 <= until and not wrong(point)]
         if not points:
             nearest = min(map(wrong, self.slots), key=len)
             raise Breach("snapshot", f"that of {id} fits no point. At best it lacks {sorted(nearest - rows)[:4]} and has {sorted(nearest & rows)[:4]} too many")
@@ -130,18 +136,23 @@ class ConflatingCursor(Cursor):
         self.taken.add(slot)
         self.slots = [slot + 1]
 
-    def first_owed(self, point):
-        start = max(start for start in self.at_change if start <= min(self.taken | {point}))
-        last, last_of_each = {}, {}
-        for slot in range(start, point):
-            event = self.history.events[slot // 2]
-            for id in self.due(slot):
-                last[event.key] = slot
-                if slot % 2 or not event.deletes:  # An event that deletes its key brings it into no subscription.
-                    last_of_each[id, event.key] = slot
-        owed = {slot for slot in last.values() if slot not in self.taken}
-        owed |= {slot for (id, key), slot in last_of_each.items() if id in self.session.leaves and self.shown.get((id, key)) != slot}
-        return min(owed, default=None)
+    def first_owed(self, points):
+        """The last line of each key is owed, and so is its last line for each subscription that wants leaves."""
+        first_taken, reached, owed, found = min(self.taken, default=NEVER), None, {}, []
+        for point in points:
+            start = self.at_change[bisect.bisect_right(self.at_change, min(first_taken, point)) - 1]
+            if not reached or reached[0] != start:
+                reached, owed = (start, start), {}
+            for slot in range(reached[1], point):
+                event = self.history.events[slot // 2]
+                for id in self.due(slot):
+                    owed.pop(event.key, None) if slot in self.taken else owed.update({event.key: slot})
+                    # An event that deletes its key brings it into no subscription.
+                    if id in self.session.leaves and (slot % 2 or not event.deletes):
+                        owed.pop((id, event.key), None) if self.shown.get((id, event.key)) == slot else owed.update({(id, event.key): slot})
+            reached = start, point
+            found.append(next(iter(owed.values()), None))
+        return found
 
     def passed_over(self, slot):
         return Breach("conflation", f"{self.describe(slot)} was the last of its key, and never came")
@@ -160,9 +171,9 @@ class Screen:
             self.start_time = keys.record_time(self.start)
 
     def matches(self, event):
-        if event.id not in self.matched:
-            self.matched[event.id] = [id for id, test in sorted(self.filters.items()) if test(*event.view) and self.entitlement(*event.view)]
-        return self.matched[event.id]
+        if (found := self.matched.get(event.id)) is None:
+            found = self.matched[event.id] = sorted(id for id, test in self.filters.items() if test(*event.view) and self.entitlement(*event.view))
+        return found
 
     def run(self):
         for process in self.processes:
@@ -225,7 +236,7 @@ class Screen:
             change.get("leaves") and self.leaves.add(id)
         self.judge.counts["replays"] += not sent and id == 1
         if change.get("snapshot"):
-            self.read_snapshot(id, (line for _, line in process.got[place:]))
+            self.read_snapshot(id, (process.got[at][1] for at in range(place, len(process.got))))
 
     def start_in(self, history):
         event = self.keys.events.get(self.start)
@@ -247,7 +258,7 @@ class Screen:
         if len({row.id for row in rows}) < len(rows):
             raise Breach("snapshot", f"that of {id} has a value twice")
         for history, cursor in self.cursors.items():
-            cursor.snapshot(id, {row.id for row in rows if row.history is history})
+            cursor.snapshot(id, [row for row in rows if row.history is history])
 
 
 class KeyedJudge:
@@ -288,7 +299,7 @@ class KeyedJudge:
     def event_of(self, line):
         event = self.events.get(line["event" if line["type"] == "snapshot" else "id"])
         shown, sent = (line["key"], event and event.shown_key) if line["type"] == "left" else (line["attributes"], event and event.attributes)
-        if not event or repr(sorted(shown.items())) != repr(sorted(sent.items())):
+        if shown != sent or any(type(value) is not type(sent[name]) for name, value in shown.items()):
             raise Breach("genuine", f"got {str(line)[:300]}, which was sent as {str(sent)[:300]}")
         if line["type"] != "left":
             time = self.record_time(line["time"])

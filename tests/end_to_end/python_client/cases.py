@@ -686,6 +686,19 @@ class OneCluster(WeirTest):
             with weir.Session(self.server, replay=weir.Replay(start, {1: "lux > 5", 2: "lux <= 5"})) as session:
                 self.assertEqual(session.next_event(timeout=PATIENCE)["lux"], lux)
 
+    def check_that_reading_while_large_snapshots_arrive_does_not_deadlock(self):
+        with weir.Publisher(self.server, "shelves", key="shelf") as stock:
+            for shelf in range(300):
+                stock.publish({"shelf": shelf}, b"x" * 200)
+        # A deadlock would hold the GIL, so only another process can notice it.
+        program = f"""if True:
+            import weir
+            with weir.Session({self.server!r}) as session:
+                for _ in range(300):
+                    session.ensure(1, "shelf >= 0", snapshot=True)
+                print(sum(isinstance(session.receive(), weir.Snapshot) for _ in range(300 * 302)))"""
+        self.assertEqual(subprocess.check_output([sys.executable, "-c", program], text=True, timeout=PATIENCE), "90000\n")
+
     def check_that_the_programs_in_the_readme_run(self):
         programs = re.findall(r"```python\n(.*?)```", (PACKAGE / "README.md").read_text(), re.DOTALL)
         for program, last_words in zip(programs, ["34.5 b'any bytes'\n", "{'celsius': 31}\n"], strict=True):
