@@ -299,7 +299,7 @@ class KeyedJudge:
     def event_of(self, line):
         event = self.events.get(line["event" if line["type"] == "snapshot" else "id"])
         shown, sent = (line["key"], event and event.shown_key) if line["type"] == "left" else (line["attributes"], event and event.attributes)
-        if shown != sent or any(type(value) is not type(sent[name]) for name, value in shown.items()):
+        if shown != sent or [type(value) for value in shown.values()] != [type(sent[name]) for name in shown]:
             raise Breach("genuine", f"got {str(line)[:300]}, which was sent as {str(sent)[:300]}")
         if line["type"] != "left":
             time = self.record_time(line["time"])
