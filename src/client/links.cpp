@@ -223,7 +223,11 @@ void Links::on_welcome(Link& link, const wire::Welcome& welcome, Instant now) {
   // path.
   const Duration longest =
       link.via.empty() ? 0s : std::min((link.welcomed_at - link.dialled_at) / 2, 2 * kLongestRoundTrip);
-  link.liveness_timer.restart(now, allowed_silence(silence, std::max(round_trip(link), longest)));
+  const Duration path = std::max(round_trip(link), longest);
+  const Duration after_traffic = welcome.silence_after_traffic_ms
+                                     ? std::max<Duration>(welcome.silence_after_traffic_ms * 1ms, kLeastSilence)
+                                     : silence;
+  link.liveness_timer.restart(now, allowed_silence(silence, path), allowed_silence(after_traffic, path));
   book_.note_success(link.address);
   book_.note_broker(link.address, welcome.broker);
   for (const Bytes neighbour : welcome.neighbours) book_.learn(neighbour);

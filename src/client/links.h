@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/linger.h"
+#include "base/steady_traffic.h"
 #include "client/address_book.h"
 #include "client/packet_spacing.h"
 #include "client/proxy_policy.h"
@@ -23,27 +24,34 @@ class Channel;
 /// the one before, so a pause of this process, however long, counts against the broker only once.
 class LivenessTimer {
  public:
-  void restart(Instant now, Duration limit) {
+  /// The last argument is zero if the limit is always the same.
+  void restart(Instant now, Duration limit, Duration after_steady_traffic = {}) {
     limit_ = limit;
+    after_steady_traffic_ = after_steady_traffic > 0s ? std::min(after_steady_traffic, limit) : limit;
+    traffic_ = {};
     heard(now);
   }
   void heard(Instant now) {
+    traffic_.on_heard(now, limit_);
     checks_ = 0;
-    due_ = now + limit_ / 2;
+    due_ = now + present_limit() / 2;
   }
   Instant due() const { return due_; }
   Duration limit() const { return limit_; }
 
   bool expired(Instant now) {
     if (now < due_) return false;
-    due_ = now + limit_ / (2 * kLaterChecks);
+    due_ = now + present_limit() / (2 * kLaterChecks);
     return ++checks_ > kLaterChecks;
   }
 
  private:
   static constexpr int kLaterChecks = 3;
 
-  Duration limit_{};
+  Duration present_limit() const { return traffic_.was_steady() ? after_steady_traffic_ : limit_; }
+
+  Duration limit_{}, after_steady_traffic_{};
+  SteadyTraffic traffic_;
   Instant due_;
   int checks_ = 0;
 };

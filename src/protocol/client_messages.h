@@ -258,6 +258,7 @@ struct Welcome {
   std::vector<Bytes> neighbours;  ///< Client addresses of some other brokers, nearest first.
   Version version = 1;            ///< The highest that both sides speak. All later frames are of this version.
   Bytes padding;                  ///< As much as the Hello asked for, up to kMaxWelcomePadding.
+  std::uint32_t silence_after_traffic_ms = 0;  ///< Unless zero, this will do for `silence_ms` after steady traffic.
 };
 
 /// The channel is open. Refused and Answered follow for any outcomes that the client has not yet heard.

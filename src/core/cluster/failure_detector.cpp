@@ -34,14 +34,18 @@ bool FailureDetector::is_down(BrokerId peer) const {
 
 bool FailureDetector::is_silent(BrokerId peer) const {
   return peer != context_.cluster.self && raw(peer) < links_.direct.size() &&
-         context_.clock.now - links_.direct[raw(peer)].heard_at >= context_.settings[setting::heartbeat_timeout];
+         context_.clock.now - links_.direct[raw(peer)].heard_at >= timeout_of(links_.direct[raw(peer)]);
+}
+
+Duration FailureDetector::timeout_of(const PathState& state) const {
+  return state.traffic.was_steady() ? timeout_after_steady_traffic(context_.settings)
+                                    : context_.settings[setting::heartbeat_timeout];
 }
 
 bool FailureDetector::is_about_to_time_out(BrokerId peer) const {
   if (peer == context_.cluster.self || raw(peer) >= links_.direct.size()) return false;
   const PathState& state = links_.direct[raw(peer)];
-  return raw(state.established) &&
-         context_.clock.now - state.heard_at - state.own_delay >= context_.settings[setting::heartbeat_timeout] * 3 / 4;
+  return raw(state.established) && context_.clock.now - state.heard_at - state.own_delay >= timeout_of(state) * 3 / 4;
 }
 
 bool FailureDetector::is_steady(BrokerId peer) const {
@@ -89,6 +93,8 @@ void FailureDetector::note_failure(PathState& state) {
 
 void FailureDetector::note_heard(PathState& state) {
   state.heard_at = context_.clock.now;
+  state.traffic.on_heard(context_.clock.now, context_.settings[setting::heartbeat_timeout]);
+  state.was_asked = false;
   state.own_delay = {};
   state.timeout_was_restarted = false;
 }
@@ -162,12 +168,25 @@ void FailureDetector::check_path(PeerPath path, PathState& state, const PathChec
   const std::size_t partial_bytes = network_.partial_bytes(state.established);
   if (partial_bytes > state.partial_bytes) note_heard(state);
   state.partial_bytes = partial_bytes;
-  const Instant times_out_at = state.heard_at + state.own_delay +
-                               allowed_silence(context_.settings[setting::heartbeat_timeout], state.round_trip.least());
+  const Instant times_out_at =
+      state.heard_at + state.own_delay + allowed_silence(timeout_of(state), state.round_trip.least());
   if (now >= times_out_at) return fail(state.established, "silent");
   next_timeout_ = std::min(next_timeout_, times_out_at);
   if (!state.is_wanted_by_peer && now - std::max(state.wanted_at, state.wanted_by_peer_at) > LinkTable::kIdleTimeout)
     return links_.close(state.established);
+  if (state.traffic.was_steady() && !state.was_asked) ask_if_fallen_silent(path, state);
+  send_heartbeat(path, /*is_answer=*/false);
+}
+
+/// The peer may only have become idle, and its own next heartbeat would then be too late.
+void FailureDetector::ask_if_fallen_silent(PeerPath path, PathState& state) {
+  const Instant ask_at = state.heard_at + context_.settings[setting::heartbeat];
+  if (context_.clock.now < ask_at) {
+    next_timeout_ = std::min(next_timeout_, ask_at);
+    return;
+  }
+  state.was_asked = true;
+  state.heartbeat_sent_at = {};
   send_heartbeat(path, /*is_answer=*/false);
 }
 

@@ -23,7 +23,7 @@ class FailureDetector {
 
   /// Whether the last link, or the last attempt at one, failed. A peer that is being dialled anew is neither.
   bool is_down(BrokerId peer) const;
-  /// Whether nothing has been heard from it for `heartbeat_timeout`. One that was killed is known to be down long
+  /// Whether nothing has been heard from it for its time-out. One that was killed is known to be down long
   /// before that.
   bool is_silent(BrokerId peer) const;
   /// Whether it is linked, but has been silent for so long that a client may have given it up already.
@@ -54,6 +54,8 @@ class FailureDetector {
   void work(const PathCheck& check_identity);
 
  private:
+  Duration timeout_of(const PathState& state) const;
+  void ask_if_fallen_silent(PeerPath path, PathState& state);
   void expire_handshakes(PeerPath path, PathState& state);
   void check_path(PeerPath path, PathState& state, const PathCheck& check_identity);
 

@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 #include "base/backoff.h"
+#include "base/steady_traffic.h"
 #include "core/cluster/context.h"
 #include "core/cluster/disk_health.h"
 #include "core/cluster/incarnation.h"
@@ -41,6 +42,7 @@ struct PathState {
   BrokerId via = kNoBroker;                            ///< The proxy of the one that is established, if it has one.
   wire::Version version = wire::kPeerVersions.newest;  ///< Agreed for the one that is established.
   RoundTrip round_trip;
+  SteadyTraffic traffic;
   Instant failing_since = kNever;  ///< Its first failure since it was last steady.
   std::uint64_t incarnation = 0;
   std::uint32_t tenure = 0;  ///< Of the process at the other end of the one that is established.
@@ -53,6 +55,7 @@ struct PathState {
   /// When it first sent a heartbeat. A link alone shows no acceptance, since one end makes it before the other.
   Instant accepted_us_at = kNever;
   Duration own_delay{};                ///< For how much of the time since `heard_at` this broker was itself delayed.
+  bool was_asked = false;              ///< For a heartbeat, since `heard_at`.
   bool timeout_was_restarted = false;  ///< Since `heard_at`, because this broker stalled.
   std::uint64_t spare_bytes = 0;
   Instant full_until, may_fill_until;

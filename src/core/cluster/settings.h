@@ -11,7 +11,8 @@ inline const Time heartbeat("heartbeat", 150ms, {1ms, 1s},
 
 inline const Time heartbeat_timeout(
     "heartbeat_timeout", 700ms, {2ms, 10min},
-    "A peer that says nothing for this long is taken for dead. Raise it if brokers are starved of CPU.");
+    "A peer that says nothing for this long is taken for dead, or two heartbeats sooner if it had been sending without "
+    "a pause. Raise it if brokers are starved of CPU.");
 
 /// With no delay, a broker that keeps failing would be given its logs back at once each time.
 inline const Time failback_delay("failback_delay", 3s, {10ms, 1h},
@@ -58,6 +59,13 @@ inline bool asks_for_two_sites(const Settings& settings) { return settings[setti
 /// Whether there is room to leave out every other heartbeat.
 inline bool has_heartbeats_to_spare(const Settings& settings) {
   return settings[setting::heartbeat_timeout] > 4 * settings[setting::heartbeat];
+}
+
+/// An idle peer may have been silent for two heartbeats before it stalls. One whose traffic was steady has not, so this
+/// lets it stall for just as long. See SteadyTraffic.
+inline Duration timeout_after_steady_traffic(const Settings& settings) {
+  return settings[setting::heartbeat_timeout] -
+         (has_heartbeats_to_spare(settings) ? 2 : 0) * settings[setting::heartbeat];
 }
 
 }  // namespace weir

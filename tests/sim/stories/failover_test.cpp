@@ -125,6 +125,40 @@ TEST_F(AGroupWithAThirdCopy, NeedsNoSnapshotToReplaceABackupThatHadNotPassedEver
   expect_no_snapshot_after_losing(broker("b1"));
 }
 
+struct SteadyTraffic : Failover {
+  void SetUp() override {
+    Failover::SetUp();
+    begin();
+    pub = &publisher();
+    sub = &subscriber("desk", "b5");
+    acknowledged(sub->subscribe(0, topic_is("red")));
+  }
+
+  Publisher* pub = nullptr;
+  Subscriber* sub = nullptr;
+};
+
+TEST_F(SteadyTraffic, LetsASilentBrokerBeReplacedWithinTheUsualTimeOut) {
+  publish_for(2s, *pub);
+  Machine& lost = primary();
+  publish_for(2s, *pub);
+  lost.crash(Crash::power_cut);
+  lost.gone = true;
+  const Duration struck = world.now();
+  until_received(*sub, pub->publish({"red"}));
+  EXPECT_LT(world.now() - struck, plan.settings[setting::heartbeat_timeout]);
+}
+
+TEST_F(SteadyTraffic, MayEndAtAnyMomentWithoutAnybodyBeingGivenUp) {
+  const std::uint64_t replays = count("catch_up_started");
+  for (Duration length = 2s; length < 2300ms; length += 23ms) {
+    publish_for(length, *pub);
+    pass(1200ms);
+  }
+  EXPECT_EQ(count("peer_down"), 0);
+  EXPECT_EQ(count("catch_up_started"), replays);
+}
+
 TEST_F(Failover, ALinkReturnsWithinASecondOrSoHoweverLongTheCut) {
   begin();
   Publisher& pub = publisher();

@@ -74,6 +74,7 @@ void ConnectionTable::send_welcome(ConnectionId connection) {
   welcome.version = wire::highest_common(wire::kClientVersions, clients_.at(connection).versions).value();
   const std::string padding(std::exchange(clients_.at(connection).wanted_padding, 0), '\0');
   welcome.padding = padding;
+  welcome.silence_after_traffic_ms = timeout_after_steady_traffic(context_.settings) / 1ms;
   wire::write(network_.output(connection), welcome);
 }
 
