@@ -13,7 +13,7 @@ class SteadyTraffic {
  public:
   /// `timeout` is the silence that is allowed when the traffic is not steady.
   void on_heard(Instant now, Duration timeout) {
-    if (now - std::exchange(heard_at_, now) > timeout / 16) steady_from_ = now + 2 * timeout;
+    if (now - std::exchange(heard_at_, now) > timeout / 6) steady_from_ = now + 2 * timeout;
   }
   bool was_steady() const { return heard_at_ >= steady_from_; }
 

@@ -113,6 +113,7 @@ class CatchUp {
   bool resume(ReplayGroup& replay_group);
   /// Returns true if the replay group has caught up, or has no members left.
   bool advance(ReplayGroup& replay_group);
+  bool is_failing_over(const ReplayGroup& replay_group) const;
   void read_streams(ReplayGroup& replay_group);
   /// Delivers the stream's next batch, from its log or from the buffer. Returns false if it cannot just now.
   bool read_batch(ReplayGroup& replay_group, flow::Stream stream, std::ptrdiff_t& budget);

@@ -102,11 +102,19 @@ void CatchUp::deliver(ReplayGroup& replay_group, flow::Stream stream, const Repl
   deliver_slice(replay_group);
 }
 
+/// Such a group is large and will not last long, so it keeps its members together and gives the workers long steps.
+bool CatchUp::is_failing_over(const ReplayGroup& replay_group) const {
+  const Context& context = flows_.context;
+  return replay_group.feed->reads_before_fence() && context.workers.count() > 1 &&
+         context.clock.now - replay_group.began < context.settings[setting::heartbeat_timeout];
+}
+
 /// A checkpoint can stand only between two entries, since all the events of an entry have the same offset.
 bool CatchUp::deliver_entries(ReplayGroup& replay_group) {
   ReplayGroup::Batch& batch = replay_group.batch;
   const std::size_t spacing = checkpoints_.spacing_bytes();
-  const std::size_t end = end_of_entries(batch.events, batch.next, std::max(replay_group.step_bytes, spacing));
+  const std::size_t step_bytes = is_failing_over(replay_group) ? SIZE_MAX : std::max(replay_group.step_bytes, spacing);
+  const std::size_t end = end_of_entries(batch.events, batch.next, step_bytes);
   const std::size_t first = batch.next;
   batch.next =
       dispatcher_.deliver_replayed(batch.events, first, batch.stream, replay_group.cursor, batch.long_searches, end);
@@ -175,9 +183,9 @@ void CatchUp::read_streams(ReplayGroup& replay_group) {
   // them, and every step of a failover waits for one, so borrowers take less.
   constexpr std::size_t kMostWorkers = 4;
   const Context& context = flows_.context;
-  const bool is_failing_over = replay_group.feed->reads_before_fence() && context.workers.count() > 1;
-  const std::size_t chunks = is_failing_over ? 2 : 2 * std::min(context.workers.count(), kMostWorkers) - 1;
-  const std::size_t to_gain = is_failing_over ? newly_buffered_bytes_ * 3 / 2 : newly_buffered_bytes_ * 4;
+  const std::size_t chunks =
+      is_failing_over(replay_group) ? 4 : 2 * std::min(context.workers.count(), kMostWorkers) - 1;
+  const std::size_t to_gain = is_failing_over(replay_group) ? newly_buffered_bytes_ * 3 / 2 : newly_buffered_bytes_ * 4;
   std::ptrdiff_t budget = chunks * context.settings[setting::chunk_bytes] + to_gain;
   const auto urgency = [&](flow::Stream stream) { return replay_group.urgency_of(stream, offsets_.cursor(stream)); };
   std::priority_queue<std::pair<double, flow::Stream>> streams;
@@ -252,7 +260,8 @@ bool CatchUp::advance(ReplayGroup& replay_group) {
     return is_empty();
   }
   if (!resume(replay_group)) return is_empty();
-  if (flows_.context.clock.now >= replay_group.next_review) release_waiting_members(replay_group);
+  if (flows_.context.clock.now >= replay_group.next_review && !is_failing_over(replay_group))
+    release_waiting_members(replay_group);
   if (std::exchange(replay_group.has_lost_members, false)) {
     if (is_empty()) return true;
     skip_ahead(replay_group);

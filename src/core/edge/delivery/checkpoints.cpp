@@ -10,7 +10,7 @@ namespace {
 using Kind = CheckpointItem::Kind;
 
 /// With many connections each is checkpointed less often, which only makes a replay after a failover longer.
-constexpr Duration kLeastBetweenRoutineCheckpoints = 3ms;
+constexpr Duration kLeastBetweenRoutineCheckpoints = 2ms;
 /// This many refusals may stay in a session's record until its next change.
 constexpr std::size_t kRefusalsNotWorthACheckpoint = 32;
 /// A connection with more sessions gets fewer checkpoints for its bytes, since each has an item for every session.

@@ -130,8 +130,10 @@ void Dispatcher::begin_replay(std::size_t replay_groups, bool is_shared, Borrowe
   const Work per_turn = context_.settings[setting::matching_per_turn] / 1ns;
   MatchingCosts& costs = charges_.replays();
   costs.long_searches.clear();
-  // A replay gets more time than the live events took, so that it gains on them.
-  const Work work = std::min(per_turn / replay_groups, per_turn / 8 + 2 * charges_.live().work.total());
+  // A replay gets more time than the live events took, so that it gains on them. That of a takeover gets a share on
+  // every thread.
+  const std::size_t threads = sources & BorrowedIndexes::kOwn ? 1 : context_.workers.count();
+  const Work work = std::min(per_turn / replay_groups, threads * per_turn / 8 + 2 * charges_.live().work.total());
   replay_limits_ = {.is_shared = is_shared,
                     .long_search_share = std::max<Work>(per_turn / 8 / replay_groups, 1),
                     .work = costs.work.total() + (sweeper_.is_clearing_for_a_shed_tenant() ? 0 : work),

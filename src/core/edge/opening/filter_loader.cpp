@@ -71,6 +71,10 @@ void FilterLoader::work(int& budget) {
   for (const SessionRef& session : borrowed_.work()) sessions_.redirect(*session);
   if (!awaits_index_) try_to_borrow();
   while (!to_load_.empty() && advance(*to_load_.front(), budget)) to_load_.pop_front();
+  // Only their changes are waiting, so those with the most go first.
+  if (is_borrower_due() && std::exchange(has_new_borrowers_, false))
+    std::ranges::stable_sort(borrowers_, std::greater(),
+                             [](const Borrower& borrower) { return borrower.session->changes().pending.size(); });
   while (to_load_.empty() && is_borrower_due() && advance(*borrowers_.front().session, budget)) borrowers_.pop_front();
   finish_indexing();
   finish_joining();
@@ -92,6 +96,7 @@ void FilterLoader::try_to_borrow() {
     if (!catch_up_.join_early(session)) awaiting_fence_.push_back(&session);
     const Duration heartbeat = context_.settings[setting::heartbeat];
     borrowers_.push_back({&session, context_.clock.now + context_.settings[setting::heartbeat_timeout]});
+    has_new_borrowers_ = true;
     borrowers_start_at_ = std::min(borrowers_start_at_, context_.clock.now + heartbeat / 2);
   }
   if (borrowers_start_at_ == kNever || !started_.empty()) return;

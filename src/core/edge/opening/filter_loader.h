@@ -84,7 +84,7 @@ class FilterLoader {
   std::deque<SessionRef> started_, to_load_, awaiting_fence_;
   std::deque<Borrower> borrowers_;
   Instant borrowers_start_at_ = kNever;  ///< When the replay of the latest borrowers starts without any more of them.
-  bool expects_group_ = false, awaits_index_ = false;
+  bool expects_group_ = false, awaits_index_ = false, has_new_borrowers_ = false;
   std::deque<Indexing> indexing_;
   std::vector<SessionRef> indexed_;
   std::optional<JoinBatch> join_batch_;
