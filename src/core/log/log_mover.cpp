@@ -43,7 +43,7 @@ void LogMover::rebalance() {
     return;
   }
   // One slow answer must not prolong the wait, so the round trip is measured again meanwhile.
-  if (planner_.must_wait(state_.changed_at)) {
+  if (planner_.must_wait(state_.changed_at, std::max(state_.changed_at, last_content_))) {
     if (context_.clock.now - placements_.read_at(storage_.id()) > 2 * context_.settings[setting::heartbeat_timeout])
       placements_.refresh(storage_.id());
     return;

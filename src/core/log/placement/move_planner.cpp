@@ -30,14 +30,16 @@ MovePlanner::Step MovePlanner::next_step(Intent backups_intent) {
 
 /// A step takes about five round trips to the directory, and the log is unsettled for most of them. If the directory is
 /// far away, steps that followed each other at once would leave the cluster with no moment at which all is settled.
-bool MovePlanner::must_wait(Instant changed_at) const {
-  constexpr int kRoundTripsBetweenMoves = 20;
+/// Nor is a full disk left until it has been full for as long as a step takes, or logs would chase room that comes and
+/// goes.
+bool MovePlanner::must_wait(Instant changed_at, Instant wanted_since) const {
+  constexpr int kRoundTripsBetweenMoves = 20, kRoundTripsOfAStep = 5;
   // A log that was founded elsewhere goes home at once, rather than disturb a new cluster that has just come into use.
   if (placement_.epoch == 1) return false;
-  if (selector_.is_draining_a_holder() || selector_.shares_our_domain(placement_.backup) ||
-      peers_.gossip().is_full(context_.cluster.self) || peers_.gossip().is_full(placement_.backup))
-    return false;
+  if (selector_.is_draining_a_holder() || selector_.shares_our_domain(placement_.backup)) return false;
   const Duration round_trip = std::min(storage_.services().placements.read_took(storage_.id()), kLongestRoundTrip);
+  if (peers_.gossip().is_full(context_.cluster.self) || peers_.gossip().is_full(placement_.backup))
+    return context_.clock.now < wanted_since + kRoundTripsOfAStep * round_trip;
   return context_.clock.now < changed_at + kRoundTripsBetweenMoves * round_trip;
 }
 

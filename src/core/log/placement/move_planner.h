@@ -41,7 +41,7 @@ class MovePlanner {
   /// Returns the next step toward the best placement. `backups_intent` is what the backup last reported.
   Step next_step(replication::Intent backups_intent);
   /// Whether the next step must wait, because it would only suit the layout and `changed_at` is too recent.
-  bool must_wait(Instant changed_at) const;
+  bool must_wait(Instant changed_at, Instant wanted_since) const;
   /// Whether the backup has the room, the disk and the steady link that a planned handover needs.
   bool is_backup_ready_to_lead() const;
   /// Whether a planned handover may go to this backup, as far as the speed of its disk goes.
