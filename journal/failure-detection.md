@@ -1,6 +1,6 @@
 # How long a silence means death
 
-**Status: stands.** Brokers send a heartbeat every 150 ms, and treat 700 ms of silence as a failure.
+**Status: stands,** but [after steady traffic](steady-traffic.md) the time-out is shorter. Brokers send a heartbeat every 150 ms, and treat 700 ms of silence as a failure.
 [heartbeats.md](heartbeats.md) lets idle brokers send half as many, and [links.md](links.md#long-paths) allows more time on
 long paths.
 

@@ -60,4 +60,6 @@ the loads that one thread per broker could not carry at all. What is left is the
 ## Fresh seeds of the simulator
 
 Of seeds 6188000 to 6207999 at 73520d20, one failed. In 6195366, a1 is not ready in time after the faults end. Its links hold only 3,325 bytes, and logs were still moving 20 s after
-they began to. Nothing was lost or wrong. The cause is not traced.
+they began to. Nothing was lost or wrong. The links had nothing to do with it. The seed's disks hold four seconds of events, and were full on and off. etcd was a second away, so each step of a move took 3.5 to 7 s.
+Any moment of fullness began a move, with no pause between moves, so some log was always on its way: 37 changes of holders in 32 s. A disk must now have been full for as long as a step takes.
+With that rule applied to the same history from when etcd moves away, there are 14 changes, and all is settled after 8 s.

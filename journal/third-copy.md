@@ -47,6 +47,22 @@ The longest delay after SIGKILL, in ms. The fault comes 70 ms after a threefold 
 | And cheaper rounds and forwarding, without the third copy | | 429 (disturbed) | 185-207, quiet |
 | With the third copy | 238 | 351, 542 | 40-86, quiet |
 | The same, with the fault away from the burst | | 247, 284 | 38-78, quiet |
+| A stream that failed over is replayed first, and [sessions are spread evenly](placement-by-load.md#the-balancer-unbalanced-an-even-load) | 346, 415 | | 52-59 |
+| The replay gives the workers 7,000 events at a time, and each connection is checkpointed every 100 ms, not 133 | 192 | 207, 208, 242 | 23-74, quiet |
+| The same, with the fault away from the burst | | 253 | 50-84, quiet |
+
+The rest of the broker grew cheaper between these rows too. Before the last step the workers were 22% busy during the replay, and the loop did a third of the matching itself.
+The replay now starts at 100 to 140, and takes 130 to 180. Changes have a p99 of 106 to 160 over the run, where it was 1,900. The longest still takes 1.6 to 2.3 s, since 110,000 filters
+are loaded 600 between two rounds. Sessions with the most changes waiting go first.
+
+One broker was also drained, restarted and given its logs back at full load, without TLS. On the shared machine, before the last two steps, the longest delay was 174, bursts included. The only run on the
+quiet machine gave 2,612 while its host withheld five cores.
+
+## What is left
+
+- Half of the replay, or more after a burst, is events that the clients have had. A client could say how far it has read, but a stream takes an offset that it does not know for a sign of lost entries, so that
+  needs a check first.
+- The loop waits while the workers replay. The replay reads 2 to 3 million events a second, where four busy threads could read 6.
 
 ## Wrong guesses
 
