@@ -33,6 +33,8 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [no-unsafe-modes.md](no-unsafe-modes.md) | Removing the settings that could lose events | Stands |
 | [fencing-at-the-source.md](fencing-at-the-source.md) | Fencing a deposed edge without a lease | Stands |
 | [failover-at-peak-load.md](failover-at-peak-load.md) | Losing a broker at peak load | Stands |
+| [third-copy.md](third-copy.md) | A third copy, so that a failover needs no snapshot | Stands |
+| [deferred-backup-index.md](deferred-backup-index.md) | What a warm backup costs when nothing fails | Stands |
 | [two-sites.md](two-sites.md) | Copies in two sites | Stands |
 | [placement-by-load.md](placement-by-load.md) | Placing new sessions and publishers by load | Stands |
 
@@ -61,6 +63,9 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [success-is-never-inferred.md](success-is-never-inferred.md) | Reporting success only on proof | Stands |
 | [accepting-a-gap.md](accepting-a-gap.md) | Going on after lost events | Stands |
 | [standby-publishers.md](standby-publishers.md) | Sequence numbers and standby publishers | Stands |
+| [last-values.md](last-values.md) | Last values and snapshots | Stands |
+| [leaves-and-conflation.md](leaves-and-conflation.md) | Leaves and conflation | Stands |
+| [replay-from-a-time.md](replay-from-a-time.md) | Replay from a time | Stands |
 | [reconnection-storms.md](reconnection-storms.md) | Thousands of TLS clients connecting at once | Stands |
 | [java-and-packages.md](java-and-packages.md) | The Java client, Python in batches, and packages | Stands |
 
@@ -76,11 +81,13 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [shapes.md](shapes.md) | Loads other than Tidewater | Stands |
 | [relays-or-mesh.md](relays-or-mesh.md) | Relays or a direct mesh | Stands |
 | [relays.md](relays.md) | How relays are chosen and replaced | Partly replaced |
-| [general-index.md](general-index.md) | One index for every shape of filter | Stands |
+| [general-index.md](general-index.md) | One index for every shape of filter | Partly replaced |
+| [flat-index.md](flat-index.md) | Grids, flat buckets and compiled checks | Stands |
 | [arithmetic.md](arithmetic.md) | Arithmetic in selectors | Stands |
 | [random-loads.md](random-loads.md) | Loads that are drawn from a seed | Stands |
 | [summary-precision.md](summary-precision.md) | How precise a summary should be | Stands |
 | [relays-follow-the-load.md](relays-follow-the-load.md) | Spreading and packing relays | Stands |
+| [policies-under-overload.md](policies-under-overload.md) | Policies that must hold still in an overload | Stands |
 
 ## Speed
 
@@ -95,9 +102,16 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [heartbeats.md](heartbeats.md) | The cost of an idle broker | Stands |
 | [load-generator.md](load-generator.md) | The load generator | Stands |
 | [rounds.md](rounds.md) | Delivering in rounds, on a pool of workers | Stands |
-| [io-threads.md](io-threads.md) | Sockets and TLS on other threads | Stands |
-| [linger.md](linger.md) | One rule for batching | Stands |
+| [io-threads.md](io-threads.md) | Sockets and TLS on other threads | Partly replaced |
+| [linger.md](linger.md) | One rule for batching | Partly replaced |
 | [changes-on-workers.md](changes-on-workers.md) | Changes of filter on workers | Stands |
+| [cost-of-a-change.md](cost-of-a-change.md) | The cost of a change, on all threads | Stands |
+| [pace-of-changes.md](pace-of-changes.md) | The pace of changes | Stands |
+| [upkeep-out-of-bursts.md](upkeep-out-of-bursts.md) | Keeping upkeep out of bursts | Stands |
+| [where-the-time-goes.md](where-the-time-goes.md) | Timing each hop | Stands |
+| [bytes-in-transit.md](bytes-in-transit.md) | The bytes from a publisher to an edge | Stands |
+| [cheap-clients.md](cheap-clients.md) | Cheaper clients and a cheaper load generator | Partly replaced |
+| [a-thousand-brokers.md](a-thousand-brokers.md) | Starting 1,000 brokers | Stands |
 
 ## Security and operation
 
