@@ -120,6 +120,11 @@ class Session : public Handle {
   [[nodiscard]] Queued try_change(ChangeOp op, SubscriptionId id, std::string_view filter, Tag tag = 0,
                                   ChangeOptions options = {});
 
+  /// Asks the broker what the session holds, which includes what earlier processes left. Changes that are unanswered at
+  /// the call, or made later, may or may not show. If the session has ended, `on_reply` is called before this returns.
+  void subscriptions(std::function<void(Result<HeldFilters>)> on_reply);
+  Result<HeldFilters> subscriptions(Timeout timeout = kForever);
+
   /// Stops delivering at once and deletes the session from the brokers. Waits as close() does.
   /// If the session had already ended it does nothing, and returns why it ended.
   Error erase(Timeout timeout = kForever);

@@ -6,6 +6,7 @@
 #include <chrono>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -72,9 +73,12 @@ struct ChangeAnswer {
   Tag tag = 0;
   Code code = Code::ok;
   std::string_view message;
-  ChangeOp op = ChangeOp::subscribe;
+  ChangeOp op = ChangeOp::subscribe;  ///< An `ensure` is answered as the `subscribe` or `modify` that it became.
   SubscriptionId id = 0;
 };
+
+/// The filters that a session holds, by the ids of their subscriptions.
+using HeldFilters = std::map<SubscriptionId, std::string>;
 
 /// Reports that a publisher or session has connected to its broker, or lost it. The application need do nothing,
 /// because the library reconnects by itself.
@@ -175,6 +179,8 @@ struct SessionOptions {
   /// The library holds snapshots until they are whole. Beyond so many bytes it drops rows, and reports
   /// `quota_exceeded`.
   std::size_t snapshot_bytes = SIZE_MAX;
+  /// Called once, when the session has had the events that it missed or is replaying, and has reached the live ones.
+  std::function<void()> on_caught_up;
 };
 
 /// Stands for every delivery that a client had made when it was issued. Later ones are greater.

@@ -154,6 +154,7 @@ extern "C" weir_channel* weir_session_new(weir_client* client, const weir_channe
   options.on_snapshot_end = [context, call = given->on_snapshot_end](SubscriptionId id, const Error& incomplete) {
     if (call) call(context.get(), id, outcome(incomplete.code, incomplete.message));
   };
+  if (given->on_caught_up) options.on_caught_up = [context, call = given->on_caught_up] { call(context.get()); };
   options.wants_times = given->wants_times;
   options.conflate = std::chrono::milliseconds(given->conflate_ms);
   if (const weir_replay_start* from = given->from)
@@ -192,6 +193,19 @@ extern "C" weir_queued weir_change_with(weir_channel* session, weir_change_op op
                                         unsigned flags) {
   const ChangeOptions options{.snapshot = (flags & WEIR_SNAPSHOT) != 0, .leaves = (flags & WEIR_LEAVES) != 0};
   return static_cast<weir_queued>(session->session.try_change(static_cast<ChangeOp>(op), id, view(filter), 0, options));
+}
+
+extern "C" void weir_subscriptions(weir_channel* session, weir_context given, void (*on_reply)(void*, weir_outcome, const std::int64_t*, const weir_bytes*, std::size_t)) {
+  session->session.subscriptions([context = share(given), on_reply](const Result<HeldFilters>& held) {
+    if (!held) return on_reply(context.get(), outcome(held.error().code, held.error().message), nullptr, nullptr, 0);
+    std::vector<std::int64_t> ids;
+    std::vector<weir_bytes> filters;
+    for (const auto& [id, filter] : *held) {
+      ids.push_back(id);
+      filters.push_back(bytes(filter));
+    }
+    on_reply(context.get(), outcome(Code::ok, {}), ids.data(), filters.data(), ids.size());
+  });
 }
 
 extern "C" void weir_erase(weir_channel* session) { session->session.erase(Timeout::zero()); }

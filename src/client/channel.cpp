@@ -87,6 +87,7 @@ void Channel::end(Error error) {
   const Ending ending{ending_, outbox_.size()};
   outbox_.clear();
   is_reporting_end_ = true;
+  if (intent_ != Intent::release) on_ending();
   if (on_ended_ && intent_ != Intent::release) on_ended_(ending);
   is_reporting_end_ = false;
 }

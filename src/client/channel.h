@@ -72,6 +72,8 @@ class Channel {
   virtual wire::Open open_message() const;
   /// Returns false if the broker claims to have requests that were never sent.
   virtual bool on_opened(const wire::Opened& opened);
+  /// Called just before the application is told of the end.
+  virtual void on_ending() {}
   /// Answers every unanswered request up to `through` with this outcome. Returns false if some of them were never sent.
   bool complete(std::uint64_t through, Code code, Bytes message);
   /// Answers the requests at the front of the queue that the library refused itself.

@@ -166,6 +166,30 @@ Queued Session::try_change(ChangeOp op, SubscriptionId id, std::string_view filt
   return change_on(driver_, *channel_, false, op, id, filter, tag, options);
 }
 
+void Session::subscriptions(std::function<void(Result<HeldFilters>)> on_reply) {
+  Error ending;
+  {
+    Call call(driver_);
+    call.wake();
+    if (!channel_->ended()) {
+      run_without_lock(driver_->reactor(), on_reply);
+      return static_cast<SessionChannel&>(*channel_).list(std::move(on_reply));
+    }
+    ending = channel_->ending();
+  }
+  on_reply(std::move(ending));
+}
+
+Result<HeldFilters> Session::subscriptions(Timeout timeout) {
+  Call call(driver_);
+  if (channel_->ended()) return channel_->ending();
+  const auto reply = std::make_shared<std::optional<Result<HeldFilters>>>();
+  static_cast<SessionChannel&>(*channel_).list([reply](Result<HeldFilters> outcome) { *reply = std::move(outcome); });
+  call.wake();
+  if (call.wait(timeout, [&] { return reply->has_value(); })) return std::move(**reply);
+  return Call::outcome(*channel_, /*timed_out=*/true);
+}
+
 Error Session::erase(Timeout timeout) {
   Call call(driver_);
   if (channel_->ended()) return channel_->ending();
@@ -195,7 +219,7 @@ Publisher Client::publisher(PublisherOptions options) {
 
 Session Client::session(SessionOptions options) {
   run_without_lock(driver_->reactor(), options.on_event, options.on_answer, options.on_status, options.on_ended,
-                   options.on_waiting);
+                   options.on_waiting, options.on_snapshot, options.on_snapshot_end, options.on_left, options.on_caught_up);
   Session session;
   session.driver_ = driver_;
   session.channel_ = &Call(driver_).core().open_session(std::move(options));

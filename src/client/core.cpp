@@ -64,6 +64,9 @@ struct Core::Parts {
     announce_checkpoint();
     return !left.source.empty() && left.source.size() <= UINT8_MAX && pass_to_session(link, left);
   }
+  bool handle(Link& link, const wire::Existed& existed) { return pass_to_session(link, existed); }
+  bool handle(Link& link, const wire::Listed& page) { return pass_to_session(link, page); }
+  bool handle(Link& link, const wire::CaughtUp& notice) { return pass_to_session(link, notice); }
   bool pass_to_session(Link& link, const auto& message) {
     Channel* channel = channel_at(link, message.channel);
     if (!channel || !channel->listening()) return true;
@@ -136,7 +139,7 @@ bool Core::Parts::on_frame(Link& link, Bytes frame) {
   bool is_valid = false;
   wire::dispatch<wire::Answered, wire::Checkpoint, wire::Heartbeat, wire::Refused, wire::Welcome, wire::Opened,
                  wire::Redirect, wire::Ended, wire::Reply, wire::Part, wire::Pong, wire::StandingBy, wire::SnapshotRow,
-                 wire::SnapshotIncomplete, wire::Left>(frame,
+                 wire::SnapshotIncomplete, wire::Left, wire::Existed, wire::Listed, wire::CaughtUp>(frame,
                                                        [&](const auto& message) { is_valid = handle(link, message); });
   return is_valid;
 }

@@ -43,6 +43,7 @@ SessionChannel::SessionChannel(SessionOptions options, bool temporary, Inbox& in
       accept_gap_(options.accept_gap),
       on_answer_(std::move(options.on_answer)),
       on_waiting_(std::move(options.on_waiting)),
+      on_caught_up_(std::move(options.on_caught_up)),
       inbox_(inbox),
       most_snapshot_bytes_(options.snapshot_bytes),
       wants_times_(options.wants_times),
@@ -51,6 +52,20 @@ SessionChannel::SessionChannel(SessionOptions options, bool temporary, Inbox& in
       on_snapshot_(std::move(options.on_snapshot)),
       on_left_(starting_at(from_, std::move(options.on_left))),
       on_snapshot_end_(std::move(options.on_snapshot_end)) {}
+
+void SessionChannel::list(Listings::OnReply on_reply) {
+  listings_.add(std::move(on_reply));
+  mark_dirty();
+}
+
+void SessionChannel::on(const wire::Listed& page) {
+  mark_dirty();
+  listings_.take(page);
+}
+
+void SessionChannel::on(const wire::CaughtUp&) {
+  if (!std::exchange(has_caught_up_, true) && on_caught_up_) on_caught_up_();
+}
 
 void SessionChannel::on(const wire::SnapshotRow& row) {
   Snapshot& snapshot = snapshots_[row.change];
@@ -157,6 +172,7 @@ wire::Open SessionChannel::open_message() const {
   open.mode = wire::OpenMode{raw(mode_)};
   open.accept_gap = accept_gap_ && !search.ever_opened;  // It does not cover a gap that comes later.
   open.takes_leaves = on_left_ != nullptr;
+  open.wants_caught_up = on_caught_up_ && !has_caught_up_;
   open.conflate_ms = conflate_.count();
   open.wants_sources = wants_times_ || open.takes_leaves || open.conflate_ms > 0 || from_;
   if (from_) {
@@ -173,11 +189,14 @@ bool SessionChannel::on_opened(const wire::Opened& opened) {
   takes_bookmark_ = opened.takes_bookmark;
   for (auto next = snapshots_.upper_bound(opened.taken); next != snapshots_.end(); next = snapshots_.erase(next))
     snapshot_bytes_ -= next->second.rows.size();
+  existed_.erase(existed_.upper_bound(opened.taken), existed_.end());
+  listings_.on_opened();
   if (!search.ever_opened) earlier_bookmark_ = opened.bookmark;
   return Channel::on_opened(opened);
 }
 
 void SessionChannel::send(Buffer& out, wire::Channel number) {
+  listings_.send(out, number);
   while (bookmark_.empty() && outbox_.can_send(wire::kMaxUnansweredChanges)) {
     const Outbox::Run run = outbox_.take_one();
     const Request& request = outbox_.request(run.first);
@@ -192,7 +211,9 @@ void SessionChannel::send(Buffer& out, wire::Channel number) {
 
 void SessionChannel::answer(const Request& request, std::uint64_t number, Code code, Bytes message) {
   reported_wait_.clear();
-  if (on_answer_) on_answer_({request.tag, code, message, request.op, request.id});
+  ChangeOp op = request.op;
+  if (op == ChangeOp::ensure) op = existed_.erase(number) ? ChangeOp::modify : ChangeOp::subscribe;
+  if (on_answer_) on_answer_({request.tag, code, message, op, request.id});
   if (request.options.snapshot && code == Code::ok) give_snapshot(request.id, number);
 }
 

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "client/channel.h"
 #include "client/inbox.h"
+#include "client/listings.h"
 
 namespace weir::client {
 
@@ -16,6 +18,8 @@ class SessionChannel final : public Channel {
 
   /// `filter` is ignored when unsubscribing.
   Queued change(ChangeOp op, SubscriptionId id, Bytes filter, Tag tag = 0, ChangeOptions options = {});
+  /// The session must not have ended.
+  void list(Listings::OnReply on_reply);
   /// Stops delivering, and deletes the session from the brokers. It then ends with Code::closed.
   void erase() { set_intent(Intent::erase); }
   /// The same, but an administrator's name for the session may be TENANT/NAME.
@@ -43,14 +47,20 @@ class SessionChannel final : public Channel {
   void on(const wire::SnapshotRow& row);
   void on(const wire::SnapshotIncomplete& notice);
   void on(const wire::Left& left);
+  void on(const wire::Existed& existed) { existed_.insert(existed.change); }
+  void on(const wire::Listed& page);
+  void on(const wire::CaughtUp& notice);
 
   void set_intent(Intent intent) override;
   std::optional<Error> check_options() const override;
   wire::Open open_message() const override;
   bool on_opened(const wire::Opened& opened) override;
+  void on_ending() override {
+ while (!listings_.empty() && intent() != Intent::release) listings_.fail_first(ending());
+ }
   wire::Role role() const override { return wire::Role::subscriber; }
   bool has_to_send() const override {
-    return outbox_.can_send(wire::kMaxUnansweredChanges) || intent() == Intent::close;
+    return outbox_.can_send(wire::kMaxUnansweredChanges) || intent() == Intent::close || listings_.has_to_send();
   }
   void send(Buffer& out, wire::Channel number) override;
 
@@ -76,6 +86,10 @@ class SessionChannel final : public Channel {
   std::function<void(const ChangeAnswer&)> on_answer_;
   std::function<void(std::string_view)> on_waiting_;
   std::string reported_wait_;
+  Listings listings_;
+  std::set<std::uint64_t> existed_;  ///< The numbers of unanswered changes for which Existed has come.
+  std::function<void()> on_caught_up_;
+  bool has_caught_up_ = false;
 
   Inbox& inbox_;
   std::size_t snapshot_bytes_ = 0, most_snapshot_bytes_;

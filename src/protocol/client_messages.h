@@ -27,6 +27,7 @@ enum class ClientType : std::uint8_t {
   admin_request,
   forward,
   ping,
+  list,
   welcome = 32,
   opened,
   redirect,
@@ -43,6 +44,9 @@ enum class ClientType : std::uint8_t {
   snapshot_row,
   snapshot_incomplete,
   left,
+  existed,
+  listed,
+  caught_up,
 };
 
 /// Chosen by the client, and not reused on a connection, not even when a channel is opened again after a Redirect.
@@ -164,6 +168,7 @@ struct Open {
   std::int64_t from_time = 0;
   Bytes from_publisher;
   std::uint64_t from_number = 0;
+  bool wants_caught_up = false;  ///< The session is sent one CaughtUp.
 
   bool is_first_of_a_session() const { return role == Role::subscriber && !resuming && !erase; }
   bool must_be_new() const { return is_first_of_a_session() && mode == OpenMode::create; }
@@ -245,6 +250,14 @@ struct Ping {
   static constexpr auto kType = ClientType::ping;
   static constexpr std::size_t kRequiredFields = 1;
   std::uint64_t number = 0;
+};
+
+/// Asks for a session's subscriptions, from the id `first` on. Answered at once by Listed, unless the session is ending.
+struct List {
+  static constexpr auto kType = ClientType::list;
+  static constexpr std::size_t kRequiredFields = 2;
+  Channel channel = 0;
+  SubscriptionId first = 0;
 };
 
 // ---- From the broker ----
@@ -362,6 +375,32 @@ struct Left {
   std::uint64_t number = 0;
   Bytes key;  ///< An event that has only the key's attributes.
   std::vector<SubscriptionId> subscriptions;
+};
+
+/// That unanswered `ensure` is a `modify`. The client keeps this as it does a SnapshotRow.
+struct Existed {
+  static constexpr auto kType = ClientType::existed;
+  static constexpr std::size_t kRequiredFields = 2;
+  Channel channel = 0;
+  std::uint64_t change = 0;
+};
+
+/// Answers a List with some subscriptions, in the order of their ids.
+struct Listed {
+  static constexpr auto kType = ClientType::listed;
+  static constexpr std::size_t kRequiredFields = 5;
+  Channel channel = 0;
+  std::vector<SubscriptionId> ids;
+  std::vector<Bytes> selectors;  ///< One for each id.
+  bool has_more = false;
+  SubscriptionId next = 0;  ///< If there are more, the `first` of the next List.
+};
+
+/// The session has been sent all that it was owed when the channel was opened, and its events are live from here on.
+struct CaughtUp {
+  static constexpr auto kType = ClientType::caught_up;
+  static constexpr std::size_t kRequiredFields = 1;
+  Channel channel = 0;
 };
 
 /// Asks for a Confirm. The client should send that without delay, because its changes wait for it.

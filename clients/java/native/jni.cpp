@@ -14,6 +14,7 @@ namespace {
 
 JavaVM* vm;
 jmethodID on_checkpoint, on_unreachable, on_event, on_answer, on_status, on_ended, on_waiting, on_snapshot_end;
+jmethodID on_caught_up, on_held, on_listed;
 
 /// The calling thread's way into Java. A client's thread is attached by its first callback, until it ends.
 struct Attachment {
@@ -132,6 +133,15 @@ void tell_end(void* data, weir_outcome outcome) {
 
 void tell_wait(void* data, weir_bytes waiting_for) { call(data, on_waiting, local(waiting_for).array); }
 
+void tell_caught_up(void* data) { call(data, on_caught_up); }
+
+/// It fails only if the session ends, and Java hears of that anyway.
+void tell_held(void* data, weir_outcome outcome, const std::int64_t* ids, const weir_bytes* filters, std::size_t count) {
+  if (outcome.code.size != 0) return;
+  for (std::size_t at = 0; at < count; ++at) call(data, on_held, jlong(ids[at]), local(filters[at]).array);
+  call(data, on_listed);
+}
+
 weir_client* client_of(jlong handle) { return std::bit_cast<weir_client*>(handle); }
 weir_channel* channel_of(jlong handle) { return std::bit_cast<weir_channel*>(handle); }
 
@@ -150,6 +160,9 @@ extern "C" JNIEXPORT jint JNI_OnLoad(JavaVM* loader, void*) {
   on_event = env->GetMethodID(session, "onEvent", "([BJ[B[JIJ)V");
   on_snapshot_end = env->GetMethodID(session, "onSnapshotEnd", "(J[B[B)V");
   on_waiting = env->GetMethodID(session, "onWaiting", "([B)V");
+  on_caught_up = env->GetMethodID(session, "onCaughtUp", "()V");
+  on_held = env->GetMethodID(session, "onHeld", "(J[B)V");
+  on_listed = env->GetMethodID(session, "onListed", "()V");
   return JNI_VERSION_10;
 }
 
@@ -222,7 +235,8 @@ jlong Java_weir_Native_newSession(JNIEnv* env, jclass, jlong client, jobject lis
                                      .from = replayed ? &from : nullptr,
                                      .on_snapshot = deliver<kSnapshot>,
                                      .on_snapshot_end = end_snapshot,
-                                     .on_left = takes_leaves ? &deliver<kLeft> : nullptr};
+                                     .on_left = takes_leaves ? &deliver<kLeft> : nullptr,
+.on_caught_up = tell_caught_up};
   return std::bit_cast<jlong>(weir_session_new(client_of(client), &options));
 }
 
@@ -233,6 +247,10 @@ jbyteArray Java_weir_Native_name(JNIEnv* env, jclass, jlong channel) {
 void Java_weir_Native_close(JNIEnv*, jclass, jlong channel) { weir_channel_close(channel_of(channel)); }
 void Java_weir_Native_free(JNIEnv*, jclass, jlong channel) { weir_channel_free(channel_of(channel)); }
 void Java_weir_Native_erase(JNIEnv*, jclass, jlong session) { weir_erase(channel_of(session)); }
+
+void Java_weir_Native_list(JNIEnv* env, jclass, jlong session, jobject listener) {
+  weir_subscriptions(channel_of(session), context_for(env, listener), tell_held);
+}
 
 jint Java_weir_Native_change(JNIEnv* env, jclass, jlong session, jint op, jlong id, jbyteArray filter, jint flags) {
   return weir_change_with(channel_of(session), weir_change_op(op), id, Text(env, filter), flags);

@@ -34,7 +34,18 @@ void Mailbox::post(Notification notification, std::size_t bytes) {
   if (notifications_.empty()) ::eventfd_write(*wakeup_fd_, 1);
   notifications_.push_back(std::move(notification));
   bytes_ += bytes;
-  if (bytes_ > kPauseAtBytes) client_.pause_reading(true);
+  if (bytes_ > kPauseAtBytes && listings_ == 0) client_.pause_reading(true);
+}
+
+Result<HeldFilters> Mailbox::subscriptions(Session& session, Timeout timeout) {
+  std::unique_lock lock(mutex_);
+  ++listings_;
+  client_.pause_reading(false);
+  lock.unlock();
+  Result<HeldFilters> held = session.subscriptions(timeout);
+  lock.lock();
+  --listings_;
+  return held;
 }
 
 std::vector<Notification> Mailbox::take() {

@@ -32,6 +32,7 @@ struct Changed {
 struct SnapshotEnded {
   Changed change;  ///< With the reason why rows may be missing, if there is one.
 };
+struct CaughtUp {};
 struct StatusChanged {
   bool connected;
   std::string broker, reason;
@@ -44,7 +45,7 @@ struct Unreachable {
   std::string address, reason;
 };
 using Notification =
-    std::variant<Delivered, Published, Changed, SnapshotEnded, StatusChanged, Waiting, Unreachable, Checkpoint, Ending>;
+    std::variant<Delivered, Published, Changed, SnapshotEnded, CaughtUp, StatusChanged, Waiting, Unreachable, Checkpoint, Ending>;
 
 /// A native client on a thread of its own, and the queue from that thread to Python. The thread never needs the GIL,
 /// so a failover goes ahead however busy the interpreter is.
@@ -60,12 +61,15 @@ class Mailbox {
   /// Call from a callback. Once many bytes are queued the client stops reading, and the brokers keep the rest.
   void post(Notification notification, std::size_t bytes = 0);
   std::vector<Notification> take();
+  /// The client reads on during this call, however much is queued, since the reply comes behind that.
+  Result<HeldFilters> subscriptions(Session& session, Timeout timeout);
 
  private:
   os::Descriptor wakeup_fd_;
   std::mutex mutex_;
   std::vector<Notification> notifications_;
   std::size_t bytes_ = 0;
+  int listings_ = 0;
   Client client_;  ///< It is declared last, so that its thread stops before the rest is destroyed.
 };
 

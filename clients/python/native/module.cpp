@@ -79,6 +79,7 @@ py::tuple tuple_of(const SnapshotEnded& end) {
 py::tuple tuple_of(const StatusChanged& status) {
   return py::make_tuple("status", status.connected, object_of(status.broker), object_of(status.reason), status.resumed);
 }
+py::tuple tuple_of(CaughtUp) { return py::make_tuple("caught_up"); }
 py::tuple tuple_of(const Waiting& waiting) { return py::make_tuple("waiting", object_of(waiting.reason)); }
 py::tuple tuple_of(const Unreachable& broker) {
   return py::make_tuple("unreachable", object_of(broker.address), object_of(broker.reason));
@@ -203,7 +204,7 @@ class SessionChannel : public Channel {
  public:
   /// Nobody can resume a session without a name, so its changes need not wait for the application.
   SessionChannel(Servers servers, std::string credential, std::string ca, std::string name, std::uint8_t mode,
-                 bool accept_gap, std::int64_t conflate_ms, std::optional<Start> start)
+                 bool accept_gap, std::int64_t conflate_ms, std::optional<Start> start, bool mark_caught_up)
       : Channel({servers, credential, ca}, /*holds_checkpoints=*/!name.empty()) {
     const auto post_as = [this](Delivered::Kind kind) {
       return [this, kind](const Delivery& delivery) {
@@ -221,6 +222,8 @@ class SessionChannel : public Channel {
     const auto on_snapshot_end = [this](SubscriptionId id, const Error& error) {
       mailbox_.post(SnapshotEnded{{error, last_op_, id}});
     };
+    std::function<void()> on_caught_up;
+    if (mark_caught_up) on_caught_up = [this] { mailbox_.post(CaughtUp{}); };
     std::optional<ReplayStart> from;
     if (start) {
       const auto& [time_ns, publisher, number, subscriptions] = *start;
@@ -241,7 +244,8 @@ class SessionChannel : public Channel {
                                              .on_left = post_as(Delivered::Kind::left),
                                              .wants_times = true,
                                              .conflate = std::chrono::milliseconds(conflate_ms),
-                                             .from = from}));
+                                             .from = from,
+.on_caught_up = on_caught_up}));
   }
 
   const std::string& name() const { return session_.name(); }
@@ -259,6 +263,18 @@ class SessionChannel : public Channel {
       events.append(event_maker_.make(*delivered));
     }
     return events;
+  }
+
+  /// Returns an error or None, and the filters. The GIL is released as in delete_session().
+  py::tuple subscriptions(double seconds) {
+    const auto timeout = std::chrono::duration_cast<Timeout>(std::chrono::duration<double>(std::min(seconds, 1e9)));
+    PyThreadState* const thread = PyEval_SaveThread();
+    const Result<HeldFilters> held = mailbox_.subscriptions(session_, timeout);
+    PyEval_RestoreThread(thread);
+    py::dict filters;
+    if (held)
+      for (const auto& [id, filter] : *held) filters[py::int_(id)] = object_of(filter);
+    return py::make_tuple(object_of(held ? Error{} : held.error()), filters);
   }
 
   bool try_change(std::uint8_t op, SubscriptionId id, std::string_view filter, bool snapshot, bool leaves) {
@@ -302,10 +318,11 @@ PYBIND11_MODULE(_native, module) {
       .def("try_publish", &PublisherChannel::try_publish)
       .def("receipt", &PublisherChannel::receipt);
   py::class_<SessionChannel, Channel>(module, "Session")
-      .def(py::init<Servers, string, string, string, std::uint8_t, bool, std::int64_t, std::optional<Start>>())
+      .def(py::init<Servers, string, string, string, std::uint8_t, bool, std::int64_t, std::optional<Start>, bool>())
       .def("name", &SessionChannel::name)
       .def("events", &SessionChannel::events)
       .def("try_change", &SessionChannel::try_change)
+      .def("subscriptions", &SessionChannel::subscriptions)
       .def("confirm", &SessionChannel::confirm)
       .def("close", &SessionChannel::close)
       .def("erase", &SessionChannel::erase);

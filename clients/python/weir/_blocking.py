@@ -11,7 +11,7 @@ from typing import Self, TypeVar, cast
 from . import _native
 from ._attributes import Attributes
 from ._channels import Channel, Native, PublisherChannel, SessionChannel, connection_args
-from ._values import Answer, Cluster, Ended, Event, Receipt, WeirError
+from ._values import Answer, CaughtUp, Cluster, Ended, Event, Receipt, WeirError
 
 T = TypeVar("T")
 Handler = Callable[[Event], object]
@@ -91,7 +91,7 @@ class Session(SessionChannel):
     can the brokers forget it. One thread reads; one other at a time may make changes.
     """
 
-    def receive(self, *, timeout: float | None = None) -> Event | Answer:
+    def receive(self, *, timeout: float | None = None) -> Event | Answer | CaughtUp:
         self._peeked = None  # The last event is confirmed, even if this is interrupted before it looks for the next.
         return self._take(self._await_item(_deadline(timeout)))
 
@@ -105,11 +105,15 @@ class Session(SessionChannel):
         self._peeked = None
         return self._take(_wait(self, lambda: self._peek_events(most), _deadline(timeout)))
 
+    def subscriptions(self, *, timeout: float = 10) -> dict[int, str]:
+        """The filters that the brokers hold for it, by id. Changes that are unanswered may or may not show."""
+        return self._list(timeout)
+
     def flush(self, handle: Handler, *, timeout: float | None = None) -> None:
         """Waits until all changes are answered, giving `handle` the events that come first. Raises as `next_event`."""
         deadline = _deadline(timeout)
         while self._awaits_answers:
-            if isinstance(item := self._await_item(deadline), Answer):
+            if isinstance(item := self._await_item(deadline), (Answer, CaughtUp)):
                 self._take_answer(item)
             else:
                 self._give(handle, item, deadline)
@@ -140,8 +144,8 @@ class Session(SessionChannel):
             self.abandon()
         self._raise_refusal_while_closing()
 
-    def _await_item(self, deadline: float | None) -> Event | Answer:
-        return cast("Event | Answer", _wait(self, self._peek, deadline))
+    def _await_item(self, deadline: float | None) -> Event | Answer | CaughtUp:
+        return cast("Event | Answer | CaughtUp", _wait(self, self._peek, deadline))
 
     def _give(self, handle: Handler, event: Event, deadline: float | None) -> None:
         try:

@@ -16,10 +16,10 @@ from weakref import WeakSet, ref
 from . import _native
 from ._attributes import Attributes, flattened
 from ._refusals import Refusals
-from ._values import Answer, Cluster, Ended, Event, Op, OpenMode, Receipt, Refused, Replay, SnapshotEnd
+from ._values import Answer, CaughtUp, Cluster, Ended, Event, Op, OpenMode, Receipt, Refused, Replay, SnapshotEnd
 
 SUBSCRIBE, MODIFY, UNSUBSCRIBE, ENSURE = range(4)  # As in weir::ChangeOp.
-OP_NAMES: tuple[Op, ...] = ("subscribe", "modify", "unsubscribe", "ensure")
+OP_NAMES: tuple[Op, ...] = ("subscribe", "modify", "unsubscribe")
 OPEN_MODES: tuple[OpenMode, ...] = ("either", "create", "resume")  # As in weir::OpenMode.
 MOST_UNANSWERED_CHANGES = 65_536
 # A few brokers of `weir up`, since one may be dead, and then a broker with no settings.
@@ -27,7 +27,7 @@ LOCAL_SERVERS = "127.1.0.1:7400,127.1.0.2:7400,127.2.0.1:7400,127.0.0.1:7400"
 
 log = logging.getLogger("weir")
 Native = TypeVar("Native", _native.Publisher, _native.Session)
-Item = TypeVar("Item", bound=Event | Answer | list[Event])
+Item = TypeVar("Item", bound=Event | Answer | CaughtUp | list[Event])
 
 
 def connection_args(cluster: Cluster | str) -> tuple[list[str], str, str]:
@@ -199,21 +199,22 @@ class PublisherChannel(Channel[_native.Publisher]):
 
 class SessionChannel(Channel[_native.Session]):
     def __init__(self, cluster: Cluster | str = "", name: str = "", *, mode: OpenMode = "either",
-                 accept_gap: bool = False, conflate: float = 0, replay: Replay | None = None) -> None:
+                 accept_gap: bool = False, conflate: float = 0, replay: Replay | None = None, mark_caught_up: bool = False) -> None:
         """A session with a name outlives the process, with its subscriptions and the events it has yet to receive.
 
         One without is deleted when it is closed. With the `mode` "create" it ends with `session_exists` if it exists, and
         with "resume" it ends with `no_such_session` unless it does. `accept_gap` lets one that ended with `data_lost`
         go on after the lost events. With `conflate` it gets only the latest event of each key in so many seconds.
+        With `mark_caught_up`, `receive` returns a `CaughtUp` where the live events begin.
         """
         if mode not in OPEN_MODES:
             raise ValueError(f"mode must be one of {', '.join(OPEN_MODES)}")
         super().__init__(_native.Session(*connection_args(cluster), name, OPEN_MODES.index(mode), accept_gap, math.ceil(conflate * 1000),
-                                         replay._arguments() if replay else None))
+                                         replay._arguments() if replay else None, mark_caught_up))
         self._is_durable = bool(name)
         self._has_dropped_a_change = False
         self._refusal_while_closing: Refused | None = None
-        self._peeked: Event | Answer | list[Event] | None = None  # What the latest read found, at `_peeked_at`, until it is confirmed.
+        self._peeked: Event | Answer | CaughtUp | list[Event] | None = None  # What the latest read found, at `_peeked_at`, until it is confirmed.
         self._peeked_at = self._position
         if replay:
             for id, filter in replay.filters.items():
@@ -240,7 +241,7 @@ class SessionChannel(Channel[_native.Session]):
         self._change(UNSUBSCRIBE, id, "")
 
     def ensure(self, id: int, filter: str, *, snapshot: bool = False, leaves: bool = False) -> None:
-        """Subscribes, or modifies if a resumed session has that id already. Its one `Answer` says "ensure"."""
+        """Subscribes, or modifies if a resumed session has that id already. Its one `Answer` says which."""
         self._change(ENSURE, id, filter, snapshot, leaves)
 
     def confirm(self) -> None:
@@ -258,6 +259,12 @@ class SessionChannel(Channel[_native.Session]):
         """Whether the application has taken an event and not confirmed it, so that the next process must get it."""
         return self._is_durable and isinstance(self._peeked, (Event, list)) and self._position != self._peeked_at
 
+    def _list(self, timeout: float) -> dict[int, str]:
+        failure, filters = self._native.subscriptions(timeout)
+        if failure:
+            raise TimeoutError(f"{self.name} is still waiting") if failure[0] == "unavailable" else Ended(*failure)
+        return filters
+
     def _change(self, op: int, id: int, filter: str, snapshot: bool = False, leaves: bool = False) -> None:
         self._check_open()
         if self._unanswered >= MOST_UNANSWERED_CHANGES:  # Waiting would be no use: answers come by reading.
@@ -270,7 +277,7 @@ class SessionChannel(Channel[_native.Session]):
     def _awaits_answers(self) -> bool:
         return self._unanswered > 0 or self._has_dropped_a_change
 
-    def _peek(self) -> Event | Answer | None:
+    def _peek(self) -> Event | Answer | CaughtUp | None:
         """Returns the next event or answer, and goes on returning it until `_take` is called.
 
         It confirms checkpoints on the way, since asking for more means that every earlier event has been handled.
@@ -280,7 +287,7 @@ class SessionChannel(Channel[_native.Session]):
             self._peeked = None
             if not (notification := native.peek(position[0])):
                 return None
-            item: Event | Answer
+            item: Event | Answer | CaughtUp
             if notification[0] == "event":
                 if not (events := native.events(position[0], 1)):
                     continue
@@ -288,6 +295,8 @@ class SessionChannel(Channel[_native.Session]):
             elif notification[0] in ("changed", "snapshot_end"):
                 kind, error, op, id = notification
                 item = (Answer if kind == "changed" else SnapshotEnd)(OP_NAMES[op], id, error and Refused(*error))
+            elif notification[0] == "caught_up":
+                item = CaughtUp()
             else:
                 if notification[0] == "checkpoint":
                     native.confirm(notification[1])
@@ -301,7 +310,7 @@ class SessionChannel(Channel[_native.Session]):
 
     def _peek_event(self) -> Event | None:
         """Like `_peek`, but it takes the answers on the way, and raises if one is a refusal."""
-        while isinstance(item := self._peek(), Answer):
+        while isinstance(item := self._peek(), (Answer, CaughtUp)):
             self._take_answer(item)
         return item
 
@@ -324,7 +333,10 @@ class SessionChannel(Channel[_native.Session]):
         """
         if self._owes_last_event:
             return cast(Event, self._peeked)
-        while isinstance(item := self._peek(), Answer):
+        while isinstance(item := self._peek(), (Answer, CaughtUp)):
+            if isinstance(item, CaughtUp):
+                self._take(item)
+                continue
             refusal = self._take(item).error
             self._refusal_while_closing = self._refusal_while_closing or refusal
         return item
@@ -347,9 +359,11 @@ class SessionChannel(Channel[_native.Session]):
             self._position = before
             raise
 
-    def _take_answer(self, answer: Answer) -> None:
+    def _take_answer(self, answer: Answer | CaughtUp) -> None:
         """For callers that read only events."""
-        if refusal := self._take(answer).error:
+        if isinstance(answer, CaughtUp):
+            self._take(answer)
+        elif refusal := self._take(answer).error:
             raise refusal
 
     def _put_back(self, event: object) -> None:

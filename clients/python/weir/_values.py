@@ -7,7 +7,7 @@ from datetime import UTC, datetime, timedelta
 from typing import Literal
 
 Value = str | int | float | bool
-Op = Literal["subscribe", "modify", "unsubscribe", "ensure"]
+Op = Literal["subscribe", "modify", "unsubscribe"]
 OpenMode = Literal["either", "create", "resume"]
 EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 
@@ -111,6 +111,11 @@ class SnapshotEnd(Answer):
     """Follows the last `Snapshot` of a change. With an `error`, the change is in force, but some values may be missing."""
 
     __slots__ = ()
+
+
+@dataclass(frozen=True, slots=True)
+class CaughtUp:
+    """Follows the last of the events that the session had missed, or was replaying. It comes once."""
 
 
 @dataclass(slots=True, weakref_slot=True)

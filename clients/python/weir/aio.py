@@ -15,7 +15,7 @@ from . import _blocking, _native
 from ._blocking import CLEANUP_TIMEOUT_SECONDS, Handler
 from ._attributes import Attributes
 from ._channels import Channel, Native, PublisherChannel, SessionChannel
-from ._values import Answer, Cluster, Ended, Event, OpenMode, Receipt, Replay
+from ._values import Answer, CaughtUp, Cluster, Ended, Event, OpenMode, Receipt, Replay
 
 __all__ = ["Publisher", "Session", "delete_session"]
 
@@ -131,11 +131,11 @@ class Session(SessionChannel):
     """See `weir.Session`. One task reads or closes it, and any may make changes. A `handle` may be a coroutine."""
 
     def __init__(self, cluster: Cluster | str = "", name: str = "", *, mode: OpenMode = "either",
-                 accept_gap: bool = False, conflate: float = 0, replay: Replay | None = None) -> None:
-        super().__init__(cluster, name, mode=mode, accept_gap=accept_gap, conflate=conflate, replay=replay)
+                 accept_gap: bool = False, conflate: float = 0, replay: Replay | None = None, mark_caught_up: bool = False) -> None:
+        super().__init__(cluster, name, mode=mode, accept_gap=accept_gap, conflate=conflate, replay=replay, mark_caught_up=mark_caught_up)
         self._waiters = _Waiters()
 
-    async def receive(self) -> Event | Answer:
+    async def receive(self) -> Event | Answer | CaughtUp:
         self._peeked = None  # The last event is confirmed, even if this is cancelled before it looks for the next.
         return self._take(await self._await_item())
 
@@ -147,15 +147,18 @@ class Session(SessionChannel):
         self._peeked = None
         return self._take(await self._waiters.until(self, lambda: self._peek_events(most)))
 
+    async def subscriptions(self, *, timeout: float = 10) -> dict[int, str]:
+        return await asyncio.to_thread(self._list, timeout)
+
     async def flush(self, handle: Handler) -> None:
         while self._awaits_answers:
-            if isinstance(item := await self._await_item(), Answer):
+            if isinstance(item := await self._await_item(), (Answer, CaughtUp)):
                 self._take_answer(item)
             else:
                 await self._give(handle, item)
 
-    async def _await_item(self) -> Event | Answer:
-        return cast("Event | Answer", await self._waiters.until(self, self._peek))
+    async def _await_item(self) -> Event | Answer | CaughtUp:
+        return cast("Event | Answer | CaughtUp", await self._waiters.until(self, self._peek))
 
     async def _give(self, handle: Handler, event: Event) -> None:
         try:

@@ -152,6 +152,24 @@ void write_snapshot_end_line(std::string& out, SubscriptionId id, const Error& i
   end_line(out);
 }
 
+void write_caught_up_line(std::string& out) {
+  begin_line(out, "caught_up");
+  end_line(out);
+}
+
+void write_subscriptions_line(std::string& out, const HeldFilters& held) {
+  begin_line(out, "subscriptions");
+  out += ", \"subscriptions\": [";
+  for (const auto& [id, filter] : held) {
+    out += id == held.begin()->first ? "{\"id\": " : ", {\"id\": ";
+    write_number(out, id);
+    write_field(out, "filter", filter);
+    out += '}';
+  }
+  out += ']';
+  end_line(out);
+}
+
 void write_left_line(std::string& out, const Delivery& left) {
   begin_line(out, "left", left);
   out += ", \"key\": ";

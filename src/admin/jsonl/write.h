@@ -14,6 +14,8 @@ void write_attributes(std::string& out, const EventView& event);
 
 void write_line(std::string& out, const Delivery& delivery);
 void write_snapshot_line(std::string& out, const Delivery& row);
+void write_caught_up_line(std::string& out);
+void write_subscriptions_line(std::string& out, const HeldFilters& held);
 void write_snapshot_end_line(std::string& out, SubscriptionId id, const Error& incomplete);
 void write_left_line(std::string& out, const Delivery& left);
 void write_line(std::string& out, std::string_view publisher, const PublishAnswer& answer);

@@ -41,6 +41,9 @@ Error read_connect_options(const Frame& connect, bool is_padded, StompClient& cl
   const auto conflate = number_up_to(1h / 1ms, header("conflate", "0"));
   if (!conflate) return bad_option("conflate must be a number of milliseconds, up to an hour");
   client.conflate = std::chrono::milliseconds(*conflate);
+  const Bytes notices = header("notices", "false");
+  if (notices != "true" && notices != "false") return bad_option("notices must be true or false");
+  client.wants_notices = notices == "true";
   return wire::check_key_attributes(client.key);
 }
 

@@ -24,7 +24,7 @@ Result<std::unique_ptr<SessionAdapter>> SessionAdapter::open(StompClient& client
   SessionAdapter* const self = adapter.get();
   const auto on_checkpoint = [self](Checkpoint checkpoint) { self->defer([=] { self->on_checkpoint(checkpoint); }); };
   const auto on_answer = [self](const ChangeAnswer& answer) {
-    self->defer([self, op = answer.op, number = answer.id, outcome = Error{answer.code, std::string(answer.message)}] {
+    self->defer([self, op = static_cast<ChangeOp>(answer.tag), number = answer.id, outcome = Error{answer.code, std::string(answer.message)}] {
       self->on_answer(op, number, outcome);
     });
   };
@@ -43,6 +43,14 @@ Result<std::unique_ptr<SessionAdapter>> SessionAdapter::open(StompClient& client
   });
   std::function<void(const Delivery&)> on_left;
   if (!adapter->is_durable()) on_left = std::bind_front(&SessionAdapter::on_event, self, Kind::left);
+  std::function<void(Bytes)> on_waiting;
+  std::function<void()> on_caught_up;
+  if (client.wants_notices) on_waiting = [self](Bytes reason) {
+    // A client that has messages to read needs no reason, and must not make notices pile up.
+    if (self->client_.transport.backlog() < kPauseAtBacklog) self->send_notice("waiting", reason);
+  };
+  if (client.wants_notices && adapter->is_durable())
+    on_caught_up = [self] { self->defer([self] { self->send_notice("caught-up", ""); }); };
   adapter->session_ = &adapter->native_client_->core().open_session(
       {.name = adapter->name_,
        .window_changes = kMostUnanswered,
@@ -53,12 +61,14 @@ Result<std::unique_ptr<SessionAdapter>> SessionAdapter::open(StompClient& client
        .on_ended = on_ended,
        .mode = opening.mode,
        .accept_gap = opening.accept_gap,
+       .on_waiting = on_waiting,
        .on_snapshot = std::bind_front(&SessionAdapter::on_event, self, Kind::snapshot),
        .on_snapshot_end = std::bind_front(&SessionAdapter::on_snapshot_end, self),
        .on_left = on_left,
        .conflate = client.conflate,
        .from = std::move(opening.from),
-       .snapshot_bytes = kMostSnapshotBytes});
+       .snapshot_bytes = kMostSnapshotBytes,
+.on_caught_up = on_caught_up});
   return adapter;
 }
 
@@ -92,7 +102,8 @@ void SessionAdapter::unsubscribe(SubscriptionId number, Receipt receipt) {
 }
 
 void SessionAdapter::change(ChangeOp op, SubscriptionId number, Bytes filter, Receipt receipt, ChangeOptions options) {
-  const Queued queued = session().change(op, number, filter, 0, options);
+  // The op is also the tag, since the answer to an `ensure` has the op that it became.
+  const Queued queued = session().change(op, number, filter, raw(op), options);
   WEIR_CHECK(queued == Queued::yes);
   if (receipt) {
     ++receipts_due_;
@@ -310,6 +321,26 @@ void SessionAdapter::forward(const DeliveryQueue::Copy& copy) {
   client_.send(frame);
   client_.environment.count(Counter::message_sent);
   if (is_durable()) acks_.on_forwarded(message_id_, client_.transport.written());
+}
+
+/// It goes to the subscription of the oldest unanswered change, or else to the first. Its ACK is ignored.
+void SessionAdapter::send_notice(Bytes type, Bytes text) {
+  const client::Outbox& outbox = session_->outbox();
+  const auto found = outbox.awaits_broker() ? subscriptions_.find(outbox.request(outbox.answered() + 1).id) : subscriptions_.begin();
+  if (found == subscriptions_.end() || !can_forward()) return;
+  const Subscription& subscription = found->second.subscription;
+  const std::string id = fmt::format("weir/{}:{}", session_->name(), ++notices_sent_);
+  const std::string ack = id + subscription.ack_mark + ' ' + subscription.id;
+  std::string frame = "MESSAGE\n";
+  const auto header = [&](Bytes name, Bytes value) { write_header(frame, client_.version, name, value); };
+  header("content-length", std::to_string(text.size()));
+  header("subscription", subscription.id);
+  header(kTypeHeader, type);
+  header("message-id", subscription.has_own_message_ids ? ack : id);
+  if (subscription.ack != AckMode::automatic) header("ack", ack);
+  header(kDestination, subscription.destination);
+  client_.send(frame.append(1, '\n').append(text).append(1, '\0'));
+  client_.environment.wake();
 }
 
 void SessionAdapter::on_answer(ChangeOp op, SubscriptionId number, const Error& outcome) {

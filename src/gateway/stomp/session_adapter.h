@@ -120,6 +120,7 @@ class SessionAdapter {
   void on_snapshot_end(SubscriptionId number, const Error& incomplete);
   void on_answer(ChangeOp op, SubscriptionId number, const Error& outcome);
   void on_ended(const Ending& ending);
+  void send_notice(Bytes type, Bytes text);
   void forward(const DeliveryQueue::Copy& copy);
   bool can_forward() const;
 
@@ -129,6 +130,7 @@ class SessionAdapter {
   client::SessionChannel* session_ = nullptr;
   std::map<SubscriptionId, Kept> subscriptions_;
   SubscriptionId last_number_ = 0;
+  std::uint64_t notices_sent_ = 0;
   std::deque<PendingReceipt> changes_;   ///< Unanswered, in order.
   MemoryReservation dedup_reservation_;  ///< For what it and its native client remember of each publisher.
   DeliveryQueue queue_;

@@ -115,6 +115,7 @@ class StompClient {
   std::string sequence;  ///< The header of a SEND that holds its sequence number, if CONNECT named one.
   std::string key;       ///< The headers of its key, likewise.
   std::chrono::milliseconds conflate{};
+  bool wants_notices = false;  ///< It is told when a subscription is waiting, and when a durable one has caught up.
   wire::Rank rank = wire::kNoRank;  ///< Its place among the connections of its client-id, if it has one.
   /// The memory reserved for subscriptions, and for pending receipts.
   std::uint64_t kept_bytes = 0, receipt_bytes = 0;

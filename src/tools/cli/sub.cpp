@@ -19,7 +19,7 @@ struct SubFlags : ClientFlags {
   bool from_stdin = false;
   std::uint64_t count = 0;
   std::vector<std::string> filters;
-  bool create = false, resume = false, accept_gap = false;
+  bool create = false, resume = false, accept_gap = false, list = false, caught_up = false;
   ChangeOptions of_arguments;
   std::string conflate_text, from_text;
   std::chrono::milliseconds conflate{};
@@ -104,7 +104,9 @@ class Sub {
         .wants_times = true,
         .conflate = flags.conflate,
         .from = flags.from,
+        .on_caught_up = flags.caught_up ? std::function<void()>([this] { on_caught_up(); }) : nullptr,
     });
+    if (flags.list) session_.subscriptions([this](const Result<HeldFilters>& held) { on_listed(held); });
   }
 
   int run() {
@@ -249,6 +251,21 @@ class Sub {
       print_note(fmt::format("session {} is {}", flags_.session, status.resumed ? "resumed" : "new"));
   }
 
+  void on_caught_up() {
+    if (discarding_) return;
+    if (flags_.json) return jsonl::write_caught_up_line(terminal_.output());
+    terminal_.flush();
+    print_note("caught up");
+  }
+
+  /// It fails only if the session ends, which is reported anyway.
+  void on_listed(const Result<HeldFilters>& held) {
+    if (!held) return;
+    if (flags_.json) return jsonl::write_subscriptions_line(terminal_.output(), *held);
+    if (held->empty()) print_note("the session had no subscriptions");
+    for (const auto& [id, filter] : *held) print_note(fmt::format("the session had subscription {}: {}", id, filter));
+  }
+
   void on_waiting(std::string_view waiting_for) {
     if (flags_.json) return jsonl::write_waiting_line(terminal_.output(), waiting_for);
     print_note(fmt::format("waiting for {}", waiting_for));
@@ -287,6 +304,8 @@ const Registration sub("sub", "Subscribe, and print the events that match", [](C
   command.flag("--create", flags.create, "Fail if the session exists already");
   command.flag("--resume", flags.resume, "Fail unless the session exists already");
   command.flag("--accept-gap", flags.accept_gap, "Let a session that was told data_lost go on after the lost events");
+  command.flag("--list", flags.list, "Tell of the subscriptions that the session has when it is opened");
+  command.flag("--caught-up", flags.caught_up, "Tell when the missed or replayed events have all been printed");
   command.flag("--snapshot", flags.of_arguments.snapshot, "Begin with the last values that each FILTER accepts");
   command.flag("--leaves", flags.of_arguments.leaves, "Tell of each key whose value leaves a FILTER, or is deleted");
   command

@@ -120,6 +120,16 @@ public abstract sealed class Channel<T> implements AutoCloseable permits Publish
         return ended();
     }
 
+    final void callWithHandle(LongConsumer call) {
+        synchronized (lock) {
+            if (ending != null) throw new Ended(ending);
+            call.accept(handle);
+        }
+    }
+
+    /** Called once, after it has ended. */
+    void onEnd(Ended why) {}
+
     /** Waits while the window is full. It throws if the request is not queued, so that no later one overtakes it. */
     final CompletableFuture<T> request(LongToIntFunction attempt) {
         while (true) {
@@ -193,6 +203,7 @@ public abstract sealed class Channel<T> implements AutoCloseable permits Publish
             client.releaseConfirmations();
         }
         orphans.forEach(answer -> answer.completeExceptionally(why));
+        onEnd(why);
         if (isAsAsked) {
             client.forget(this);
             ended.complete(null);

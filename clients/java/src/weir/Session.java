@@ -5,7 +5,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -39,6 +43,9 @@ public final class Session extends Channel<Void> {
 
     private final Consumer<Delivery> handler;
     private final BiConsumer<Long, Optional<WeirException>> snapshotEndListener;
+    private final Answer<Void> caughtUp = new Answer<>();
+    private final Queue<Answer<SortedMap<Long, String>>> listings = new ConcurrentLinkedQueue<>();
+    private SortedMap<Long, String> held = new TreeMap<>();
     private String lastPublisher;
 
     private Session(Builder options, Consumer<Delivery> handler) {
@@ -67,6 +74,21 @@ public final class Session extends Channel<Void> {
         return change(Native.UNSUBSCRIBE, id, "");
     }
 
+    /** Asks what it holds, by id. Changes that are unanswered, or made later, may or may not show. */
+    public CompletableFuture<SortedMap<Long, String>> subscriptions() {
+        Answer<SortedMap<Long, String>> listing = new Answer<>();
+        callWithHandle(handle -> {
+            listings.add(listing);
+            Native.list(handle, this);
+        });
+        return listing;
+    }
+
+    /** {@return a future that completes once it has had the events that it missed or is replaying} */
+    public CompletableFuture<Void> caughtUp() {
+        return caughtUp.copy();
+    }
+
     /**
      * Stops delivering at once, and deletes the session from the brokers.
      *
@@ -86,6 +108,12 @@ public final class Session extends Channel<Void> {
         return null;
     }
 
+    @Override
+    void onEnd(WeirException.Ended why) {
+        caughtUp.completeExceptionally(why);
+        listings.forEach(listing -> listing.completeExceptionally(why));
+    }
+
     private CompletableFuture<Void> change(int op, long id, String filter, Option... options) {
         byte[] text = Utf8.encode(filter);
         return request(handle -> Native.change(handle, op, id, text, flagsOf(options)));
@@ -98,6 +126,20 @@ public final class Session extends Channel<Void> {
     }
 
     // The native library calls these.
+
+    private void onCaughtUp() {
+        if (!hasEnded()) caughtUp.complete(null);
+    }
+
+    private void onHeld(long id, byte[] filter) {
+        held.put(id, Utf8.decode(filter));
+    }
+
+    private void onListed() {
+        SortedMap<Long, String> whole = held;
+        held = new TreeMap<>();
+        listings.remove().complete(whole);
+    }
 
     private void onWaiting(byte[] reason) {
         String text = Utf8.decode(reason);

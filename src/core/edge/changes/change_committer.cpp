@@ -104,6 +104,8 @@ void ChangeCommitter::start(Session& session, std::uint64_t client_has) {
   changes.answered = outcomes.taken;
   changes.client_has = std::min(client_has, outcomes.taken);
   changes.may_need_queries = StreamQueries::starts_replay(session, changes.answered);
+  // One that starts a replay is live until then, and is opened again afterwards.
+  changes.is_owed_caught_up = session.options.wants_caught_up && !changes.may_need_queries;
   if (session.options.conflate > 0s) writer_.divert(session);
   if (session.options.takes_leaves)
     for (const wire::SubscriptionId id : session.record().wanting_leaves) writer_.divert(session).set_leaves(id, true);
@@ -184,6 +186,7 @@ void ChangeCommitter::advance_queued() {
 /// A session that must wait for an open batch, or is within a batch of events, is queued again when that ends.
 void ChangeCommitter::advance(Session& session, int& budget) {
   if (!session.is_active() || session.state == State::opening) return;
+  if (session.changes().is_owed_caught_up) tell_if_caught_up(session);
   if (session.batch_size() && !may_open_another(session)) return;
   if (session.state != State::live && session.progress().is_within_batch) return;
   if (has_met_a_gap(session)) {
@@ -194,6 +197,13 @@ void ChangeCommitter::advance(Session& session, int& budget) {
     open_batch(session, passed_, offsets_.current(), budget);
   if (session.is_behind()) open_batch_behind(session, budget);
   close_if_finished(session);
+}
+
+void ChangeCommitter::tell_if_caught_up(Session& session) {
+  if (session.state != State::live || session.is_holding() || has_met_a_gap(session)) return;
+  changes_of(session).is_owed_caught_up = false;
+  if (session.is_diverted()) writer_.flush(session);
+  wire::write(network_.output(session.connection->id), wire::CaughtUp{session.channel});
 }
 
 /// A client that reads more slowly than its events arrive will never be live, yet it must be able to narrow its
@@ -217,11 +227,15 @@ void ChangeCommitter::open_batch(Session& session, flow::FenceNumber passed, con
   std::size_t most = std::min<std::size_t>(changes.admitted, kMostChangesInABatch);
   if (changes.may_need_queries) most = queries_.openable(session, most, passed);
   std::size_t bytes = 0, refused_bytes = 0;
+  bool has_found_id = false;
   while (batch_size < most && bytes < kMostBytesInABatch && refused_bytes < kMostRefusalBytes) {
     Change& change = *changes.pending[batch_size];
     if (change.fence > passed || !filters_.is_indexed(change.index_ticket)) break;
     if (!may_overlap(first_pending(session, open_before), change)) break;
     ++batch_size;
+    has_found_id |= change.has_found_id;
+    if (change.has_found_id)
+      wire::write(network_.output(session.connection->id), wire::Existed{session.channel, changes.answered + batch_size});
     bytes += change.bytes_to_log();
     if (change.refusal) refused_bytes += refusal_bytes(change.refusal->message);
     if (change.adds != kNoVersion) filters_.set_phase(change.adds, Phase::entering);
@@ -246,7 +260,8 @@ void ChangeCommitter::open_batch(Session& session, flow::FenceNumber passed, con
   catch_up_.note_sent(session, at);
   if (changes.may_need_queries && queries_.begin(session, at, changes.snapshot_filters)) return;
   checkpoints_.add(session, CheckpointItem::Kind::change_batch, at);
-  if (must_prove_refusals_heard(session)) checkpoints_.insist(*session.connection);
+  // The log does not say what an `ensure` became, so the client must have heard that before it is logged.
+  if (has_found_id || must_prove_refusals_heard(session)) checkpoints_.insist(*session.connection);
 }
 
 void ChangeCommitter::retire(Session& session, Version version) {

@@ -56,6 +56,7 @@ struct alignas(64) Session {
     std::int64_t from_time = 0;
     std::string from_publisher;
     std::uint64_t from_number = 0;
+    bool wants_caught_up = false;
   };
   struct Changes {
     using Pending = boost::container::small_vector<ChangePtr, 4>;
@@ -66,6 +67,7 @@ struct alignas(64) Session {
     std::uint16_t logged = 0;    ///< How many of those have been written to its group's log.
     bool wants_to_close = false;
     bool may_need_queries = false;  ///< It replays the past, or a change has asked for a snapshot or for leaves.
+    bool is_owed_caught_up = false;
     bool is_on_its_way = false;     ///< It waits to have changes compiled or admitted, or a worker has them.
     /// Its subscriptions as they will be when all admitted changes have taken effect.
     ProbedMap<wire::SubscriptionId, KeyedHash, kNoVersion> versions;
