@@ -137,7 +137,9 @@ enum { WEIR_SNAPSHOT = 1, WEIR_LEAVES = 2 };
 weir_queued weir_change_with(weir_channel* session, weir_change_op, int64_t id, weir_bytes filter, unsigned flags);
 /// Asks what the session holds. `on_reply` is called once, unless the session is freed first. If the session has ended,
 /// that is before this returns.
-void weir_subscriptions(weir_channel* session, weir_context, void (*on_reply)(void*, weir_outcome, const int64_t* ids, const weir_bytes* filters, size_t count));
+void weir_subscriptions(weir_channel* session, weir_context,
+                        void (*on_reply)(void*, weir_outcome, const int64_t* ids, const weir_bytes* filters,
+                                         size_t count));
 /// Deletes the session from the brokers, and then ends it.
 void weir_erase(weir_channel* session);
 

@@ -195,7 +195,9 @@ extern "C" weir_queued weir_change_with(weir_channel* session, weir_change_op op
   return static_cast<weir_queued>(session->session.try_change(static_cast<ChangeOp>(op), id, view(filter), 0, options));
 }
 
-extern "C" void weir_subscriptions(weir_channel* session, weir_context given, void (*on_reply)(void*, weir_outcome, const std::int64_t*, const weir_bytes*, std::size_t)) {
+extern "C" void weir_subscriptions(weir_channel* session, weir_context given,
+                                   void (*on_reply)(void*, weir_outcome, const std::int64_t*, const weir_bytes*,
+                                                    std::size_t)) {
   session->session.subscriptions([context = share(given), on_reply](const Result<HeldFilters>& held) {
     if (!held) return on_reply(context.get(), outcome(held.error().code, held.error().message), nullptr, nullptr, 0);
     std::vector<std::int64_t> ids;

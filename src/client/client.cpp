@@ -219,7 +219,8 @@ Publisher Client::publisher(PublisherOptions options) {
 
 Session Client::session(SessionOptions options) {
   run_without_lock(driver_->reactor(), options.on_event, options.on_answer, options.on_status, options.on_ended,
-                   options.on_waiting, options.on_snapshot, options.on_snapshot_end, options.on_left, options.on_caught_up);
+                   options.on_waiting, options.on_snapshot, options.on_snapshot_end, options.on_left,
+                   options.on_caught_up);
   Session session;
   session.driver_ = driver_;
   session.channel_ = &Call(driver_).core().open_session(std::move(options));

@@ -139,8 +139,8 @@ bool Core::Parts::on_frame(Link& link, Bytes frame) {
   bool is_valid = false;
   wire::dispatch<wire::Answered, wire::Checkpoint, wire::Heartbeat, wire::Refused, wire::Welcome, wire::Opened,
                  wire::Redirect, wire::Ended, wire::Reply, wire::Part, wire::Pong, wire::StandingBy, wire::SnapshotRow,
-                 wire::SnapshotIncomplete, wire::Left, wire::Existed, wire::Listed, wire::CaughtUp>(frame,
-                                                       [&](const auto& message) { is_valid = handle(link, message); });
+                 wire::SnapshotIncomplete, wire::Left, wire::Existed, wire::Listed, wire::CaughtUp>(
+      frame, [&](const auto& message) { is_valid = handle(link, message); });
   return is_valid;
 }
 

@@ -56,8 +56,8 @@ class SessionChannel final : public Channel {
   wire::Open open_message() const override;
   bool on_opened(const wire::Opened& opened) override;
   void on_ending() override {
- while (!listings_.empty() && intent() != Intent::release) listings_.fail_first(ending());
- }
+    while (!listings_.empty() && intent() != Intent::release) listings_.fail_first(ending());
+  }
   wire::Role role() const override { return wire::Role::subscriber; }
   bool has_to_send() const override {
     return outbox_.can_send(wire::kMaxUnansweredChanges) || intent() == Intent::close || listings_.has_to_send();

@@ -252,7 +252,8 @@ struct Ping {
   std::uint64_t number = 0;
 };
 
-/// Asks for a session's subscriptions, from the id `first` on. Answered at once by Listed, unless the session is ending.
+/// Asks for a session's subscriptions, from the id `first` on. Answered at once by Listed, unless the session is
+/// ending.
 struct List {
   static constexpr auto kType = ClientType::list;
   static constexpr std::size_t kRequiredFields = 2;

@@ -136,7 +136,8 @@ void tell_wait(void* data, weir_bytes waiting_for) { call(data, on_waiting, loca
 void tell_caught_up(void* data) { call(data, on_caught_up); }
 
 /// It fails only if the session ends, and Java hears of that anyway.
-void tell_held(void* data, weir_outcome outcome, const std::int64_t* ids, const weir_bytes* filters, std::size_t count) {
+void tell_held(void* data, weir_outcome outcome, const std::int64_t* ids, const weir_bytes* filters,
+               std::size_t count) {
   if (outcome.code.size != 0) return;
   for (std::size_t at = 0; at < count; ++at) call(data, on_held, jlong(ids[at]), local(filters[at]).array);
   call(data, on_listed);
@@ -236,7 +237,7 @@ jlong Java_weir_Native_newSession(JNIEnv* env, jclass, jlong client, jobject lis
                                      .on_snapshot = deliver<kSnapshot>,
                                      .on_snapshot_end = end_snapshot,
                                      .on_left = takes_leaves ? &deliver<kLeft> : nullptr,
-.on_caught_up = tell_caught_up};
+                                     .on_caught_up = tell_caught_up};
   return std::bit_cast<jlong>(weir_session_new(client_of(client), &options));
 }
 

@@ -44,8 +44,8 @@ struct Waiting {
 struct Unreachable {
   std::string address, reason;
 };
-using Notification =
-    std::variant<Delivered, Published, Changed, SnapshotEnded, CaughtUp, StatusChanged, Waiting, Unreachable, Checkpoint, Ending>;
+using Notification = std::variant<Delivered, Published, Changed, SnapshotEnded, CaughtUp, StatusChanged, Waiting,
+                                  Unreachable, Checkpoint, Ending>;
 
 /// A native client on a thread of its own, and the queue from that thread to Python. The thread never needs the GIL,
 /// so a failover goes ahead however busy the interpreter is.

@@ -245,7 +245,7 @@ class SessionChannel : public Channel {
                                              .wants_times = true,
                                              .conflate = std::chrono::milliseconds(conflate_ms),
                                              .from = from,
-.on_caught_up = on_caught_up}));
+                                             .on_caught_up = on_caught_up}));
   }
 
   const std::string& name() const { return session_.name(); }

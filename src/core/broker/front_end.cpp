@@ -33,7 +33,8 @@ void FrontEnd::on_frame(ConnectionId connection, Bytes frame) {
   using namespace wire;
   const bool understood =
       client->is_admitted
-          ? dispatch<wire::Change, Publish, Confirm, Open, Close, wire::AdminRequest, wire::Ping, wire::List>(frame, handle)
+          ? dispatch<wire::Change, Publish, Confirm, Open, Close, wire::AdminRequest, wire::Ping, wire::List>(frame,
+                                                                                                              handle)
           : dispatch<Hello, Forward>(frame, authenticate);
   if (!understood) connections_.close_for_protocol_error(connection, "that was not a frame of Weir's client protocol");
 }
@@ -53,7 +54,9 @@ void FrontEnd::on(ConnectionId connection, const wire::Confirm& confirm) {
   edge_.confirm(connection, confirm.checkpoint);
 }
 
-void FrontEnd::on(ConnectionId connection, const wire::List& list) { edge_.list({connection, list.channel}, list.first); }
+void FrontEnd::on(ConnectionId connection, const wire::List& list) {
+  edge_.list({connection, list.channel}, list.first);
+}
 
 void FrontEnd::on(ConnectionId connection, const wire::Close& close) {
   const ChannelKey key{connection, close.channel};

@@ -24,9 +24,8 @@ Result<std::unique_ptr<SessionAdapter>> SessionAdapter::open(StompClient& client
   SessionAdapter* const self = adapter.get();
   const auto on_checkpoint = [self](Checkpoint checkpoint) { self->defer([=] { self->on_checkpoint(checkpoint); }); };
   const auto on_answer = [self](const ChangeAnswer& answer) {
-    self->defer([self, op = static_cast<ChangeOp>(answer.tag), number = answer.id, outcome = Error{answer.code, std::string(answer.message)}] {
-      self->on_answer(op, number, outcome);
-    });
+    self->defer([self, op = static_cast<ChangeOp>(answer.tag), number = answer.id,
+                 outcome = Error{answer.code, std::string(answer.message)}] { self->on_answer(op, number, outcome); });
   };
   const auto on_ended = [self](const Ending& ending) { self->defer([=] { self->on_ended(ending); }); };
   const auto on_status = [self](const ConnectionStatus& status) { self->is_resumed_ |= status.resumed; };
@@ -45,10 +44,11 @@ Result<std::unique_ptr<SessionAdapter>> SessionAdapter::open(StompClient& client
   if (!adapter->is_durable()) on_left = std::bind_front(&SessionAdapter::on_event, self, Kind::left);
   std::function<void(Bytes)> on_waiting;
   std::function<void()> on_caught_up;
-  if (client.wants_notices) on_waiting = [self](Bytes reason) {
-    // A client that has messages to read needs no reason, and must not make notices pile up.
-    if (self->client_.transport.backlog() < kPauseAtBacklog) self->send_notice("waiting", reason);
-  };
+  if (client.wants_notices)
+    on_waiting = [self](Bytes reason) {
+      // A client that has messages to read needs no reason, and must not make notices pile up.
+      if (self->client_.transport.backlog() < kPauseAtBacklog) self->send_notice("waiting", reason);
+    };
   if (client.wants_notices && adapter->is_durable())
     on_caught_up = [self] { self->defer([self] { self->send_notice("caught-up", ""); }); };
   adapter->session_ = &adapter->native_client_->core().open_session(
@@ -68,7 +68,7 @@ Result<std::unique_ptr<SessionAdapter>> SessionAdapter::open(StompClient& client
        .conflate = client.conflate,
        .from = std::move(opening.from),
        .snapshot_bytes = kMostSnapshotBytes,
-.on_caught_up = on_caught_up});
+       .on_caught_up = on_caught_up});
   return adapter;
 }
 
@@ -326,7 +326,8 @@ void SessionAdapter::forward(const DeliveryQueue::Copy& copy) {
 /// It goes to the subscription of the oldest unanswered change, or else to the first. Its ACK is ignored.
 void SessionAdapter::send_notice(Bytes type, Bytes text) {
   const client::Outbox& outbox = session_->outbox();
-  const auto found = outbox.awaits_broker() ? subscriptions_.find(outbox.request(outbox.answered() + 1).id) : subscriptions_.begin();
+  const auto found =
+      outbox.awaits_broker() ? subscriptions_.find(outbox.request(outbox.answered() + 1).id) : subscriptions_.begin();
   if (found == subscriptions_.end() || !can_forward()) return;
   const Subscription& subscription = found->second.subscription;
   const std::string id = fmt::format("weir/{}:{}", session_->name(), ++notices_sent_);

@@ -116,6 +116,8 @@ public class Cases {
         Publisher publisher = client.publisher("").open();
         for (int n = 1; n <= 3; ++n) {
             try (Session session = client.session("tidy").open(got::add)) {
+                session.caughtUp().join();
+                same(session.subscriptions().join().toString(), n == 1 ? "{}" : "{1=n > 0}");
                 session.ensure(1, "n > 0").join();
                 publisher.publish(numbered(n));
                 same(next(), (long) n);

@@ -541,6 +541,19 @@ class OneCluster(WeirTest):
             self.assertEqual([session.receive() for _ in range(3)], [weir.Answer(op, id, None) for op, id in (("subscribe", 1), ("modify", 1), ("subscribe", 2))])
             self.assertEqual(session._native.requests(), 3)
 
+    def check_that_a_session_lists_its_filters_behind_a_backlog_and_catches_up(self):
+        filters = {id: f"topic = 'listed{id}'" for id in range(-2000, 2000)}
+        with weir.Session(self.server, "listed") as session:
+            for id, filter in filters.items():
+                session.subscribe(id, filter)
+            session.flush(self.fail, timeout=PATIENCE)
+        self.send("listed0", range(20_000))
+        with weir.Session(self.server, "listed", mark_caught_up=True) as session:
+            self.assertEqual(session.subscriptions(timeout=PATIENCE), filters)
+            self.assertEqual([type(session.receive(timeout=PATIENCE)) for _ in range(20_001)], [weir.Event] * 20_000 + [weir.CaughtUp])
+        self.assertRaises(weir.Ended, session.subscriptions)
+        self.assertRaisesRegex(weir.Ended, "^no_such_session", asyncio.run, weir.aio.Session(self.server, "unlisted", mode="resume").subscriptions())
+
     def check_that_close_tells_of_a_change_that_it_leaves_unanswered(self):
         with weir.Session(self.server, "hasty") as session:
             session.subscribe(1, "topic = 'hasty'")

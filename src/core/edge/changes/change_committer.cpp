@@ -235,7 +235,8 @@ void ChangeCommitter::open_batch(Session& session, flow::FenceNumber passed, con
     ++batch_size;
     has_found_id |= change.has_found_id;
     if (change.has_found_id)
-      wire::write(network_.output(session.connection->id), wire::Existed{session.channel, changes.answered + batch_size});
+      wire::write(network_.output(session.connection->id),
+                  wire::Existed{session.channel, changes.answered + batch_size});
     bytes += change.bytes_to_log();
     if (change.refusal) refused_bytes += refusal_bytes(change.refusal->message);
     if (change.adds != kNoVersion) filters_.set_phase(change.adds, Phase::entering);
