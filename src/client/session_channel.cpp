@@ -15,18 +15,6 @@ namespace {
 
 using OnDelivery = std::function<void(const Delivery&)>;
 
-/// Brokers begin a replay at an entry of each stream, which may have a few earlier events too.
-/// One that seems much earlier has come from a stream whose clock is wrong, and must not be lost for that.
-OnDelivery starting_at(const std::optional<ReplayStart>& from, OnDelivery on_delivery) {
-  if (!from || !on_delivery) return on_delivery;
-  return [from = *from, on_delivery = std::move(on_delivery)](const Delivery& delivery) {
-    const bool is_early = from.publisher.empty()
-                              ? delivery.time < from.time && delivery.time + 1s > from.time
-                              : delivery.publisher == from.publisher && delivery.number < from.number;
-    if (!is_early) on_delivery(delivery);
-  };
-}
-
 Delivery delivery_of(Bytes source, std::uint64_t number, Bytes event, std::span<const SubscriptionId> ids) {
   return {wire::Source(source).name(), number, event, ids, Time(wire::Source(source).time() * 1ns), /*has_key=*/true};
 }
@@ -37,7 +25,7 @@ SessionChannel::SessionChannel(SessionOptions options, bool temporary, Inbox& in
                                DirtyChannels& dirty_channels)
     : Channel(options, options.window_changes, identity, dirty_channels),
       listener_(inbox.add(
-          without_older_series(options.conflate > 0s, starting_at(options.from, std::move(options.on_event))))),
+          without_older_series(options.conflate > 0s, without_early_ones(options.from.has_value(), std::move(options.on_event))))),
       temporary_(temporary),
       mode_(options.from && options.mode == OpenMode::either ? OpenMode::create : options.mode),
       accept_gap_(options.accept_gap),
@@ -50,7 +38,7 @@ SessionChannel::SessionChannel(SessionOptions options, bool temporary, Inbox& in
       conflate_(options.conflate),
       from_(std::move(options.from)),
       on_snapshot_(std::move(options.on_snapshot)),
-      on_left_(starting_at(from_, std::move(options.on_left))),
+      on_left_(without_early_ones(from_.has_value(), std::move(options.on_left))),
       on_snapshot_end_(std::move(options.on_snapshot_end)) {}
 
 void SessionChannel::list(Listings::OnReply on_reply) {
@@ -95,6 +83,24 @@ OnDelivery SessionChannel::without_older_series(bool conflates, OnDelivery on_ev
   if (!conflates || !on_event) return on_event;
   return [this, on_event = std::move(on_event)](const Delivery& delivery) {
     if (!delivery.has_key || !is_of_an_older_series(delivery)) on_event(delivery);
+  };
+}
+
+/// Brokers begin a replay at an entry of each stream, which may have a few earlier events too. Those come first. Any
+/// other that seems early is from a stream whose clock is wrong, and must not be lost for that.
+bool SessionChannel::is_before_the_start(const Delivery& delivery) {
+  if (has_caught_up_ || started_publishers_.contains(delivery.publisher)) return false;
+  const bool is_early = from_->publisher.empty()
+                            ? delivery.time < from_->time && delivery.time + 1s > from_->time
+                            : delivery.publisher == from_->publisher && delivery.number < from_->number;
+  if (!is_early) started_publishers_.emplace(delivery.publisher);
+  return is_early;
+}
+
+OnDelivery SessionChannel::without_early_ones(bool replays, OnDelivery on_delivery) {
+  if (!replays || !on_delivery) return on_delivery;
+  return [this, on_delivery = std::move(on_delivery)](const Delivery& delivery) {
+    if (!is_before_the_start(delivery)) on_delivery(delivery);
   };
 }
 
@@ -172,7 +178,7 @@ wire::Open SessionChannel::open_message() const {
   open.mode = wire::OpenMode{raw(mode_)};
   open.accept_gap = accept_gap_ && !search.ever_opened;  // It does not cover a gap that comes later.
   open.takes_leaves = on_left_ != nullptr;
-  open.wants_caught_up = on_caught_up_ && !has_caught_up_;
+  open.wants_caught_up = (on_caught_up_ || from_) && !has_caught_up_;
   open.conflate_ms = conflate_.count();
   open.wants_sources = wants_times_ || open.takes_leaves || open.conflate_ms > 0 || from_;
   if (from_) {

@@ -73,6 +73,8 @@ class SessionChannel final : public Channel {
   bool is_of_an_older_series(const Delivery& delivery);
   std::function<void(const Delivery&)> without_older_series(bool conflates,
                                                             std::function<void(const Delivery&)> on_event);
+  bool is_before_the_start(const Delivery& delivery);
+  std::function<void(const Delivery&)> without_early_ones(bool replays, std::function<void(const Delivery&)> on_delivery);
   void give_snapshot(SubscriptionId id, std::uint64_t change);
   void answer(const Request& request, std::uint64_t number, Code code, Bytes message) override;
 
@@ -96,6 +98,7 @@ class SessionChannel final : public Channel {
   bool wants_times_;
   std::chrono::milliseconds conflate_;
   std::optional<ReplayStart> from_;
+  std::set<std::string, std::less<>> started_publishers_;  ///< Those whose events have reached `from_`.
   std::function<void(const Delivery&)> on_snapshot_, on_left_;
   std::function<void(SubscriptionId, const Error&)> on_snapshot_end_;
   std::map<std::uint64_t, Snapshot> snapshots_;                               ///< By the numbers of unanswered changes.

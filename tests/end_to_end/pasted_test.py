@@ -4,6 +4,7 @@ They use the default ports, so this runs in a network namespace of its own. Only
 are changed. Every block of code in the documents must be listed here, so a new one cannot be forgotten.
 """
 
+import json
 import os
 import re
 import select
@@ -31,6 +32,7 @@ PASTED = {
     "explain": "$ weir explain", "queries": "histogram_quantile", "selector": "symbol IN", "selectors": "room IN",
     "bench": "weir up --dir demo", "shards": "weir bench --cluster cluster.json --shard",
     "secure": "weir up --secure", "tenants": "weir tenant add TENANT", "security": "[security]",
+    "screen": "weir pub --name quotes", "snapshot": '{"type": "snapshot"', "left": '{"type": "left"',
     "inventory": "[[site]]", "machine": "[[machine]]", "plan": "weir plan", "broker": 'name = "east-4"', "member": 'name = "etcd-1"',
 }
 ELSEWHERE = [
@@ -123,6 +125,23 @@ class Pasted(WeirTest):
             return text in output.read_text()
 
         wait_until(has_come, text)
+
+    def test_the_screen_of_last_values(self):
+        self.start(block("up"))
+        wait_until((self.folder / "weir/cluster.json").exists, "cluster.json")
+        publish, subscribe = block("screen").splitlines()
+        (self.folder / "quotes.jsonl").write_text('{"symbol": "AAB", "price": 101.25}\n')
+        self.paste(publish)
+        screen = self.start(f"{subscribe} --json")
+        self.await_output(screen, "snapshot_end")
+        (self.folder / "quotes.jsonl").write_text('{"symbol": "AAB", "price": 99}\n')
+        self.paste(publish)
+        self.await_output(screen, '"key": {"symbol": "AAB"}}\n')
+
+        def fields(text):
+            return [list(json.loads(line)) for line in text.splitlines()]
+
+        self.assertEqual(fields(screen[1].read_text())[-3:], fields(block("snapshot") + block("left")))
 
     def test_the_readme_and_what_needs_its_cluster(self):
         up, said = self.start(block("up"))

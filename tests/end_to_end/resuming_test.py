@@ -25,6 +25,9 @@ class FromTheCommandLine(WeirTest):
 
     def test_a_replay_is_told_where_the_past_ends(self) -> None:
         self.feed(range(100))
+        mistyped = self.resume("a1", "desk", "--from", "feed:50", "n >")
+        self.assertEqual(mistyped.next()["type"], "error")
+        stop(mistyped.process)
         desk = self.resume("a1", "desk", "--caught-up", "--from", "feed:1", "n >= 0")
         self.assertEqual([desk.next()["type"] for _ in range(102)], ["ack"] + ["event"] * 100 + ["caught_up"])
 

@@ -31,7 +31,8 @@ class ChangeCommitter : ChangeStep {
   /// Queues the session for step 3, if it may have something to do there.
   void queue(Session& session) {
     const Session::Changes& changes = session.changes();
-    if (changes.admitted > 0 || changes.wants_to_close || changes.is_owed_caught_up || has_met_a_gap(session)) to_open_.push_back(&session);
+    if (changes.admitted > 0 || changes.wants_to_close || changes.is_owed_caught_up || has_met_a_gap(session))
+      to_open_.push_back(&session);
   }
   bool has_batches_to_open() const { return !to_open_.empty(); }
   void open_batches();
