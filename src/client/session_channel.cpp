@@ -24,8 +24,8 @@ Delivery delivery_of(Bytes source, std::uint64_t number, Bytes event, std::span<
 SessionChannel::SessionChannel(SessionOptions options, bool temporary, Inbox& inbox, Identity identity,
                                DirtyChannels& dirty_channels)
     : Channel(options, options.window_changes, identity, dirty_channels),
-      listener_(inbox.add(
-          without_older_series(options.conflate > 0s, without_early_ones(options.from.has_value(), std::move(options.on_event))))),
+      listener_(inbox.add(without_older_series(
+          options.conflate > 0s, without_early_ones(options.from.has_value(), std::move(options.on_event))))),
       temporary_(temporary),
       mode_(options.from && options.mode == OpenMode::either ? OpenMode::create : options.mode),
       accept_gap_(options.accept_gap),

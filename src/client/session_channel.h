@@ -74,7 +74,8 @@ class SessionChannel final : public Channel {
   std::function<void(const Delivery&)> without_older_series(bool conflates,
                                                             std::function<void(const Delivery&)> on_event);
   bool is_before_the_start(const Delivery& delivery);
-  std::function<void(const Delivery&)> without_early_ones(bool replays, std::function<void(const Delivery&)> on_delivery);
+  std::function<void(const Delivery&)> without_early_ones(bool replays,
+                                                          std::function<void(const Delivery&)> on_delivery);
   void give_snapshot(SubscriptionId id, std::uint64_t change);
   void answer(const Request& request, std::uint64_t number, Code code, Bytes message) override;
 

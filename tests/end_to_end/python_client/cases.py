@@ -538,7 +538,8 @@ class OneCluster(WeirTest):
         with weir.Session(self.server) as session:
             for id in 1, 1, 2:
                 session.ensure(id, "FALSE")
-            self.assertEqual([session.receive() for _ in range(3)], [weir.Answer(op, id, None) for op, id in (("subscribe", 1), ("modify", 1), ("subscribe", 2))])
+            self.assertEqual([session.receive() for _ in range(3)],
+                             [weir.Answer(op, id, None) for op, id in (("subscribe", 1), ("modify", 1), ("subscribe", 2))])
             self.assertEqual(session._native.requests(), 3)
 
     def check_that_a_session_lists_its_filters_behind_a_backlog_and_catches_up(self):
