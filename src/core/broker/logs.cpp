@@ -99,7 +99,7 @@ void Logs::work() {
   for (auto& [log, stream] : streams_) stream.stream_writer.work();
   for (const auto& [log, replica] : replicas_) replica->work();
   for (auto& [log, stream] : streams_) {
-    stream.stream_sender.set_trim_limit(stream.query_server.trim_limit());
+    if (services_.context.clock.housekeeping) stream.stream_sender.set_trim_limit(stream.query_server.trim_limit());
     stream.stream_sender.work();
     stream.query_server.work();
   }
