@@ -33,6 +33,26 @@ A batch of changes makes one query for each stream. The primary runs only the te
 A snapshot first waited until its session was live, since an older offset may have been forgotten. A session at the end of a long path then never got one (`weir_sim --keys --seed 699`). It now tries where any change would take effect, and tries again if
 that is too old.
 
+## Figures
+
+These are single runs on 32 quiet cores, with 9 brokers. `bench/keys` gave the first table, with a million keys.
+
+| What | Time | A bystander's longest delay |
+|---|---|---|
+| Publishing every key | 733 ms | 75 ms |
+| A snapshot of one key: the median, and the longest of 200 | 3.7 ms, 8.0 ms | 4 ms |
+| A snapshot of everything | 302 ms | 6 ms |
+| A replay of the million events | 274 ms | 116 ms |
+| Opening 30,000 sessions, and then 8 snapshots for each | 1.3 s, 2.0 s | 133 ms |
+
+`bench/load/hops --seconds 4` gave the second, at full load. Nothing was wrong in any run.
+
+| Options | Delivery p50 / p99 | Brokers' cores |
+|---|---|---|
+| None | 9 / 41 ms | 15.9, as against 16.1 before events had times |
+| `--key symbol` | 13 / 152 ms | 18.5. The busiest loop is at 92%, since each event is followed by the value that it replaced |
+| `--key symbol --leaves`, with leaves made on the loop | 1.5 / 3.9 s. The load is not carried | 17.8 |
+
 ## Checks
 
 `snapshot.pml` holds in 1.4 million states, and each of its 7 shortcuts breaks it. `weir_sim --keys` is a mode of its own, so that the other seeds keep their workloads.

@@ -14,4 +14,6 @@
 
 - A start was allowed whenever its events happened to be there, even beyond `keep`. Each attempt then held the log back, so a loop of attempts kept it from ever being trimmed. A start older than `keep` is now always refused.
 - The client dropped every event older than the start, since a stream begins at a whole entry. In `weir_sim --keys --seed 86` a broker came back from a power cut with its clock at 1970, and the session dropped live events for good. It now drops only those of
-  the second before the start.
+  the second before the start. That was not enough, since a clock that was 20 s slow passed through that second again, in 3 seeds of 4,000. So it drops nothing of a publisher after its first event in time, and nothing once it has caught up.
+
+**One seed of those 4,000 still fails.** In it a replay is refused with `data_lost` four seconds after a disk was full. `keep` gives way to a full disk, which the checker `answers` does not allow for. That is the likely cause, and is not proved.
