@@ -303,7 +303,7 @@ void Core::Parts::send_requests(Channel& channel, Link& link, wire::Channel numb
     return channel.send(is_alone ? links.output(link) : links.output_for_events(link, now), number);
   }
   const bool fills_its_window = channel.unanswered() >= wire::kMaxUnansweredChanges;
-  channel.send(fills_its_window ? links.output(link) : links.output_for_changes(link, now), number);
+  channel.send(fills_its_window ? links.output(link) : links.output_for_changes(link, number, now), number);
   links.on_changes_added(link, {number, channel.outbox().ever_sent(), now});
 }
 
@@ -350,7 +350,7 @@ void Core::Parts::send_confirmations() {
     auto& waiting = link->unconfirmed;
     const auto end = std::ranges::upper_bound(waiting, confirmed, {}, &Link::Unconfirmed::checkpoint);
     if (end == waiting.begin()) continue;
-    wire::write(links.output_for_confirmation(*link, now), wire::Confirm{std::prev(end)->number});
+    wire::write(links.output(*link), wire::Confirm{std::prev(end)->number});
     waiting.erase(waiting.begin(), end);
   }
 }

@@ -231,6 +231,39 @@ TEST_F(ChangePipelineTest, AGracefulCloseWaitsForPendingChangesAndStoresTheLastO
   EXPECT_THAT(*log->table.find("s")->cursor, ElementsAre(101));
 }
 
+TEST_F(ChangePipelineTest, SomeFiltersThatAreReplacedInABurstLeaveTheIndexAfterItButMatchNothing) {
+  for (const Op op : {Op::subscribe, Op::modify}) {
+    for (int id = 0; id < 64; ++id) request(op, id, op == Op::modify ? "x = 2" : "x = 1");
+    for (int round = 0; round < 3; ++round) complete();
+    context.clock.is_in_burst = true;
+  }
+  clients.read(kClient);
+  deliver(1);
+  EXPECT_THAT(clients.read(kClient), IsEmpty());
+  EXPECT_EQ(dispatcher.filters().size(), 68u);
+  context.clock.is_in_burst = false;
+  context.clock.now += 1s;
+  work();
+  EXPECT_EQ(dispatcher.filters().size(), 64u);
+  EXPECT_EQ(upstream.summary().members(), 64u);
+}
+
+TEST_F(ChangePipelineTest, ASliceOfIndexUpdatesTakesWhatTheLastLeftAndWhatHasComeSince) {
+  FakeWorkClock slow(1ms);  // A slice then has time for three.
+  context.work_clock = &slow;
+  wire::SubscriptionId id = 0;
+  const auto indexed_after_adding = [&](int count) {
+    for (; count > 0; --count) {
+      CompiledFilter stored = compiled_for(nullptr, "x = 1");
+      changes.add_stored_filter(*session, ++id, stored);
+    }
+    dispatcher.sweep();
+    return dispatcher.filters().size();
+  };
+  ASSERT_EQ(indexed_after_adding(4), 3u);
+  EXPECT_EQ(indexed_after_adding(2), 6u);
+}
+
 TEST_F(ChangePipelineTest, AMarkerIsDroppedOnceEveryQueueHasMoved) {
   const SessionRef marker = changes.mark_queues();
   changes.acknowledge();

@@ -60,14 +60,24 @@ bool FilterSweeper::remove_departed_from_index() {
 
 void FilterSweeper::collect() { has_cleared_a_large_filter_ |= filters_.collect_index_updates() > 2 * kLeastWork; }
 
-/// Retired filters are still matched until they leave the index, so removals get as much time as matching took. So do
-/// additions, or changes would starve while events are many.
+void FilterSweeper::remove_replaced() {
+  constexpr std::size_t kMostShareOfIndex = 16;
+  const bool may_wait = !clears_index_first_ && context_.tenants.shedder.shed().empty();
+  filters_.remove_replaced(postponement_.update(context_.clock.now, context_.clock.is_in_burst,
+                                                filters_.replaced() - postponed_,
+                                                may_wait ? filters_.size() / kMostShareOfIndex : 0));
+  postponed_ = filters_.replaced();
+}
+
+/// Retired filters are still matched until they leave the index, so removals get as much time as matching took.
+/// Additions get twice that, since changes wait for them, and matching may be cheap while changes are many.
 void FilterSweeper::sweep(const MatchingTime& time, bool is_round_coming) {
   // The walk is only estimated, so it is compared with the other estimates and not with the time that was measured.
   const Work estimated_matching = time.total - std::min(time.total, time.missed_by_estimates);
   clears_index_first_ |= time.walk_of_retired > std::max(kLeastWork, estimated_matching / 2);
   const Work per_turn = context_.settings[setting::matching_per_turn] / 1ns, most = std::max(kLeastWork, time.total);
   collect();
+  remove_replaced();
   if (clears_index_first_) {
     // Every session is waiting for these versions to leave the index, so that comes before the rest of their clearing.
     const bool has_queued = remove_departed_from_index();
@@ -79,7 +89,9 @@ void FilterSweeper::sweep(const MatchingTime& time, bool is_round_coming) {
   }
   retire_departed(std::clamp(time.total, per_turn / 8, per_turn / 2));
   const bool clears = time.total >= kLeastWork || !rests_from_clearing();
-  filters_.start_index_update({.additions = most, .removals = clears ? most : 0, .is_for_next_round = is_round_coming});
+  filters_.start_index_update({.additions = std::max(kLeastWork, 2 * time.total),
+                               .removals = clears ? most : 0,
+                               .is_for_next_round = is_round_coming});
   collect();
   if (clears) clear_retired(most);
   const bool has_more = filters_.backlog_of_index() > 0 || (clears && filters_.has_index_removals());
