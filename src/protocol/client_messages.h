@@ -169,6 +169,7 @@ struct Open {
   Bytes from_publisher;
   std::uint64_t from_number = 0;
   bool wants_caught_up = false;  ///< The session is sent one CaughtUp.
+  bool takes_existed = false;    ///< Its process understands Existed.
 
   bool is_first_of_a_session() const { return role == Role::subscriber && !resuming && !erase; }
   bool must_be_new() const { return is_first_of_a_session() && mode == OpenMode::create; }

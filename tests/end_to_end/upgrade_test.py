@@ -2,7 +2,9 @@
 
 import json
 import os
+import select
 import signal
+import subprocess
 import sys
 import unittest
 from pathlib import Path
@@ -216,6 +218,13 @@ class ReleasedClient(UpgradeTest):
             ids += self.send("feed-1", 2)
             self.assertEqual([desk.next().get("id") for _ in ids], ids)
             self.assertEqual(desk.change("modify", 1, "n > 5")["type"], "ack")
+            with acting_as(self.credential):  # This is an `ensure` of an id that exists.
+                again = self.spawn(RELEASED, "sub", *server, "--session", "running", "n > 6", stderr=subprocess.PIPE)
+            said = b""
+            while b"is in force" not in said:
+                self.assertTrue(select.select([again.stderr], [], [], harness.PATIENCE)[0] and again.poll() is None, said)
+                said += os.read(again.stderr.fileno(), 4096)
+                self.assertNotIn(b"protocol", said)
 
     def test_without_security(self):
         self.use(is_secure=False)

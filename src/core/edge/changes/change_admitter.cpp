@@ -166,7 +166,7 @@ bool ChangeAdmitter::admit(Session& session, Change& change, Compiled& compiled)
     change.refuse({code, "subscription " + std::to_string(change.id) + why});
     return true;
   };
-  change.has_found_id = change.op == wire::Op::ensure && exists;
+  change.has_found_id = change.op == wire::Op::ensure && exists && session.options.takes_existed;
   if (change.op == wire::Op::ensure) change.op = exists ? wire::Op::modify : wire::Op::subscribe;
   if (change.op > wire::Op::unsubscribe) return refuse(Code::invalid_request, " was sent an unknown operation");
   if (change.op == wire::Op::subscribe && exists) return refuse(Code::duplicate_subscription, " already exists");

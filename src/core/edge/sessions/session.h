@@ -56,7 +56,7 @@ struct alignas(64) Session {
     std::int64_t from_time = 0;
     std::string from_publisher;
     std::uint64_t from_number = 0;
-    bool wants_caught_up = false;
+    bool wants_caught_up = false, takes_existed = false;
   };
   struct Changes {
     using Pending = boost::container::small_vector<ChangePtr, 4>;

@@ -116,8 +116,9 @@ QueryServer::Outcome QueryServer::advance_search(Query& query, std::int64_t& bud
   if (progress == LogSearch::Progress::out_of_budget) return Outcome::has_more;
   flow::QueryAnswer answer{.flow = query.flow, .is_last = true, .time = query.time};
   if (!query.is_for_an_id) {
-    // Only an older event shows that none from that time on has been trimmed.
+    // Only an older event, kept or inherited, shows that none from that time on has been trimmed.
     answer.start = table_.latest_time() < query.time ? replica_.committed() : query.search->last_before();
+    if (inherited_time_ < query.time) answer.start = std::max(answer.start, inherited_);
     answer.is_too_old = answer.start < log.trimmed();
     if (!answer.is_too_old)
       starts_[answer.start] = context_.clock.now + 10s + 4 * context_.settings[setting::watermark_interval];

@@ -60,6 +60,9 @@ class QueryServer {
 
   std::optional<LogSearch> keep_search_;
   Instant next_keep_search_;
+  /// Where the log stood when we became its primary, and the time of the latest event up to there.
+  const Offset inherited_ = std::max(replica_.committed(), replica_.local_log().trimmed());
+  const wire::EventTime inherited_time_ = table_.latest_time();
   Offset too_old_ = 0;  ///< The last entry that `keep` does not cover.
   /// The starts that were given out lately are kept until their sessions' low watermarks have had time to arrive.
   std::map<Offset, Instant> starts_;
