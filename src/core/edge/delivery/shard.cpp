@@ -2,6 +2,7 @@
 
 #include <boost/container/static_vector.hpp>
 
+#include "base/check.h"
 #include "protocol/client_messages.h"
 #include "protocol/source.h"
 
@@ -175,7 +176,7 @@ void ShardEncoder::run(std::span<const Slice> slices, std::span<Shard> shards, s
   for (const Output& output : outputs_) prefetch(output.session);
   for (Output& output : outputs_) {
     if (output.end == output.start) continue;
-    end_frame(output);
+    if (output.end != output.frame) end_frame(output);
     const std::size_t start = output.start - shard_->frames->data(), bytes = output.end - output.start;
     shard_->sent.push_back({output.session->connection, start, bytes, output.session->account, output.deliveries});
     shard_->bytes_sent += bytes;
@@ -260,7 +261,11 @@ void ShardEncoder::send_or_withhold(Output& output, const DeliveryList& list, st
     // If it was holding already, the slices have marked all its items.
     if (!item.session->is_holding() && !item.session->is_diverted()) withhold(*item.session, /*is_dropped=*/false);
     const auto withheld = withheld_.find({output.slot, item.session->channel});
-    if (withheld == withheld_.end() || !withheld->second.is_dropped)
+    if (withheld != withheld_.end() && withheld->second.is_dropped) return;
+    const Session& session = *item.session;
+    if (session.is_diverted() && !session.batch_size() && !session.diversion()->conflates())
+      divert(output, *session.diversion(), event, list.recipients_of(index));
+    else
       hold(*item.session, event, list.recipients_of(index));
     return;
   }
@@ -271,6 +276,19 @@ void ShardEncoder::send_or_withhold(Output& output, const DeliveryList& list, st
     else if (!withheld->second.is_dropped)
       hold(*withheld->second.session, event, recipient);
   });
+}
+
+void ShardEncoder::divert(Output& output, Diversion& diversion, const wire::SplitPublication& event, Bytes recipient) {
+  if (recipient.empty()) return;
+  leave_.clear();
+  if (diversion.passes(event, recipient, leave_)) return send(output, event, recipient, 1);
+  if (leave_.empty()) return;
+  if (output.end != output.frame) end_frame(output);
+  // It has only some of the event's attributes and recipients, so it fits in the room that was measured for those.
+  WEIR_CHECK(output.end + leave_.size() <= output.start + output.most_bytes);
+  output.frame = output.end = store_bytes(output.end, leave_.view());
+  output.last_event = nullptr;
+  ++output.deliveries;
 }
 
 void ShardEncoder::hold(Session& session, const wire::SplitPublication& event, Bytes recipient) {
@@ -292,6 +310,8 @@ void ShardEncoder::clear() {
   clear_for_next_round(outputs_);
   clear_for_next_round(picked_);
   picked_ends_.clear();
+  leave_.clear();
+  leave_.release_spare();
   if (!withheld_.empty()) withheld_ = {};
 }
 

@@ -76,6 +76,7 @@ class alignas(64) ShardEncoder {
   void send_or_withhold(Output& output, const DeliveryList& list, std::uint32_t index);
   static void send(Output& output, const wire::SplitPublication& event, Bytes recipients, std::uint32_t sessions);
   static void end_frame(Output& output);
+  void divert(Output& output, Diversion& diversion, const wire::SplitPublication& event, Bytes recipient);
   void hold(Session& session, const wire::SplitPublication& event, Bytes recipient);
   void clear();
 
@@ -84,6 +85,7 @@ class alignas(64) ShardEncoder {
   WorkList<std::uint32_t> picked_;        ///< The indexes of the shard's items in their lists, slice after slice.
   std::vector<std::size_t> picked_ends_;  ///< By slice.
   std::vector<Output> outputs_;
+  Buffer leave_;
   std::vector<std::uint32_t> output_of_;  ///< By slot, one more than its index in `outputs_`. Zero between rounds.
   boost::unordered_flat_map<Address, Withheld, KeyedHash> withheld_;
 };

@@ -34,21 +34,41 @@ void Diversion::take(Bytes frames, Buffer& out) {
   if (conflate_ > 0s) reservation_ = MemoryReservation(tenants_bytes_, queue_.bytes());
 }
 
+/// For a leave, this narrows `ids_` to the subscriptions that are to be told.
+bool Diversion::is_wanted(wire::Source source, std::uint64_t number) {
+  if (source.kind() == wire::Source::Kind::replaced) {
+    const bool has_new_value = last_value_.number == number && last_value_.source == source.name();
+    std::erase_if(ids_, [&](wire::SubscriptionId id) {
+      return (has_new_value && std::ranges::binary_search(last_value_.ids, id)) || !wanting_leaves_.contains(id);
+    });
+    return !ids_.empty();
+  }
+  if (source.kind() == wire::Source::Kind::value && !wanting_leaves_.empty()) {
+    last_value_.source = source.name();
+    last_value_.number = number;
+    last_value_.ids = ids_;
+  }
+  return true;
+}
+
+bool Diversion::passes(const wire::SplitPublication& event, Bytes recipient, Buffer& out) {
+  Reader in(recipient);
+  in.varint();
+  decode(in, ids_);
+  const wire::Source source(event.publisher);
+  if (!is_wanted(source, event.number)) return false;
+  if (source.kind() != wire::Source::Kind::replaced) return true;
+  write({/*is_leave=*/true, std::string(event.publisher), event.number, std::string(event.shape).append(event.values),
+         ids_},
+        out);
+  return false;
+}
+
 /// `frames` are those of this event alone.
 void Diversion::take(const wire::DeltaDecoder& event, Bytes frames, Buffer& out) {
   const wire::Source source(event.publisher);
   const bool is_leave = source.kind() == wire::Source::Kind::replaced;
-  if (is_leave) {
-    const bool has_new_value = last_value_.number == event.number && last_value_.source == source.name();
-    std::erase_if(ids_, [&](wire::SubscriptionId id) {
-      return (has_new_value && std::ranges::binary_search(last_value_.ids, id)) || !wanting_leaves_.contains(id);
-    });
-    if (ids_.empty()) return;
-  } else if (source.kind() == wire::Source::Kind::value && !wanting_leaves_.empty()) {
-    last_value_.source = source.name();
-    last_value_.number = event.number;
-    last_value_.ids = ids_;
-  }
+  if (!is_wanted(source, event.number)) return;
   if (conflate_ == 0s && !is_leave) return out.append(frames);
   Update update{is_leave, std::string(event.publisher), event.number, {}, ids_};
   update.event.reserve(event.shape.size() + event.values.size());

@@ -1,18 +1,21 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
-#include <set>
 
+#include "base/keyed_hash.h"
 #include "base/time.h"
 #include "core/edge/sessions/conflation_queue.h"
 #include "core/edge/sessions/offset_vector.h"
 #include "core/tenant/memory_reservation.h"
 #include "protocol/delta_encoding.h"
+#include "protocol/source.h"
 
 namespace weir {
 
-/// The last step for the deliveries of a session that is told of leaves, or conflates. Rounds do not write to such a
-/// session's connection, but *divert* its matches here, in order. The Session owns it.
+/// The last step for the deliveries of a session that is told of leaves, or conflates. Rounds *divert* such a
+/// session's matches here, in order. The Session owns it. During a round, only the worker that has its connection uses
+/// it.
 ///
 /// A leave is a subscription that accepted the value which an event replaced, and does not accept the event
 /// (protocol/source.h). tests/model/leaves.pml checks that, together with conflation and failover.
@@ -28,6 +31,11 @@ class Diversion {
   /// Takes frames of deliveries, each with one event for this session alone. Writes what need not wait.
   void take(Bytes frames, Buffer& out);
 
+  bool conflates() const { return conflate_ > 0s; }
+  /// Takes one event of a session that does not conflate, with the session's part of a delivery. Returns true if that
+  /// is to be sent as it is. Otherwise it writes the leave that it makes, if any.
+  bool passes(const wire::SplitPublication& event, Bytes recipient, Buffer& out);
+
   std::size_t queued_bytes() const { return queue_.bytes(); }
   /// When what is queued may be sent.
   Instant next_flush() const { return next_flush_; }
@@ -38,13 +46,14 @@ class Diversion {
 
  private:
   void take(const wire::DeltaDecoder& event, Bytes frames, Buffer& out);
+  bool is_wanted(wire::Source source, std::uint64_t number);
   bool is_repeat(const Update& update);
   void write(const Update& update, Buffer& out) const;
 
   const wire::Channel channel_;
   const Duration conflate_;
   std::uint64_t& tenants_bytes_;
-  std::set<wire::SubscriptionId> wanting_leaves_;
+  boost::unordered_flat_set<wire::SubscriptionId, KeyedHash> wanting_leaves_;
   std::vector<wire::SubscriptionId> ids_;  ///< Of the event that is being taken.
   Update last_value_;                      ///< With only a name as its source, and no event.
 
