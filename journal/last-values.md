@@ -53,6 +53,8 @@ These are single runs on 32 quiet cores, with 9 brokers. `bench/keys` gave the f
 | `--key symbol` | 13 / 152 ms | 18.5. The busiest loop is at 92%, since each event is followed by the value that it replaced |
 | `--key symbol --leaves`, with leaves made on the loop | 1.5 / 3.9 s. The load is not carried | 17.8 |
 
+Leaves are therefore now made by the worker that encodes the connection, unless the session conflates or has a change open. That has not been measured at full load.
+
 ## Checks
 
 `snapshot.pml` holds in 1.4 million states, and each of its 7 shortcuts breaks it. `weir_sim --keys` is a mode of its own, so that the other seeds keep their workloads.
