@@ -49,12 +49,14 @@ Result<HeldFilters> Mailbox::subscriptions(Session& session, Timeout timeout) {
 }
 
 std::vector<Notification> Mailbox::take() {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   if (notifications_.empty()) return {};
   eventfd_t count;
   ::eventfd_read(*wakeup_fd_, &count);
   std::vector<Notification> taken = std::exchange(notifications_, {});
   const bool was_paused = std::exchange(bytes_, 0) > kPauseAtBytes;
+  // The client calls post() under a lock of its own. If this undoes a newer pause, the next post() repeats that.
+  lock.unlock();
   if (was_paused) client_.pause_reading(false);
   return taken;
 }
