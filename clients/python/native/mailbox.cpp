@@ -40,8 +40,8 @@ void Mailbox::post(Notification notification, std::size_t bytes) {
 Result<HeldFilters> Mailbox::subscriptions(Session& session, Timeout timeout) {
   std::unique_lock lock(mutex_);
   ++listings_;
-  client_.pause_reading(false);
   lock.unlock();
+  client_.pause_reading(false);
   Result<HeldFilters> held = session.subscriptions(timeout);
   lock.lock();
   --listings_;
@@ -55,7 +55,7 @@ std::vector<Notification> Mailbox::take() {
   ::eventfd_read(*wakeup_fd_, &count);
   std::vector<Notification> taken = std::exchange(notifications_, {});
   const bool was_paused = std::exchange(bytes_, 0) > kPauseAtBytes;
-  // The client calls post() under a lock of its own. If this undoes a newer pause, the next post() repeats that.
+  // If this undoes a newer pause, the next post() repeats that.
   lock.unlock();
   if (was_paused) client_.pause_reading(false);
   return taken;
