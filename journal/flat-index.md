@@ -60,6 +60,7 @@ Counts are for each event at 333,000 filters, and do not depend on the machine. 
 | Tidewater's plan varied with the sample, and each change moved every filter | A common form is offered the table that decides it. A worse plan never replaces a better | The best plan on 12 of 12 samples, where it was on 6 |
 | A table without cuts took the first 96 stragglers, to spare tables | Removed. Its signature cost more than their tables | Tidewater at 25,000 filters: 190 ns to 41 |
 | Made-up events all passed `status >= 500`, so its rows had no test, and the planner did not know | Spare places in a row are always used | `logs`: 17 checks to 0.8 |
+| After a new plan every change also moved two filters, which took some relays of 80 brokers from 30% busy to 50-75% | Unless the index is growing, a change pays at most an eighth of that | Not measured again on a cluster |
 | `0.3 * bid + 0.7 * ask > 5` had no term | It is bounded by the greatest and least of its attributes | 5,000 checks to under 12 visits and checks |
 | Nor had `1.0375 * a * a - 17 * b > 5`, even if every filter had that expression | The planner counts expressions, and a popular one becomes an attribute | 5,000 checks to under 8 |
 
@@ -98,6 +99,8 @@ One core, AVX2, 222,000 filters, a change for every ten events, after the index 
 
 So the cliffs are mostly gone, and the dearest changes cost half as much. **The simple loads paid for it.** Tidewater's event was between level and twice as dear over several sittings, and its change between level and 83% dearer.
 `gauges` and `logs` were slower in every sitting of the final design. In a running cluster of six, early in this work, matching took a fifth of all processor time on `adverts`, at 1.2 µs an event: twice what it takes alone.
+
+On six brokers on the busy development machine, for 6 s and once each, p99 was 451 ms on `adverts`, 180 on `listings` and 135 on one random load. None fell seconds behind, and none met 25 ms.
 
 ## What is left
 

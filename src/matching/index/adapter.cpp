@@ -50,10 +50,13 @@ void Adapter::watch_for_shifts(std::size_t matched, Work work) {
 }
 
 // An addition pays for moving about two filters like it, so a growing index has done so well before it next doubles.
+// Under plain churn it pays much less, or a new plan would triple the cost of changes, most of all in a burst.
 void Adapter::on_added(std::size_t rows, bool is_unplanned) {
   ++added_;
   unplanned_ += is_unplanned;
-  spend(2 * (kWorkToMoveAFilter + std::min<std::size_t>(rows, 16) * kWorkToMoveARow));
+  const Work credit = 2 * (kWorkToMoveAFilter + std::min<std::size_t>(rows, 16) * kWorkToMoveARow);
+  const bool is_growing = records_.size() > size_at_planning_ + size_at_planning_ / 16;
+  spend(planner_ || is_growing || is_unplanned ? credit : Work(credit * saving_ / 8));
 }
 
 // A plan keeps names in the catalog, and the samples take memory.
