@@ -70,8 +70,8 @@ TEST_F(AHeavyTenant, IsUnloadedIfItsFiltersHoldAnotherUp) {
   EXPECT_GT(notices["tenant_unloaded"], 0);
 }
 
-/// The first burst uses up a turn but is within the tenant's share, so nobody is blamed. The second begins to
-/// arrive while the sessions are being replayed to. The tenant must be unloaded then, and not only if they catch up.
+/// The first burst leaves the tenant behind but is within its share, so nobody is blamed. The second begins to arrive
+/// while its session is being replayed to. The tenant must be unloaded then, and not only if it catches up.
 /// The parameter is how many threads match live events. Each has the whole time for matching.
 struct AHeavyTenantOnThreads : AHeavyTenant, testing::WithParamInterface<std::size_t> {
   AHeavyTenantOnThreads() : AHeavyTenant({.count = GetParam() == 1 ? 1 : GetParam() + 1}) {}
@@ -86,12 +86,22 @@ TEST_P(AHeavyTenantOnThreads, IsUnloadedIfItsFiltersHoldUpTheReplayThatTheyCause
   Event event;
   event.set("n", std::int64_t{1}).set("s", std::string(kAssumedStringBytes, 'a'));
   pub.publish(std::vector(600 * GetParam(), event));
-  secure.until([&] { return notices["matching_budget_exceeded"] > 0; }, "every session to fall behind");
+  secure.until([&] { return notices["output_overflowed"] > 0; }, "the tenant to fall behind");
   ASSERT_EQ(notices["tenant_unloaded"], 0);
   pub.publish(std::vector(4000, event));
   secure.world().run_for(2s);
-  EXPECT_EQ(notices["matching_budget_exceeded"], 1) << "everyone fell behind a second time";
+  EXPECT_EQ(notices["matching_budget_exceeded"], 0) << "everyone fell behind";
   EXPECT_EQ(notices["tenant_unloaded"], 1);
+}
+
+TEST_F(AHeavyTenant, FallsBehindAloneAndCatchesUpIfABurstIsWithinItsShare) {
+  subscribe_to_patterns(500);
+  RawChannel bystander = open("rival", Role::subscriber, "desk");
+  bystander.subscribe("n > 0");
+  publish("rival", "s", kAssumedStringBytes, 100);
+  EXPECT_EQ(notices["output_overflowed"], 1);
+  EXPECT_EQ(notices["caught_up"], 1);
+  EXPECT_EQ(notices["matching_budget_exceeded"] + notices["tenant_unloaded"], 0);
 }
 
 TEST_F(AHeavyTenant, IsToldToTryAgainIfItAsksForANewSessionWhileItIsUnloaded) {

@@ -7,6 +7,9 @@
 
 namespace weir {
 namespace {
+/// A tenant with costly filters may hold the others up for one part in so many of `matching_per_turn`.
+constexpr Work kPartsOfATurn = 32;
+
 std::uint64_t left_of(std::uint64_t limit, std::uint64_t used) { return limit - std::min(limit, used); }
 }  // namespace
 
@@ -33,7 +36,8 @@ Dispatcher::Outcome Dispatcher::collect(MatchingCosts& costs, RoundSizer& sizer)
     }
     outcome.delivered += slice.matched();
     outcome.wanted += slice.wanted();
-    for (Session* session : slice.costs().dropped) overflows_.add_for_long_searches(*session);
+    for (Session* session : slice.costs().dropped) overflows_.add_for_costly_filters(*session);
+    for (Account* account : slice.costs().left_behind) charges_.note_left_behind(*account);
   }
   for (const Shard& shard : round_.shards()) {
     writer_.write(shard);
@@ -93,11 +97,16 @@ void Dispatcher::start_round() {
   const RoundSizer::Size size = live_sizer_.size_of(in_round_.events(), workers.count() - 1, workers.least_part());
   const Work per_turn = context_.settings[setting::matching_per_turn] / 1ns;
   const Work limit = per_turn / (sweeper_.is_clearing_for_a_shed_tenant() ? 16 : 1);
+  const std::size_t slices_of_a_thread = (size.slices - 1) / std::max<std::size_t>(workers.count() - 1, 1) + 1;
   // Threads run side by side, so each has all the time. Matches take memory, so the slices share a limit on those.
   const Slice::Plan plan{.live = &in_round_,
                          .job = {.costs = &charges_.live(),
                                  .work_limit = left_of(limit, live_time_),
-                                 .long_search_share = per_turn / LongSearchShares::kShares},
+                                 .long_search_share = per_turn / LongSearchShares::kShares,
+                                 .limited_tenants = charges_.limited_tenants(),
+                                 .most_work_of_a_tenant = std::max(per_turn / kPartsOfATurn / slices_of_a_thread,
+                                                                   MatchingWork::kLeastEvidence),
+                                 .has_costly_sessions_behind = charges_.has_left_some_behind()},
                          .most_matches = 2 * per_turn / kWorkOfAMatch / size.slices};
   was_on_workers_ = !size.is_inline;
   sweeper_.collect();
@@ -131,7 +140,8 @@ void Dispatcher::begin_replay(std::size_t replay_groups, bool is_shared, Borrowe
   MatchingCosts& costs = charges_.replays();
   costs.long_searches.clear();
   // A replay gets more time than the live events took, so that it gains on them.
-  const Work work = std::min(per_turn / replay_groups, per_turn / 8 + 2 * charges_.live().work.total());
+  const Work least = per_turn / (charges_.has_left_some_behind() && !is_shared ? kPartsOfATurn : 8);
+  const Work work = std::min(per_turn / replay_groups, least + 2 * charges_.live().work.total());
   replay_limits_ = {.is_shared = is_shared,
                     .long_search_share = std::max<Work>(per_turn / 8 / replay_groups, 1),
                     .work = costs.work.total() + (sweeper_.is_clearing_for_a_shed_tenant() ? 0 : work),

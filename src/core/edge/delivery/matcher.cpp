@@ -6,6 +6,7 @@ namespace weir {
 std::size_t Matcher::match(std::span<const Bytes> events, std::size_t first) {
   first_ = first;
   const std::size_t count = std::min(group_size_, events.size());
+  events_begun_ += count;
   const std::size_t matched = match_group(events.first(count));
   group_size_ = std::clamp<std::size_t>(matched < count ? matched : 2 * group_size_, 1, Matches::kMaxEvents);
   if (matched > 0) must_match_one_ = false;
@@ -63,10 +64,24 @@ bool Matcher::on_check(std::uint32_t version, Work work, std::size_t event) {
 /// replay would otherwise pay for the most expensive tenant's filters.
 bool Matcher::wants(std::uint32_t version) const {
   if (!filters_[version].may_match()) return false;
-  const Session& session = *filters_[version].session;
+  Session& session = *filters_[version].session;
   const bool is_served =
       job_.replay ? session.progress().replayed == job_.replay->cursor : session.state == Session::State::live;
-  return is_served && !dropped_.contains(&session);
+  if (!is_served || dropped_.contains(&session)) return false;
+  if (!costly_.contains(session.account)) return true;
+  job_.costs->left_behind.push_back(session.account);
+  drop(session);
+  return false;
+}
+
+void Matcher::drop(Session& session) const { dropped_.insert(job_.costs->dropped.emplace_back(&session)); }
+
+/// Such a tenant goes on in a replay of its own, which it pays for, and the others go on without waiting for it.
+void Matcher::leave_behind_if_costly(Account* account, Work part) {
+  if (part <= std::max(job_.most_work_of_a_tenant, events_begun_ * MatchingWork::kMostOrdinaryWork)) return;
+  if (!std::ranges::binary_search(job_.limited_tenants, account)) return;
+  costly_.insert(account);
+  wants_only_some = true;
 }
 
 void Matcher::on_walk(std::uint32_t version, Work work) { note_sample(version, work, /*is_walk=*/true); }
@@ -74,17 +89,19 @@ void Matcher::on_walk(std::uint32_t version, Work work) { note_sample(version, w
 /// Finding a version's tenant takes two cache misses, so that is left until those of many samples can overlap.
 void Matcher::note_sample(Version version, Work work, bool is_walk) {
   constexpr std::size_t kMostSamples = 256;
+  constexpr Work kMostWork = 200'000;
   job_.costs->work.add(nullptr, work);
   prefetch(&filters_[version]);
   samples_.push_back({version, is_walk, work});
-  if (samples_.size() == kMostSamples) attribute_samples();
+  work_of_samples_ += work;
+  if (samples_.size() == kMostSamples || work_of_samples_ > kMostWork) attribute_samples();
 }
 
 void Matcher::attribute_samples() {
   for (const Sample& sample : samples_) prefetch(filters_[sample.version].session);
   for (const auto& [version, is_walk, work] : samples_) {
     Account* const account = filters_.account_of(version);
-    job_.costs->work.attribute(account, work);
+    leave_behind_if_costly(account, job_.costs->work.attribute(account, work));
     if (!is_walk) continue;
     if (filters_[version].is_void()) job_.costs->walk_of_retired += work;
     const auto walk = std::ranges::find(walks_, account, &std::pair<Account*, Work>::first);
@@ -94,6 +111,7 @@ void Matcher::attribute_samples() {
       walk->second += work;
   }
   samples_.clear();
+  work_of_samples_ = 0;
 }
 
 /// A search is left out if its session would not be sent the event anyway, so a tenant that has fallen behind through
@@ -114,7 +132,7 @@ Matcher::Verdict Matcher::run_long_check(std::uint32_t version, const LongCheck&
     has_deferred_ = true;
     return Verdict::reject;  // match_group() discards this group's matches.
   }
-  dropped_.insert(job_.costs->dropped.emplace_back(filters_[version].session));
+  drop(*filters_[version].session);
   return Verdict::reject;
 }
 

@@ -25,6 +25,10 @@ class Matcher final : private CheckObserver {
     Work work_limit = 0;             ///< Matching stops once the work in `costs` has reached this.
     Work long_search_share = 0;      ///< How much each tenant may spend on long searches.
     std::optional<Replay> replay;    ///< Without it the events are live.
+    /// If one of these has costly filters, which have taken `most_work_of_a_tenant`, its checks are no longer run.
+    std::span<Account* const> limited_tenants;
+    Work most_work_of_a_tenant = 0;
+    bool has_costly_sessions_behind = false;
   };
 
   explicit Matcher(const FilterTable& filters) : filters_(filters) {}
@@ -37,9 +41,11 @@ class Matcher final : private CheckObserver {
     job_ = job;
     clock_ = clock;
     dropped_.clear();
+    costly_.clear();
     must_match_one_ = job.replay && job.replay->must_match_one;
     // Nearly every session wants live events, so there it is not worth asking.
-    wants_only_some = job.replay.has_value();
+    wants_only_some = job.replay || job.has_costly_sessions_behind;
+    events_begun_ = 0;
   }
   /// Matches the first few of these events. Returns how many, which is zero if there was no time for one. In a replay,
   /// `first` is the index of the first in its batch.
@@ -67,12 +73,16 @@ class Matcher final : private CheckObserver {
   std::size_t match_group(std::span<const Bytes> events);
   void note_sample(Version version, Work work, bool is_walk);
   void attribute_samples();
+  void leave_behind_if_costly(Account* account, Work part);
+  void drop(Session& session) const;
   void charge_for_slow_walks(std::size_t events, Work measured, Work estimated);
 
   const FilterTable& filters_;
   Job job_;
   WorkClock* clock_ = nullptr;
-  boost::unordered_flat_set<const Session*> dropped_;  ///< The same as those in the costs of the job.
+  std::size_t events_begun_ = 0;
+  boost::unordered_flat_set<const Account*> costly_;           ///< The tenants whose checks are no longer run.
+  mutable boost::unordered_flat_set<const Session*> dropped_;  ///< The same as those in the costs of the job.
   bool must_match_one_ = false;
 
   std::size_t group_size_ = Matches::kMaxEvents;  ///< It shrinks while events have very many matches.
@@ -88,6 +98,7 @@ class Matcher final : private CheckObserver {
     Work work;
   };
   std::vector<Sample> samples_;  ///< Work that is in the total, and has yet to be put down to a tenant.
+  Work work_of_samples_ = 0;
   /// The estimated walk through the index for that group, by tenant.
   boost::container::small_vector<std::pair<Account*, Work>, 8> walks_;
 };

@@ -16,10 +16,27 @@ void MatchingCosts::clear() {
   long_searches.clear();
   walk_of_retired = missed_by_estimates = 0;
   dropped.clear();
+  left_behind.clear();
 }
 
 Work MatchingCharges::most_work_of_a_replay() const {
   return std::max<Duration>(2 * context_.settings[setting::matching_per_turn], 160ms) / 1ns;
+}
+
+void MatchingCharges::note_left_behind(Account& account) {
+  MatchingWork::charge_for_coming_replays(account, context_.clock.now);
+  left_behind_until_ = context_.clock.now + MatchingWork::kReplaysChargedFor;
+}
+
+void MatchingCharges::list_limited_tenants() {
+  Accounts& accounts = context_.tenants.accounts;
+  const auto has_filters_here = [](const Account& account) { return account.form_terms > 0; };
+  const auto subscribing = std::ranges::count_if(accounts, has_filters_here, &Accounts::value_type::second);
+  limited_tenants_.clear();
+  for (auto& [name, account] : accounts)
+    if (account.has_time_quota() && subscribing > (has_filters_here(account) ? 1 : 0))
+      limited_tenants_.push_back(&account);
+  std::ranges::sort(limited_tenants_);
 }
 
 /// A replay runs as fast as it can, so its work says nothing about a tenant's rate. It counts only against a tenant
@@ -33,6 +50,7 @@ void MatchingCharges::charge_tenants() {
   for (const Account* account : replay_.work.charge_for_replays(most_work_of_a_replay(), is_shared, context_.clock.now))
     context_.tenants.shedder.on_matching_overload(account->name, context_.clock.now);
   live_.long_searches.clear();
+  if (context_.clock.housekeeping) list_limited_tenants();
 }
 
 MatchingTime MatchingCharges::take_time() {

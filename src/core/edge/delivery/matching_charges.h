@@ -12,8 +12,9 @@ struct MatchingCosts {
   LongSearchShares long_searches;
   Work walk_of_retired = 0;      ///< The part of `work` that went on walking past retired versions.
   Work missed_by_estimates = 0;  ///< The part of it that only the clock has shown.
-  /// A slice's sessions whose long searches there was no time for. They must be sent nothing of its round.
+  /// A slice's sessions whose filters there was no time for. They must be sent nothing of its round.
   std::vector<Session*> dropped;
+  std::vector<Account*> left_behind;  ///< The tenant of each that was dropped for what its filters cost.
 
   void add(const MatchingCosts& of_a_slice);
   void clear();
@@ -34,13 +35,23 @@ class MatchingCharges {
   /// A replay stops between events long before it has done this much, so only a single costly event can exceed it.
   Work most_work_of_a_replay() const;
 
+  /// The tenants that a live round may leave behind, in the order of their addresses. They have a quota on their time,
+  /// and share this edge with another.
+  std::span<Account* const> limited_tenants() const { return limited_tenants_; }
+  void note_left_behind(Account& account);
+  bool has_left_some_behind() const { return context_.clock.now < left_behind_until_; }
+
   /// Charges tenants for this turn's matching, and tells the LoadShedder of those that have had more than their share.
   void charge_tenants();
   /// Returns what matching has taken since the last call.
   MatchingTime take_time();
 
  private:
+  void list_limited_tenants();
+
   Context& context_;
+  std::vector<Account*> limited_tenants_;
+  Instant left_behind_until_;
   MatchingCosts live_, replay_;
   Work charged_ = 0;
 };

@@ -19,13 +19,19 @@ void MatchingWork::forget_those_without_quota() {
   std::erase_if(parts_, [](const auto& part) { return !part.first->has_time_quota(); });
 }
 
-void MatchingWork::attribute(Account* account, Work work) {
-  if (!account) return;
+Work MatchingWork::attribute(Account* account, Work work) {
+  if (!account) return 0;
   const auto part = std::ranges::find(parts_, account, &std::pair<Account*, Work>::first);
-  if (part == parts_.end())
-    parts_.emplace_back(account, work);
-  else
-    part->second += work;
+  return (part == parts_.end() ? parts_.emplace_back(account, 0) : *part).second += work;
+}
+
+void MatchingWork::charge_for_coming_replays(Account& account, Instant now) {
+  if (now >= account.pays_for_replays_until) {
+    account.prepaid_for_replays = 0;
+    account.matching_charged_at = now;
+    account.shares_matching_with = 1;
+  }
+  account.pays_for_replays_until = now + kReplaysChargedFor;
 }
 
 void MatchingWork::count_events(std::size_t matched, std::size_t arrived) {
@@ -58,12 +64,8 @@ std::vector<Account*> MatchingWork::charge_tenants(Instant now) {
     if (used_up_the_turn) work = for_each_event * arrived_;
     const bool is_the_cause = used_up_the_turn && for_each_event > kMostOrdinaryWork;
     if (is_the_cause) {
-      if (now >= account->pays_for_replays_until) {
-        account->prepaid_for_replays = 0;
-        account->matching_charged_at = now;
-      }
+      charge_for_coming_replays(*account, now);
       account->prepaid_for_replays += work - std::min(work, done);
-      account->pays_for_replays_until = now + kReplaysChargedFor;
       account->shares_matching_with = is_one_of_several ? std::max(double(costly_total) / costly_most / 2, 1.0) : 1;
     }
     const bool is_suspect = now < account->pays_for_replays_until;

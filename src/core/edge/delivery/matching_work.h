@@ -18,6 +18,8 @@ class MatchingWork {
   static constexpr Work kMostOrdinaryWork = 10'000;
   /// A smaller part than this may come from a few samples, which are too little evidence against a tenant.
   static constexpr Work kLeastEvidence = 160'000;
+  /// A tenant that has used up a turn pays for replays, and is blamed if it goes beyond its share, for this long.
+  static constexpr Duration kReplaysChargedFor = 5s;
 
   Work total() const { return total_; }
   /// Returns zero for a tenant that has no quota on its time.
@@ -31,8 +33,10 @@ class MatchingWork {
       attribute(account_of(random_.next() % matches), kWorkOfASample);
   }
   void add(Account* account, Work work);
-  /// Says whose filters caused some work that has been added already.
-  void attribute(Account* account, Work work);
+  /// Says whose filters caused some work that has been added already. Returns that tenant's part so far.
+  Work attribute(Account* account, Work work);
+  /// For a tenant whose filters have held the others up, or would have.
+  static void charge_for_coming_replays(Account& account, Instant now);
   void add(const MatchingWork& other);
   void clear();
   /// Of some events that arrived, only the first `matched` were matched before the turn's work was done.
@@ -55,8 +59,6 @@ class MatchingWork {
 
  private:
   static constexpr std::int64_t kWorkOfASample = 20'000;
-  /// A tenant that has used up a turn pays for replays, and is blamed if it goes beyond its share, for this long.
-  static constexpr Duration kReplaysChargedFor = 5s;
 
   /// Charges the tenant, and returns whether that took it beyond its share.
   static bool charge_beyond_share(Account& account, Work work, Instant now);

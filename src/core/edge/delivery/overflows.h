@@ -13,7 +13,7 @@ class Overflows {
     session.has_overflowed.edit() = true;
     sessions_.push_back(&session);
   }
-  void add_for_long_searches(Session& session) {
+  void add_for_costly_filters(Session& session) {
     session.needs_own_replay.edit() = true;
     add(session);
   }
