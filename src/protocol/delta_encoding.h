@@ -65,8 +65,8 @@ struct SplitPublication {
   }
   /// The same as Publication::size().
   std::size_t size() const { return 1 + publisher.size() + sizeof number + shape.size() + values.size(); }
-  /// In a run it takes no more than its size() and this.
-  static constexpr std::size_t kMostExtraBytes = 3 * kMaxVarintBytes;
+  /// In a run it takes no more than its size() and this, which is for two lengths and a longer number.
+  static constexpr std::size_t kMostExtraBytes = 2 * 5 + kMaxVarintBytes - sizeof number;
 };
 
 /// Writes one publication of a run, and returns the end. It takes a copy, since a store through `to` would make the

@@ -31,9 +31,9 @@ inline Duration linger_of(const Settings& tuning) {
                                               std::clamp(kEnoughCores / cores_of(tuning), 1.0, kMostFactor));
 }
 
-/// A small write takes about 20 µs, so at this pace writing to clients takes a quarter of the broker's cores.
+/// A small write and the reply to it take about 30 µs, so at this pace they take a quarter of the broker's cores.
 inline Duration time_between_client_writes(const Settings& tuning) {
-  return std::chrono::duration_cast<Duration>(80us / cores_of(tuning));
+  return std::chrono::duration_cast<Duration>(120us / cores_of(tuning));
 }
 
 }  // namespace weir::server

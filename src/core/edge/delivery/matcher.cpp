@@ -67,14 +67,14 @@ bool Matcher::wants(std::uint32_t version) const {
   Session& session = *filters_[version].session;
   const bool is_served =
       job_.replay ? session.progress().replayed == job_.replay->cursor : session.state == Session::State::live;
-  if (!is_served || dropped_.contains(&session)) return false;
-  if (!costly_.contains(session.account)) return true;
-  job_.costs->left_behind.push_back(session.account);
-  drop(session);
+  if (dropped_.contains(&session)) return false;
+  if (!costly_.contains(session.account)) return is_served;
+  // One that has a replay of its own has been dealt with, and may be behind only for a publisher's long strings.
+  if (!session.needs_own_replay()) job_.costs->left_behind.push_back(session.account);
+  if (is_served) job_.costs->dropped.push_back(&session);
+  dropped_.insert(&session);
   return false;
 }
-
-void Matcher::drop(Session& session) const { dropped_.insert(job_.costs->dropped.emplace_back(&session)); }
 
 /// Such a tenant goes on in a replay of its own, which it pays for, and the others go on without waiting for it.
 void Matcher::leave_behind_if_costly(Account* account, Work part) {
@@ -132,7 +132,7 @@ Matcher::Verdict Matcher::run_long_check(std::uint32_t version, const LongCheck&
     has_deferred_ = true;
     return Verdict::reject;  // match_group() discards this group's matches.
   }
-  drop(*filters_[version].session);
+  dropped_.insert(job_.costs->dropped.emplace_back(filters_[version].session));
   return Verdict::reject;
 }
 

@@ -74,7 +74,6 @@ class Matcher final : private CheckObserver {
   void note_sample(Version version, Work work, bool is_walk);
   void attribute_samples();
   void leave_behind_if_costly(Account* account, Work part);
-  void drop(Session& session) const;
   void charge_for_slow_walks(std::size_t events, Work measured, Work estimated);
 
   const FilterTable& filters_;
@@ -82,7 +81,7 @@ class Matcher final : private CheckObserver {
   WorkClock* clock_ = nullptr;
   std::size_t events_begun_ = 0;
   boost::unordered_flat_set<const Account*> costly_;           ///< The tenants whose checks are no longer run.
-  mutable boost::unordered_flat_set<const Session*> dropped_;  ///< The same as those in the costs of the job.
+  mutable boost::unordered_flat_set<const Session*> dropped_;  ///< Their filters are no longer run.
   bool must_match_one_ = false;
 
   std::size_t group_size_ = Matches::kMaxEvents;  ///< It shrinks while events have very many matches.

@@ -14,7 +14,7 @@ struct MatchingCosts {
   Work missed_by_estimates = 0;  ///< The part of it that only the clock has shown.
   /// A slice's sessions whose filters there was no time for. They must be sent nothing of its round.
   std::vector<Session*> dropped;
-  std::vector<Account*> left_behind;  ///< The tenant of each that was dropped for what its filters cost.
+  std::vector<Account*> left_behind;  ///< The tenants whose filters a slice has stopped running for their cost.
 
   void add(const MatchingCosts& of_a_slice);
   void clear();
