@@ -75,11 +75,16 @@ class TcpNetwork final : public Network {
   void report_input(Receiver& receiver);
   /// Sends the output that need not linger.
   void send_output(Instant now);
-  /// Moves I/O to threads or back, given the length of the turn that has just ended.
-  void balance(Instant now, Duration turn);
+  /// Moves I/O to threads or back, given the length of the turn that has just ended and its processor time.
+  void balance(Instant now, Duration turn, Duration worked);
 
   /// Returns when a turn is needed even if nothing arrives. That is in the past if input or output is left over.
   Instant due() const;
+
+  /// Ends the next wait(), as input would. Any thread may call this.
+  void notify() { news_.notify(); }
+  /// How many reads and writes there have been on links to peers.
+  std::uint64_t calls_for_peers() const { return calls_for_peers_; }
 
   /// How many threads are doing I/O just now, besides the loop's.
   std::size_t threads_in_use() const;
@@ -105,6 +110,7 @@ class TcpNetwork final : public Network {
   void set_input_group(ConnectionId connection, InputGroup group) override;
   Duration input_delay(ConnectionId connection) const override;
   void end_batch(Port port) override { state_of(port).has_batch_ended = true; }
+  void send_to_peers() override;
   void close(ConnectionId connection) override;
 
  private:
@@ -157,6 +163,7 @@ class TcpNetwork final : public Network {
   void destroy(Connection& connection);
 
   os::Inbox& inbox_;
+  os::Inbox news_;  ///< It is notified of what may wait while the loop lingers, such as agents' reports.
   const Options options_;
   os::Resolver resolver_;
 
@@ -173,6 +180,7 @@ class TcpNetwork final : public Network {
   Buffer discarded_;
   BufferPool pool_;
   Counters counters_;
+  std::uint64_t calls_for_peers_ = 0;
   metric::Values<DurationHistogram> timings_;
   Instant turn_began_;
   std::array<PortState, 2> ports_;  ///< Last, so that the agents' threads end first.
