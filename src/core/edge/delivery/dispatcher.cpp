@@ -106,7 +106,8 @@ void Dispatcher::start_round() {
                                  .limited_tenants = charges_.limited_tenants(),
                                  .most_work_of_a_tenant = std::max(per_turn / kPartsOfATurn / slices_of_a_thread,
                                                                    MatchingWork::kLeastEvidence),
-                                 .has_costly_sessions_behind = charges_.has_left_some_behind() || sweeper_.is_clearing_for_a_shed_tenant()},
+                                 .has_costly_sessions_behind =
+                                     charges_.has_left_some_behind() || sweeper_.is_clearing_for_a_shed_tenant()},
                          .most_matches = 2 * per_turn / kWorkOfAMatch / size.slices};
   was_on_workers_ = !size.is_inline;
   sweeper_.collect();
@@ -140,13 +141,18 @@ void Dispatcher::begin_replay(std::size_t replay_groups, bool is_shared, Borrowe
   MatchingCosts& costs = charges_.replays();
   costs.long_searches.clear();
   // A replay gets more time than the live events took, so that it gains on them.
-  const Work least = per_turn / (charges_.has_left_some_behind() && !is_shared ? kPartsOfATurn : 8);
-  const Work work = std::min(per_turn / replay_groups, least + 2 * charges_.live().work.total());
+  const Work work = std::min(per_turn / replay_groups, per_turn / 8 + 2 * charges_.live().work.total());
   replay_limits_ = {.is_shared = is_shared,
                     .long_search_share = std::max<Work>(per_turn / 8 / replay_groups, 1),
                     .work = costs.work.total() + (sweeper_.is_clearing_for_a_shed_tenant() ? 0 : work),
                     .bytes = replay_bytes_ + bytes_per_round() / 4 / replay_groups,
                     .sources = sources};
+}
+
+/// Another tenant's event waits for several turns on its way, and a turn may come here several times.
+void Dispatcher::shorten_replay() {
+  const Work work = context_.settings[setting::matching_per_turn] / 1ns / kPartsOfATurn / 10;
+  replay_limits_.work = std::min(replay_limits_.work, work_of_replays().total() + work);
 }
 
 std::size_t Dispatcher::deliver_replayed(const flow::EventList& events, std::size_t first, flow::Stream stream,

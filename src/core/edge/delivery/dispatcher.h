@@ -56,6 +56,10 @@ class Dispatcher {
   /// are.
   void begin_replay(std::size_t replay_groups, bool is_shared,
                     BorrowedIndexes::Sources sources = BorrowedIndexes::kAll);
+  /// Whether a live round has lately stopped running some tenant's filters for their cost.
+  bool has_left_some_behind() const { return charges_.has_left_some_behind(); }
+  /// Call it next if the group's only tenant has held the others up, and so pays for its replays.
+  void shorten_replay();
   /// Sends one stream's events, from the one with the index `first`, to the sessions whose `replayed` is `cursor`.
   /// It stops before the index `end`. Returns the index of the first that is left for a later call. The workers help
   /// if there are many.
