@@ -389,6 +389,8 @@ Verdict Lookup::run_filter(const Check& check, bool is_remainder_enough, std::si
                                                                                          : Verdict::reject;
   };
   if (!observer_) return run();
+  // The observer may have begun to choose since the check was run.
+  if (observer_->wants_only_some && !observer_->wants(check.tag)) return Verdict::reject;
   const Footprint footprint = filter.footprint();
   const std::size_t bytes = footprint.scans_strings() ? bytes_to_search(filter, view) : 0;
   const bool is_long = bytes > kAssumedStringBytes;

@@ -313,12 +313,10 @@ void CatchUp::work() {
   replay_groups_.remove_if([&](ReplayGroup& replay_group) {
     const bool is_shared = replay_group.has_several_tenants();
     dispatcher_.begin_replay(sharing, is_shared, replay_group.sources());
-    const auto pays = [&](const SessionRef& member) {
-      return replay_group.has(member) && member->account &&
-             flows_.context.clock.now < member->account->pays_for_replays_until;
+    const auto is_costly = [&](const SessionRef& member) {
+      return replay_group.has(member) && dispatcher_.was_left_behind(member->account);
     };
-    if (!is_shared && dispatcher_.has_left_some_behind() && std::ranges::any_of(replay_group.members, pays))
-      dispatcher_.shorten_replay();
+    if (!is_shared && std::ranges::any_of(replay_group.members, is_costly)) dispatcher_.shorten_replay();
     if (!is_shared) return advance(replay_group);
     const MatchingWork before = dispatcher_.work_of_replays();
     if (advance(replay_group)) return true;

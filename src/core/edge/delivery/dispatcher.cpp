@@ -107,7 +107,7 @@ void Dispatcher::start_round() {
                                  .most_work_of_a_tenant = std::max(per_turn / kPartsOfATurn / slices_of_a_thread,
                                                                    MatchingWork::kLeastEvidence),
                                  .has_costly_sessions_behind =
-                                     charges_.has_left_some_behind() || sweeper_.is_clearing_for_a_shed_tenant()},
+                                     !charges_.left_behind().empty() || sweeper_.is_clearing_for_a_shed_tenant()},
                          .most_matches = 2 * per_turn / kWorkOfAMatch / size.slices};
   was_on_workers_ = !size.is_inline;
   sweeper_.collect();

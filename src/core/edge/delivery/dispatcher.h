@@ -56,9 +56,9 @@ class Dispatcher {
   /// are.
   void begin_replay(std::size_t replay_groups, bool is_shared,
                     BorrowedIndexes::Sources sources = BorrowedIndexes::kAll);
-  /// Whether a live round has lately stopped running some tenant's filters for their cost.
-  bool has_left_some_behind() const { return charges_.has_left_some_behind(); }
-  /// Call it next if the group's only tenant has held the others up, and so pays for its replays.
+  /// Whether a live round has lately stopped running the tenant's filters for their cost.
+  bool was_left_behind(const Account* account) const { return charges_.left_behind().contains(account); }
+  /// Call it after begin_replay() for a group that has only such a tenant.
   void shorten_replay();
   /// Sends one stream's events, from the one with the index `first`, to the sessions whose `replayed` is `cursor`.
   /// It stops before the index `end`. Returns the index of the first that is left for a later call. The workers help

@@ -25,7 +25,7 @@ Work MatchingCharges::most_work_of_a_replay() const {
 
 void MatchingCharges::note_left_behind(Account& account) {
   MatchingWork::charge_for_coming_replays(account, context_.clock.now);
-  left_behind_until_ = context_.clock.now + MatchingWork::kReplaysChargedFor;
+  left_behind_.insert(&account);
 }
 
 void MatchingCharges::list_limited_tenants() {
@@ -50,6 +50,9 @@ void MatchingCharges::charge_tenants() {
   for (const Account* account : replay_.work.charge_for_replays(most_work_of_a_replay(), is_shared, context_.clock.now))
     context_.tenants.shedder.on_matching_overload(account->name, context_.clock.now);
   live_.long_searches.clear();
+  if (!left_behind_.empty())
+    boost::unordered::erase_if(
+        left_behind_, [this](const Account* account) { return context_.clock.now >= account->pays_for_replays_until; });
   if (context_.clock.housekeeping) list_limited_tenants();
 }
 

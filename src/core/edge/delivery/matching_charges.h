@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "core/cluster/context.h"
 #include "core/edge/delivery/long_searches.h"
 #include "core/edge/delivery/matching_work.h"
@@ -39,7 +41,8 @@ class MatchingCharges {
   /// and share this edge with another.
   std::span<Account* const> limited_tenants() const { return limited_tenants_; }
   void note_left_behind(Account& account);
-  bool has_left_some_behind() const { return context_.clock.now < left_behind_until_; }
+  /// Each stays in this for as long as it pays for its replays.
+  const boost::unordered_flat_set<const Account*>& left_behind() const { return left_behind_; }
 
   /// Charges tenants for this turn's matching, and tells the LoadShedder of those that have had more than their share.
   void charge_tenants();
@@ -51,7 +54,7 @@ class MatchingCharges {
 
   Context& context_;
   std::vector<Account*> limited_tenants_;
-  Instant left_behind_until_;
+  boost::unordered_flat_set<const Account*> left_behind_;
   MatchingCosts live_, replay_;
   Work charged_ = 0;
 };
