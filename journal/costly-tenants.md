@@ -1,0 +1,30 @@
+# A tenant with costly filters falls behind alone
+
+**Problem.** One filter of 2,000 sums is within the default quotas. With it a round ran until its 80 ms were used up, every session at the edge fell behind, and only then was the tenant unloaded. That
+happened again each time it came back.
+
+**Decision.** A slice stops running a tenant's checks once they have taken over 10 µs an event, and 2.5 ms of a thread's round. Its sessions then fall behind, as they already did for long strings.
+It pays for its replay, which runs 0.25 ms at a time. So it catches up if a burst is within its share, and is unloaded if not. This applies only to a tenant with a quota on its time, at an edge where
+another tenant has filters. The cost is that such a tenant can be unloaded at a quarter of a core, where before it could have more for as long as no round ran out of time.
+
+Three brokers of four threads, a tenth of Tidewater without bursts, as 40 tenants (`bench/load/run --costly`). The figures are the other tenants' p99 in ms, from one run of 8 s each on a shared machine.
+
+| | p99 | Worst second |
+|---|--:|--:|
+| No costly tenant | 7.9, 11.0 | 9.7, 12.0 |
+| 2,000 sums, before | 156 | 295 |
+| Left behind, and replayed in short slices | 45 | 160 |
+| With the last two faults below mended | 8.4 | 10.0 |
+| 600 sums | 10.0 | 16.4 |
+| 200 sums, which are under 10 µs by the estimate, and took 0.9 cores | 11.8 | 13.1 |
+
+## What was wrong at first
+
+- **Replays of 2.5 ms were too long.** An event waits for about eight turns of a broker, and a turn may replay four times. The others' worst seconds were 70 to 130 ms.
+- **The index ran a whole group of events** after the tenant had been left behind, since it had asked about those filters already. That could still use up a round.
+- **A tenant that came back was not noticed,** because its filters were still being skipped from the time before. So its replay was neither short nor paid for.
+
+## Not covered
+
+Matches and the walk through the index cannot be skipped, only checks. And filters just under 10 µs an event count as ordinary, though at 500,000 events a second they would take five cores. Both still
+make every session fall behind. An index of its own for such a tenant would cure that.
