@@ -7,6 +7,9 @@
 
 namespace weir {
 namespace {
+/// A tenant with costly filters may hold the others up for one part in so many of `matching_per_turn`.
+constexpr Work kPartsOfATurn = 32;
+
 std::uint64_t left_of(std::uint64_t limit, std::uint64_t used) { return limit - std::min(limit, used); }
 }  // namespace
 
@@ -33,7 +36,8 @@ Dispatcher::Outcome Dispatcher::collect(MatchingCosts& costs, RoundSizer& sizer)
     }
     outcome.delivered += slice.matched();
     outcome.wanted += slice.wanted();
-    for (Session* session : slice.costs().dropped) overflows_.add_for_long_searches(*session);
+    for (Session* session : slice.costs().dropped) overflows_.add_for_costly_filters(*session);
+    for (Account* account : slice.costs().left_behind) charges_.note_left_behind(*account);
   }
   for (const Shard& shard : round_.shards()) {
     writer_.write(shard);
@@ -93,11 +97,17 @@ void Dispatcher::start_round() {
   const RoundSizer::Size size = live_sizer_.size_of(in_round_.events(), workers.count() - 1, workers.least_part());
   const Work per_turn = context_.settings[setting::matching_per_turn] / 1ns;
   const Work limit = per_turn / (sweeper_.is_clearing_for_a_shed_tenant() ? 16 : 1);
+  const std::size_t slices_of_a_thread = (size.slices - 1) / std::max<std::size_t>(workers.count() - 1, 1) + 1;
   // Threads run side by side, so each has all the time. Matches take memory, so the slices share a limit on those.
   const Slice::Plan plan{.live = &in_round_,
                          .job = {.costs = &charges_.live(),
                                  .work_limit = left_of(limit, live_time_),
-                                 .long_search_share = per_turn / LongSearchShares::kShares},
+                                 .long_search_share = per_turn / LongSearchShares::kShares,
+                                 .limited_tenants = charges_.limited_tenants(),
+                                 .most_work_of_a_tenant = std::max(per_turn / kPartsOfATurn / slices_of_a_thread,
+                                                                   MatchingWork::kLeastEvidence),
+                                 .has_costly_sessions_behind =
+                                     !charges_.left_behind().empty() || sweeper_.is_clearing_for_a_shed_tenant()},
                          .most_matches = 2 * per_turn / kWorkOfAMatch / size.slices};
   was_on_workers_ = !size.is_inline;
   sweeper_.collect();
@@ -139,6 +149,12 @@ void Dispatcher::begin_replay(std::size_t replay_groups, bool is_shared, Borrowe
                     .work = costs.work.total() + (sweeper_.is_clearing_for_a_shed_tenant() ? 0 : work),
                     .bytes = replay_bytes_ + bytes_per_round() / 4 / replay_groups,
                     .sources = sources};
+}
+
+/// Another tenant's event waits for several turns on its way, and a turn may come here several times.
+void Dispatcher::shorten_replay() {
+  const Work work = context_.settings[setting::matching_per_turn] / 1ns / kPartsOfATurn / 10;
+  replay_limits_.work = std::min(replay_limits_.work, work_of_replays().total() + work);
 }
 
 std::size_t Dispatcher::deliver_replayed(const flow::EventList& events, std::size_t first, flow::Stream stream,
