@@ -6,6 +6,7 @@ acknowledgement can be put at one point of each history, so that the snapshot is
 import bisect
 import collections
 import datetime
+import functools
 import math
 import types
 
@@ -82,7 +83,8 @@ class Cursor:
 
     def first_owed(self, points):
         """For each point, a slot before it whose line should have come, or None."""
-        return [next(filter(self.due, range(self.last_start(point), point)), None) for point in points]
+        next_due = functools.cache(lambda start: next(filter(self.due, range(start, points[-1])), NEVER))
+        return [next_due(start) if (start := self.last_start(point)) < point and next_due(start) < point else None for point in points]
 
     def last_start(self, slot):
         return self.slots[bisect.bisect_right(self.slots, slot) - 1]
@@ -105,7 +107,15 @@ class Cursor:
         def wrong(point):
             return rows ^ {event.id for event in self.history.table_at(point) if id in self.session.matches(event)}
         since, until = max((row.rank for row in shown), default=-1), min((row.replaced_at for row in shown), default=NEVER)
-        points = [point for point in self.slots if since < point // 2 <= until and not wrong(point)]
+        candidates, points = {point for point in self.slots if since < point // 2 <= until}, []
+        # Every row is in the table at all of those points, so only the number of other values that the filter accepts changes.
+        wrong_count = candidates and len(wrong(min(candidates)))
+        for point in range(min(candidates), max(candidates) + 1, 2) if candidates else []:
+            if point in candidates and not wrong_count:
+                points.append(point)
+            for event in self.history.events[point // 2:point // 2 + 1]:
+                wrong_count += not event.deletes and id in self.session.matches(event)
+                wrong_count -= bool(event.replaces) and id in self.session.matches(event.replaces)
         if not points:
             nearest = min(map(wrong, self.slots), key=len)
             raise Breach("snapshot", f"that of {id} fits no point. At best it lacks {sorted(nearest - rows)[:4]} and has {sorted(nearest & rows)[:4]} too many")
