@@ -123,7 +123,7 @@ void IndexUpdater::apply_additions(Work most, Worker worker) {
     addition.filter = {};
     addition.measured = stopwatch.lap();
     work += std::max(addition.estimated, addition.measured);
-    ++last_applied_;
+    last_applied_.store(last_added() + 1, std::memory_order_relaxed);
   }
 }
 
@@ -133,7 +133,7 @@ void IndexUpdater::apply_removals(Limits limits, Worker worker) {
   Stopwatch stopwatch(worker.clock);
   for (std::size_t done = 0; removals_.next < removals_.taken.size() && work_of_removals_ <= limits.removals; ++done) {
     const Removal& removal = removals_.taken[removals_.next];
-    if (removal.after > last_applied_) return;
+    if (removal.after > last_added()) return;
     if (done % kUpdatesFetchedTogether == 0) prefetch_from(removals_, &Removal::version);
     ++removals_.next;
     const Index::Handle handle = std::exchange(handle_of(removal.version), kNotIndexed);

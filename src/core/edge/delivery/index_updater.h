@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 
 #include "core/edge/sessions/session.h"
@@ -62,9 +63,10 @@ class IndexUpdater {
   template <class OnAdded, class OnRemoved>
   Work collect(OnAdded&& on_added, OnRemoved&& on_removed);
 
-  /// The last ticket that has been given out, and the last that has been collected.
+  /// The last ticket that has been given out, and the last whose filter is in the index. The slice that put it there
+  /// may still be running, but no matching begins before that has ended.
   Ticket last_queued() const { return last_queued_; }
-  Ticket last_added() const { return last_added_; }
+  Ticket last_added() const { return last_applied_.load(std::memory_order_relaxed); }
   /// The estimated work of the additions that wait.
   Work backlog() const { return backlog_; }
   bool has_removals() const { return !removals_.empty(); }
@@ -104,7 +106,7 @@ class IndexUpdater {
   LoadMarkers& markers_;
   Queue<Addition> additions_;
   Queue<Removal> removals_;
-  Ticket last_queued_ = 0, last_added_ = 0;
+  Ticket last_queued_ = 0;
   Work backlog_ = 0;
   Work unused_for_additions_ = 0;  ///< The highest limit that start() was given since the last slice began.
   std::size_t size_ = 0, spare_bytes_ = 0;
@@ -113,8 +115,8 @@ class IndexUpdater {
 
   // A slice has these to itself.
   Index index_;
-  std::deque<Index::Handle> handles_;  ///< By version.
-  Ticket last_applied_ = 0;
+  std::deque<Index::Handle> handles_;     ///< By version.
+  std::atomic<Ticket> last_applied_ = 0;  ///< The broker's thread reads it meanwhile.
   Work work_of_removals_ = 0;
   std::unique_ptr<Job> job_;
 };
@@ -131,7 +133,6 @@ Work IndexUpdater::collect(OnAdded&& on_added, OnRemoved&& on_removed) {
     addition.session = nullptr;
   }
   for (; removals_.collected < removals_.next; ++removals_.collected) on_removed(removals_.taken[removals_.collected]);
-  last_added_ = last_applied_;
   read_sizes();
   return work_of_removals_;
 }
