@@ -32,6 +32,9 @@ Reads include about 85,000 from publishers and peers.
 Fences alone do not set the pace. On a shared machine, spacing them by 6 or 10 ms in place of 2.5 left 121,000 and 115,000 packets from clients.
 A session's next batch still opened whenever its last was answered, and a client still sent after 10 ms.
 
+The client's spacing was dropped, since beside the edge's it saved no packets and held each confirmation for 4 ms. Later, when fences took 5 ms, one run each at 4 and 8 ms had the
+same cores (16.0 + 5.8), worst seconds of 57 and 63, and a change p99 of 98 and 92. So the exact figure matters little.
+
 Pacing the opening synchronises every step. Confirmations and new changes then arrive together, so they share log entries, compile jobs and fences.
 
 ## Several batches at once
@@ -52,6 +55,8 @@ Logging a change while its confirmation travels would save a step too. It was no
   The tenant is still charged by that estimate, but slices go by the plain one and by the clock.
 - **What one slice of additions left over had the next slice to itself,** and a slice had only as much time as matching, or 2 ms if the edge worked twice between two rounds. Now it also takes what has
   come since, and has twice the time of matching. On three brokers and a shared machine, the p99 from arrival to opening went from 82 and 82 ms to 41 and 57. The events' worst second was 60 and 44 before, and 54 and 70 after.
+- **A batch waited until the slice with its filters had been collected.** A slice also removes filters, and ends after its round's deliveries, so that was often a round later. Now the worker publishes its progress.
+  Opening less the fence took 1.49 mean rounds in two runs before, and 1.30 and 1.40 after. The machine was too disturbed to show more: the change p99 was 139 and 70 before, and 104 and 135 after.
 
 ## Two more packets saved
 
