@@ -136,7 +136,8 @@ def keyed_forgeries(judge):
             ("event", "conflation", True), ("left", "conflation", True):
         screen, at = pick(kind, conflates)
         screen.got[:] = [item for item in screen.got if item[1]["type"] != kind]
-        yield f"{kind} lines are removed, against {rule}", rule, screen.life
+        # An empty snapshot fits the point before the first event, and then that event is missing.
+        yield f"{kind} lines are removed, against {rule}", rule + " keyed_event" * (kind == "snapshot"), screen.life
         screen.got.insert(at, screen.got[at])
         yield f"one {kind} line is repeated, against {rule}", rule, screen.life
     screen, at = pick("left")

@@ -14,6 +14,7 @@ from selector import accepts, view
 
 NEVER = math.inf
 CLOCK_SLACK = 0.05  # Seconds by which the record's clock and an event's time may differ.
+OVERHEAD_BYTES = 256  # What a waiting line takes in a broker's memory, besides its content.
 
 
 class Breach(Exception):
@@ -227,7 +228,7 @@ class Screen:
         if not is_leave and event.time < self.start_time:
             raise Breach("replay", f"{event.id} was saved before the start")
         self.cursors[event.history].take(2 * event.rank + is_leave, sorted(line["subscriptions"]))
-        self.early_flushes += len(str(line)) / self.keys.most_waiting_bytes if self.interval else 0
+        self.early_flushes += (len(str(line)) + OVERHEAD_BYTES) / self.keys.most_waiting_bytes if self.interval else 0
         if self.interval and not is_leave:
             self.lines_of_key[event.history, event.key] += 1
             if self.lines_of_key[event.history, event.key] > 2 + self.early_flushes + (time - self.counted_since) / self.interval:
