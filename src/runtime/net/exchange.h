@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "ports/network.h"
 #include "runtime/os/descriptor.h"
 #include "runtime/tls/stream.h"
@@ -31,6 +32,13 @@ struct Output {
   Instant began;  ///< The start of the turn that wrote its first byte.
 
   std::size_t size() const { return own.size() + spliced_bytes; }
+
+  /// Other threads wrote the bytes. The processor fetches the rest of a long piece by itself.
+  void prefetch_bytes() const {
+    constexpr std::size_t kMost = 1024;
+    prefetch(own.view().data(), std::min(own.size(), kMost));
+    if (!splices.empty()) prefetch(splices.front().bytes.data(), std::min(splices.front().bytes.size(), kMost));
+  }
 
   /// Moves all the bytes to the end of `into`, and lets go of the shared ones. `own` keeps its memory.
   void move_to(Buffer& into) {

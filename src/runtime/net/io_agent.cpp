@@ -85,7 +85,7 @@ bool IoAgent::step(bool should_poll, bool should_read) {
   std::unique_lock lock(mutex_);
   applying_.swap(mailbox_.commands);
   lock.unlock();
-  for (Command& command : applying_) sockets_.apply(command, reporting_);
+  sockets_.apply(applying_, reporting_);
   applying_.clear();
   if (should_poll) sockets_.poll(reporting_);
   sockets_.write(reporting_);

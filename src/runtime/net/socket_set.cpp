@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 #include "protocol/frame.h"
 #include "runtime/os/process.h"
 #include "runtime/os/socket.h"
@@ -20,6 +21,8 @@ constexpr std::size_t kMostKeptBytes = 4 << 20;
 constexpr std::size_t kLargeWriteBytes = 16 << 10;
 /// A link must keep up with its sender even when the loop, which may be running this, takes milliseconds for a turn.
 constexpr int kMostReadsOfAPeer = 4;
+/// With thousands of sockets none is in the cache, so each is fetched this many places ahead.
+constexpr int kSocketsAhead = 4;
 constexpr Duration kSlice = 500us;
 /// One read and one write in so many is timed. It is prime, so that connections that take turns are all seen.
 constexpr std::uint64_t kTimedOneIn = 17;
@@ -44,6 +47,10 @@ SocketSet::Socket* SocketSet::find(ConnectionId id) const {
   return found && found->id == id ? found : nullptr;
 }
 
+void SocketSet::prefetch_socket(ConnectionId id) const {
+  if (slot_of(id) < slots_.size()) prefetch(slots_[slot_of(id)].get(), sizeof(Socket));
+}
+
 void SocketSet::report(const Socket& socket, Reports& reports, Buffer frames, Buffer spare) const {
   SocketStatus status{.received = socket.received,
                       .taken = socket.taken,
@@ -65,8 +72,11 @@ void SocketSet::report(const Socket& socket, Reports& reports, Buffer frames, Bu
 
 // ---- Commands ----
 
-void SocketSet::apply(Command& command, Reports& reports) {
-  std::visit([&](auto& action) { apply(command.connection, action, reports); }, command.action);
+void SocketSet::apply(std::span<Command> commands, Reports& reports) {
+  for (std::size_t ahead = kSocketsAhead; Command & command : commands) {
+    if (ahead < commands.size()) prefetch_socket(commands[ahead++].connection);
+    std::visit([&](auto& action) { apply(command.connection, action, reports); }, command.action);
+  }
 }
 
 void SocketSet::apply(ConnectionId id, command::Open& open, Reports& reports) {
@@ -114,6 +124,7 @@ void SocketSet::poll(Reports& reports) {
   do {
     count = epoll_wait(*epoll_, events_.data(), events_.size(), 0);
     for (int index = 0; index < count; ++index) {
+      if (index + kSocketsAhead < count) prefetch_socket(ConnectionId{events_[index + kSocketsAhead].data.u64});
       const std::uint32_t events = events_[index].events;
       Socket* socket = find(ConnectionId{events_[index].data.u64});
       if (!socket) continue;  // A child process still has a copy of the descriptor.
@@ -224,6 +235,11 @@ void SocketSet::queue_to_write(Socket& socket) {
 void SocketSet::write(Reports& reports) {
   const Instant stop = Instant::clock::now() + kSlice;
   for (bool has_time = true; has_time && !to_write_.empty(); has_time = Instant::clock::now() < stop) {
+    if (to_write_.size() > 2) prefetch_socket(to_write_[2]);
+    if (const Socket* second = to_write_.size() > 1 ? find(to_write_[1]) : nullptr) {
+      prefetch(second->tls.get(), sizeof(tls::Stream));
+      second->next.prefetch_bytes();
+    }
     if (Socket* socket = find(to_write_.front())) write(*socket, reports);
     to_write_.pop_front();
   }

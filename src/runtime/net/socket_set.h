@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <deque>
+#include <span>
 
 #include "runtime/net/exchange.h"
 #include "runtime/net/read_queue.h"
@@ -31,7 +32,7 @@ class SocketSet {
   /// Whether read() or write() has something to do.
   bool has_work() const { return !to_read_.empty() || !to_write_.empty(); }
 
-  void apply(Command& command, Reports& reports);
+  void apply(std::span<Command> commands, Reports& reports);
   void poll(Reports& reports);
   void read(Reports& reports);
   void write(Reports& reports);
@@ -61,6 +62,7 @@ class SocketSet {
 
   /// Returns null if the socket has been closed.
   Socket* find(ConnectionId id) const;
+  void prefetch_socket(ConnectionId id) const;
   void apply(ConnectionId id, command::Open& open, Reports& reports);
   void apply(ConnectionId id, Output& output, Reports& reports);
   void apply(ConnectionId id, const command::Read& read, Reports& reports);

@@ -114,6 +114,9 @@ class TcpNetwork final : public Network {
   void close(ConnectionId connection) override;
 
  private:
+  /// In a list of connections, each is fetched into the cache this many places ahead.
+  static constexpr std::size_t kConnectionsAhead = 6;
+
   struct PortState {
     PortState(Duration linger, Offload::Options offload, WriteBudget::Options writes = {})
         : linger(linger), write_budget(writes), offload(offload) {}

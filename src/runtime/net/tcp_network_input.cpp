@@ -53,7 +53,10 @@ void TcpNetwork::collect_reports(Port which) {
   for (const auto& agent : port.agents) {
     const auto awaited = std::ranges::find(awaited_, agent->descriptor(), &pollfd::fd);
     Reports& reports = agent->collect(awaited != awaited_.end() && awaited->revents != 0);
-    for (Report& report : reports.list) take_report(report);
+    for (std::size_t ahead = kConnectionsAhead; Report & report : reports.list) {
+      if (ahead < reports.list.size()) prefetch_connection(reports.list[ahead++].connection);
+      take_report(report);
+    }
     reports.list.clear();
     record(reports.in_sockets, timings_[is_peer ? metric::peer_socket : metric::client_socket]);
     record(reports.in_output, timings_[is_peer ? metric::peer_output : metric::client_output]);

@@ -98,7 +98,8 @@ void TcpNetwork::send_output(Port which, Instant now) {
   const bool was_ended = std::exchange(port.has_batch_ended, false), is_due = was_ended || port.deadline <= now;
   const bool has_lingered = !port.lingering.empty();
   const std::size_t full_bytes = port.is_over_budget ? kBytesWorthAWrite : Linger::kFullBytes;
-  for (const ConnectionId id : port.touched) {
+  for (std::size_t ahead = kConnectionsAhead; const ConnectionId id : port.touched) {
+    if (ahead < port.touched.size()) prefetch_connection(port.touched[ahead++]);
     Connection& connection = *slots_[slot_of(id)];
     connection.is_touched = false;
     if (connection.is_closed) {
@@ -128,7 +129,7 @@ void TcpNetwork::send_output(Port which, Instant now) {
 std::size_t TcpNetwork::hand_over_lingering(PortState& port, Instant now) {
   std::size_t writes = 0;
   for (; !port.lingering.empty(); port.lingering.pop_front()) {
-    if (constexpr std::size_t kAhead = 6; port.lingering.size() > kAhead) prefetch_connection(port.lingering[kAhead]);
+    if (port.lingering.size() > kConnectionsAhead) prefetch_connection(port.lingering[kConnectionsAhead]);
     Connection* connection = find(port.lingering.front());
     if (!connection) continue;
     const bool has_output = connection->output.size() > 0;
