@@ -47,6 +47,19 @@ Where a row is several timings, its p99 is the sum of theirs. The last column al
 5. **A turn lingers by its cost**, up to 0.5 ms, but the end of a flush or a round starts one at once. Doubling `linger` had left the time to save unchanged (2.1), so
    short turns bought little. Turns fell from 33,000 a second to 25,000, and cores from 11.7 to 11.5 (shared).
 6. **An entry waits 2 ms under load, not 1.25.** It costs eleven packets. Writes fell from 239,000 a second to 219,000 (shared).
+7. **In a burst, entries and rounds wait twice as long**, up to 6 ms. Packets had cost as much in a burst as outside one. These runs took 8 s, with two bursts.
+
+   | p50, worst second, change p99, cores | Nine | Three | `payments` |
+   |---|---|---|---|
+   | Before | 9.2, 48, 80, 15.5 | 11.5, 46, 147, 9.2 | 9.5, 62, 90, 12.3 |
+   | Rounds always 1.4 times as far apart | 9.7, 52, 76, 14.5 | 12.8, 42, 221, 8.1 | |
+   | That, and both 1.4 times again in a burst | | | 11.0, 58, 94, 11.8 |
+   | 1.4 times, with other threads at a lower priority than the loop | 9.5, 41, 66, 14.2 | | |
+   | Always twice | 10.8, 42, 66, 13.6 | | |
+   | **Both twice, in a burst only** | 9.0, 37, 62, 14.0 | | |
+
+   The last is best in three figures of four, but its lead is about the noise of one run. The limit of 6 ms was added afterwards, because of the changes on three brokers.
+8. **Sockets and connections are fetched ahead.** With 30,000 connections the profile lost about 0.15 cores of 9 (shared). The other misses are in OpenSSL and the kernel.
 
 ## Wrong guesses
 

@@ -23,9 +23,12 @@ class Linger {
   /// The deadline of the next batch. It is in the past while batches are rare.
   Instant next() const { return next_; }
 
-  /// Call it when a batch begins, with its fixed cost as a number of small writes to sockets.
-  void on_batch(Instant now, std::size_t writes = 1) {
-    const auto wait = std::chrono::duration_cast<Duration>(linger_ * std::sqrt(static_cast<double>(writes)));
+  /// Call it when a batch begins, with its fixed cost as a number of small writes to sockets. In a burst processors
+  /// are scarce, so a short wait is doubled.
+  void on_batch(Instant now, std::size_t writes = 1, bool is_in_burst = false) {
+    constexpr Duration kShort = 6ms;
+    auto wait = std::chrono::duration_cast<Duration>(linger_ * std::sqrt(static_cast<double>(writes)));
+    if (is_in_burst && wait < kShort) wait = std::min(2 * wait, kShort);
     next_ = std::clamp(next_, now - saved_up_ * linger_, now) + std::min(wait, kLongest);
   }
 

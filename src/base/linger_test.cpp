@@ -38,5 +38,17 @@ TEST(Linger, FullBatchesThatWentEarlyAreNotPaidForLater) {
   EXPECT_EQ(linger.next(), kLongAfterStart + 500us);
 }
 
+TEST(Linger, ABurstDoublesOnlyShortWaits) {
+  const auto wait_in_burst = [](Duration usual) {
+    const Instant now(1h);
+    Linger linger(usual, /*saved_up=*/0);
+    linger.on_batch(now, 1, /*is_in_burst=*/true);
+    return linger.next() - now;
+  };
+  EXPECT_EQ(wait_in_burst(2ms), 4ms);
+  EXPECT_EQ(wait_in_burst(5ms), 6ms);
+  EXPECT_EQ(wait_in_burst(15ms), 15ms);
+}
+
 }  // namespace
 }  // namespace weir
