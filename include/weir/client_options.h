@@ -142,6 +142,8 @@ struct ReplayStart {
   std::uint64_t number = 0;
   /// So many of its first subscribes apply to the past, up to 256. None is answered until all have been made.
   std::uint32_t subscriptions = 1;
+  /// With OpenMode::either, a session that has filters already is resumed where it stopped, instead of being refused.
+  bool or_resume = false;
 };
 
 struct SessionOptions {

@@ -27,7 +27,8 @@ SessionChannel::SessionChannel(SessionOptions options, bool temporary, Inbox& in
       listener_(inbox.add(without_older_series(
           options.conflate > 0s, without_early_ones(options.from.has_value(), std::move(options.on_event))))),
       temporary_(temporary),
-      mode_(options.from && options.mode == OpenMode::either ? OpenMode::create : options.mode),
+      mode_(options.from && !options.from->or_resume && options.mode == OpenMode::either ? OpenMode::create
+                                                                                         : options.mode),
       accept_gap_(options.accept_gap),
       on_answer_(std::move(options.on_answer)),
       on_waiting_(std::move(options.on_waiting)),
@@ -89,7 +90,7 @@ OnDelivery SessionChannel::without_older_series(bool conflates, OnDelivery on_ev
 /// Brokers begin a replay at an entry of each stream, which may have a few earlier events too. Those come first. Any
 /// other that seems early is from a stream whose clock is wrong, and must not be lost for that.
 bool SessionChannel::is_before_the_start(const Delivery& delivery) {
-  if (has_caught_up_ || started_publishers_.contains(delivery.publisher)) return false;
+  if (has_caught_up_ || may_ignore_from_ || started_publishers_.contains(delivery.publisher)) return false;
   const bool is_early = from_->publisher.empty()
                             ? delivery.time < from_->time && delivery.time + 1s > from_->time
                             : delivery.publisher == from_->publisher && delivery.number < from_->number;
@@ -198,6 +199,7 @@ bool SessionChannel::on_opened(const wire::Opened& opened) {
     snapshot_bytes_ -= next->second.rows.size();
   existed_.erase(existed_.upper_bound(opened.taken), existed_.end());
   listings_.on_opened();
+  may_ignore_from_ |= opened.resumed && mode_ == OpenMode::either;
   if (!search.ever_opened) earlier_bookmark_ = opened.bookmark;
   return Channel::on_opened(opened);
 }

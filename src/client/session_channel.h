@@ -93,6 +93,7 @@ class SessionChannel final : public Channel {
   std::set<std::uint64_t> existed_;  ///< The numbers of unanswered changes for which Existed has come.
   std::function<void()> on_caught_up_;
   bool has_caught_up_ = false;
+  bool may_ignore_from_ = false;  ///< The broker may have resumed the session, so earlier events may be owed.
 
   Inbox& inbox_;
   std::size_t snapshot_bytes_ = 0, most_snapshot_bytes_;

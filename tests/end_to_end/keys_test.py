@@ -128,6 +128,13 @@ class OverStomp(SecureTest):
         reader.request("SUBSCRIBE", headers | {"durable": "true"})
         self.quote("AAB", 2)
         self.assertEqual([reader.next()["price"] for _ in range(2)], ["1", "2"])
+        self.assertEqual(reader.request("DISCONNECT", {})[""], "RECEIPT")
+        self.quote("AAB", 3)
+        reader = self.call(self.operator, {"client-id": "back-test"})
+        reader.send("SUBSCRIBE", headers | {"durable": "true", "receipt": "r"})
+        self.assertEqual([reader.next().get("price"), reader.next()[""]], ["3", "RECEIPT"])
+        self.quote("AAB", 4)
+        self.assertEqual(reader.next()["price"], "4")
 
 
 if __name__ == "__main__":

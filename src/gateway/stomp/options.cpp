@@ -61,6 +61,7 @@ Result<SubscribeOptions> read_subscribe_options(const Frame& subscribe, bool is_
   if (!is_durable || subscribe.find("replace") == "true") return bad_option("from needs a new durable subscription");
   options.from = start_in(*from);
   if (!options.from) return bad_option("from must be milliseconds since 1970, or a message-id");
+  options.from->or_resume = true;  // A client that reconnects sends the same headers again.
   return options;
 }
 

@@ -35,7 +35,7 @@ Error check_options(const wire::Open& open) {
     return {Code::invalid_request, "leaves and conflation need wants_sources"};
   if (open.replayed_changes > wire::kMaxReplayedChanges)
     return {Code::invalid_request, "a replay may begin with at most 256 filters"};
-  if (open.replayed_changes > 0 && open.mode != wire::OpenMode::create)
+  if (open.replayed_changes > 0 && open.mode == wire::OpenMode::resume)
     return {Code::invalid_request, "only a new session can replay the past"};
   if (open.from_publisher.size() > wire::kMaxQualifiedNameBytes)
     return {Code::invalid_request, "the ID to replay from is too long"};

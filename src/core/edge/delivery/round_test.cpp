@@ -111,6 +111,38 @@ TEST_F(RoundTest, RecipientsAreListedByChannelAndIdHoweverManyThereAre) {
   EXPECT_THAT(clients.read(kOtherClient), ElementsAre(of_all, of_a_few));
 }
 
+TEST_F(RoundTest, ALeaveFitsInTheRoomOfAnEventThatIsOnlyItsKey) {
+  using Kind = wire::Source::Kind;
+  Session& screen = *add_session("screen", {kOtherClient, UINT32_MAX});
+  screen.wants_sources = true;
+  add_filter(screen, INT64_MIN, "x IS NOT NULL");
+  dispatcher.writer().divert(screen).set_leaves(INT64_MIN, true);
+  for (const std::size_t length : {0, 1, 8, 127, 128, 1000}) {
+    for (const Offset count : {1, 201}) {  // A leave alone, and then leaves and values in turn.
+      Event event;
+      const std::string text(length, 'k'), name(std::clamp<std::size_t>(length, 1, wire::kMaxNameBytes), 'p');
+      const std::string bytes(event.set("x", std::string_view(text)).bytes());
+      flow::EventWriter events;
+      wire::Dictionary dictionary;
+      for (Offset at = 1; at <= count; ++at) {
+        std::string source;
+        wire::Source::write(source, name, 1, at % 2 ? Kind::replaced : Kind::value, Bytes("\0", 1));
+        const wire::Publication publication{source, (1ull << 63) + at, bytes};
+        events.add({at, publication, dictionary.of(publication)});
+      }
+      dispatcher.gather_live({.to = count, .events = events.view(), .count = events.count()});
+      dispatcher.start_round();
+      ASSERT_TRUE(dispatcher.finish_round());
+      std::size_t leaves = 0;
+      for (Bytes frame, rest = clients.output(kOtherClient).view();
+           wire::split_frame(rest, frame, rest.size()) == wire::Split::frame;)
+        wire::dispatch<wire::Left>(frame, [&](const wire::Left& left) { leaves += left.key == bytes; });
+      EXPECT_EQ(leaves, count / 2 + 1);
+      EXPECT_EQ(clients.read(kOtherClient).size(), count);
+    }
+  }
+}
+
 TEST_F(RoundTest, SlicesLeaveOutDuplicatesAndPassOverEmptyBatches) {
   add_filter(*session, 7, "x = 0");
   const flow::EventWriter events = events_with(std::vector<std::int64_t>(300));
