@@ -17,8 +17,10 @@ void Parent::handle_deferred() {
   const Settings& settings = context_.settings;
   const auto& children = downstream().children();
   // Turns follow one another at once while entries are left. So a small budget delays them only when events make the
-  // turns long, and events then go first.
-  const std::ptrdiff_t budget = settings[setting::chunk_bytes] / (downstream().is_selecting() ? 64 : 4);
+  // turns long, and events then go first. That lasts only as long as a burst might, or changes would starve.
+  const bool do_events_go_first =
+      downstream().is_selecting() && context_.clock.now - up_to_date_at_ < settings[setting::heartbeat];
+  const std::ptrdiff_t budget = settings[setting::chunk_bytes] / (do_events_go_first ? 64 : 4);
   entry_budget_ = budget;
   for (std::size_t step = 0; step < children.size(); ++step) {
     Child* child = children[(next_deferred_ + step) % children.size()].get();
@@ -38,6 +40,7 @@ void Parent::handle_deferred() {
     context_.clock.wake_at(context_.clock.now);
   }
   ++next_deferred_;
+  if (entry_budget_ > 0) up_to_date_at_ = context_.clock.now;
   entry_budget_ = budget;
 }
 

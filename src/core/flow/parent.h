@@ -69,6 +69,7 @@ class Parent {
   }
 
   std::ptrdiff_t entry_budget_ = 0;  ///< How many more bytes of entries may be indexed in this turn.
+  Instant up_to_date_at_;            ///< When nothing was last left deferred.
   std::size_t next_deferred_ = 0;    ///< Rotates, so that each child in turn is first to use the budget.
 };
 

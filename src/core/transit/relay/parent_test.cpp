@@ -63,6 +63,33 @@ TEST_F(DeferredEntries, AreOvertakenByTheFenceOfAChildThatGetsEveryEvent) {
   EXPECT_TRUE(child.has_handled(child.overtaken_until));
 }
 
+TEST_F(DeferredEntries, GiveWayToEventsOnlyForAsLongAsABurstLasts) {
+  Buffer drop;
+  flow::write_drop(drop, 0);
+  const std::string kilobyte(1000, drop.view().front());
+  const auto frames_handled_in_a_turn = [&] {
+    Child* const filtered = &child;
+    const Event event = Event().set("room", "lab");
+    const wire::Publication publication{"feed", 1, event.bytes()};
+    flow::EventWriter events;
+    events.add({1, publication, wire::Dictionary().of(publication)});
+    const flow::Batch batch{.to = 1, .events = events.view(), .count = 1};
+    children.offer({&batch, 1}, {&filtered, 1});
+    handle_deferred();
+    return std::exchange(fences, {}).size();
+  };
+  receive(self, flow::Entries{kLiveFlow, drop.view()});
+  frames_handled_in_a_turn();
+  for (flow::FenceNumber fence = 1; fence <= 200; ++fence) {
+    receive(self, flow::Entries{kLiveFlow, kilobyte});
+    receive(self, flow::Fence{kLiveFlow, fence});
+  }
+  fences.clear();
+  EXPECT_LT(frames_handled_in_a_turn(), 5);
+  context.clock.now += context.settings[setting::heartbeat];
+  EXPECT_GT(frames_handled_in_a_turn(), 30);
+}
+
 TEST_F(DeferredEntries, HoldBackARelayReplayThatMayNeedThem) {
   placements.learn(LogId{0}, {.revision = 1, .primary = context.cluster.self});
   RelayReplays relay_replays(flows, children);
