@@ -34,16 +34,29 @@ void Mailbox::post(Notification notification, std::size_t bytes) {
   if (notifications_.empty()) ::eventfd_write(*wakeup_fd_, 1);
   notifications_.push_back(std::move(notification));
   bytes_ += bytes;
-  if (bytes_ > kPauseAtBytes) client_.pause_reading(true);
+  if (bytes_ > kPauseAtBytes && listings_ == 0) client_.pause_reading(true);
+}
+
+Result<HeldFilters> Mailbox::subscriptions(Session& session, Timeout timeout) {
+  std::unique_lock lock(mutex_);
+  ++listings_;
+  lock.unlock();
+  client_.pause_reading(false);
+  Result<HeldFilters> held = session.subscriptions(timeout);
+  lock.lock();
+  --listings_;
+  return held;
 }
 
 std::vector<Notification> Mailbox::take() {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   if (notifications_.empty()) return {};
   eventfd_t count;
   ::eventfd_read(*wakeup_fd_, &count);
   std::vector<Notification> taken = std::exchange(notifications_, {});
   const bool was_paused = std::exchange(bytes_, 0) > kPauseAtBytes;
+  // If this undoes a newer pause, the next post() repeats that.
+  lock.unlock();
   if (was_paused) client_.pause_reading(false);
   return taken;
 }
