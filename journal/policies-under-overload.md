@@ -40,6 +40,9 @@ A star marks a group of runs from which the host withheld about two cores. The l
 entries wait, so this is a priority that needs no clock and wastes no time. On a shared machine, in turn, p99 was 295 and 201 before and 131 and 156 after. That step also had the two rules on shedding and the
 rotation below, and no stream moved on either side.
 
+The price is paid by changes. On a busier machine their p99 rose from about 450 ms to between 700 and 3,080, and one run did not finish in time. Twice the budget made no difference. So the priority now ends
+when entries have waited for two heartbeats. Three runs with one heartbeat had p99s of 475 to 3,342, but the machine was by then so busy that brokers failed over in two of them.
+
 **No sessions on relays** took them from 0.52 to 0.46 of a core. A third had been expected, but a relay's turns were paid for already. At first all three relays chose the same
 least busy brokers, so each now goes round from a place of its own.
 

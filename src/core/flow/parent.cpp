@@ -19,7 +19,7 @@ void Parent::handle_deferred() {
   // Turns follow one another at once while entries are left. So a small budget delays them only when events make the
   // turns long, and events then go first. That lasts only as long as a burst might, or changes would starve.
   const bool do_events_go_first =
-      downstream().is_selecting() && context_.clock.now - up_to_date_at_ < settings[setting::heartbeat];
+      downstream().is_selecting() && context_.clock.now - up_to_date_at_ < 2 * settings[setting::heartbeat];
   const std::ptrdiff_t budget = settings[setting::chunk_bytes] / (do_events_go_first ? 64 : 4);
   entry_budget_ = budget;
   for (std::size_t step = 0; step < children.size(); ++step) {

@@ -86,7 +86,7 @@ TEST_F(DeferredEntries, GiveWayToEventsOnlyForAsLongAsABurstLasts) {
   }
   fences.clear();
   EXPECT_LT(frames_handled_in_a_turn(), 5);
-  context.clock.now += context.settings[setting::heartbeat];
+  context.clock.now += 2 * context.settings[setting::heartbeat];
   EXPECT_GT(frames_handled_in_a_turn(), 30);
 }
 
