@@ -74,3 +74,9 @@ Wherever the last is over 0.1, the boxes pull the whole feed, so a real relay fl
 ## Not solved
 
 Tidewater on 80 brokers still misses 25 ms by far. In most runs one or two relays are busier than the others by two thirds, apparently because their index has made a new plan and moves two entries for each update.
+
+## A bound within one batch
+
+`MatchBypass` acts after a batch, and a relay's replays did not ask it at all. With 5,000 summary entries that each need a check, one chunk took about 100 ms, and 2.5 s under
+ThreadSanitizer. There the broker was taken for dead, its clients reconnected, and the replay began again, for 13 minutes until it was stopped.
+A run of the matcher now has 5 ms and 20 µs for each event. After that its remaining events go to every child.

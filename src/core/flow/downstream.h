@@ -88,11 +88,11 @@ class Downstream {
   /// of the range that the child does not get.
   bool take(Child& child, const flow::Batch& batch, std::size_t place, std::uint64_t& withheld);
 
-  /// Calls visit(event, slots) with the slots of the children that match each event, and forwards nothing. A slot may
-  /// be listed more than once.
+  /// Calls visit(event, slots) with the slots of the children that may match each event, and forwards nothing. A slot
+  /// may be listed more than once.
   template <class Next, class Visit>
   void match(Next next, Visit visit) {
-    matcher_.run(index_, next, visit);
+    matcher_.run(index_, children_.size(), context_.work_clock, next, visit);
     matcher_.report_to(index_);
   }
 

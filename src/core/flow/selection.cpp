@@ -26,7 +26,7 @@ void Selection::make(Index& index, std::span<const flow::Batch> batches, const s
   }
 
   const auto task = [&](std::size_t part, Worker worker) {
-    select(index, slots, slices_[part], scratch_[worker.index]);
+    select(index, slots, slices_[part], scratch_[worker.index], worker.clock);
   };
   if (is_shared) {
     // The loop helps and waits, because the index and the children must not change meanwhile.
@@ -37,7 +37,8 @@ void Selection::make(Index& index, std::span<const flow::Batch> batches, const s
   for (Scratch& scratch : scratch_) scratch.matcher.report_to(index);
 }
 
-void Selection::select(const Index& index, const std::vector<bool>& slots, Slice& slice, Scratch& scratch) {
+void Selection::select(const Index& index, const std::vector<bool>& slots, Slice& slice, Scratch& scratch,
+                       WorkClock* clock) {
   slice.matched = 0;
   slice.outputs.resize(slots.size());
   for (Output& output : slice.outputs) {
@@ -46,7 +47,7 @@ void Selection::select(const Index& index, const std::vector<bool>& slots, Slice
   }
   scratch.events.clear();
   scratch.events.add(*slice.batch, slice.skip, slice.size);
-  scratch.matcher.run(index, scratch.events.each(), [&](const flow::Event& event, const BatchMatcher::Tags& tags) {
+  const auto add = [&](const flow::Event& event, const BatchMatcher::Tags& tags) {
     slice.matched += !tags.empty();
     for (const std::uint32_t slot : tags) {
       Output& output = slice.outputs[slot];
@@ -54,7 +55,8 @@ void Selection::select(const Index& index, const std::vector<bool>& slots, Slice
       output.matched = slice.matched;
       output.events.add(event);
     }
-  });
+  };
+  scratch.matcher.run(index, slots.size(), clock, scratch.events.each(), add);
 }
 
 void Selection::append(std::size_t batch, std::uint32_t slot, flow::EventWriter& to) const {

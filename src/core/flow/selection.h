@@ -42,7 +42,8 @@ class Selection {
     BatchMatcher matcher;
   };
 
-  static void select(const Index& index, const std::vector<bool>& slots, Slice& slice, Scratch& scratch);
+  static void select(const Index& index, const std::vector<bool>& slots, Slice& slice, Scratch& scratch,
+                     WorkClock* clock);
 
   Workers& workers_;
   std::vector<Scratch> scratch_;  ///< By worker.

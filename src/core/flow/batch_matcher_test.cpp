@@ -1,0 +1,37 @@
+#include "core/flow/batch_matcher.h"
+
+#include <gtest/gtest.h>
+
+#include "weir/event.h"
+
+namespace weir {
+namespace {
+
+/// How many of 1,000 events that match nothing are given every tag, if each group of them takes that long.
+int passed_unmatched(Duration for_each_group) {
+  struct SteppingClock : WorkClock {
+    Duration read() override { return total += step; }
+    Duration step{}, total{};
+  } clock;
+  clock.step = for_each_group;
+  const std::string body(Event().set("n", 1).bytes());
+  int left = 1000, visited = 0, passed = 0;
+  const auto next = [&](flow::Event& event) {
+    event.publication.event = body;
+    return left-- > 0;
+  };
+  BatchMatcher().run(Index(), 3, &clock, next, [&](const flow::Event&, BatchMatcher::Tags tags) {
+    ++visited;
+    passed += tags.size() == 3;
+  });
+  EXPECT_EQ(visited, 1000);
+  return passed;
+}
+
+TEST(BatchMatcher, GivesUpOnlyIfMatchingIsVeryDear) {
+  EXPECT_EQ(passed_unmatched(10us * Matches::kMaxEvents), 0);
+  EXPECT_EQ(passed_unmatched(10ms), 1000 - int(Matches::kMaxEvents));
+}
+
+}  // namespace
+}  // namespace weir
