@@ -36,4 +36,5 @@ got those events for the first time, after later ones. The promise check found i
 **Options:** hold the tenant's deliveries in a first phase (a pause for every firm, and a second record to go wrong); make every session replay from the offsets
 (the same process has then seen later events already); or log for each session where it really happened. The last was chosen. A group's primary writes its own offsets
 in the turn in which it hears, for every session of the tenant, and a replay uses the later of the two points. A new primary waits for its takeover's fence,
-since its predecessor may have delivered further. The price is that a session whose broker fails just then gets the wider entitlement a failover later.
+since its predecessor may have delivered further. A session whose broker fails just then gets the wider entitlement a failover later.
+That was first written down as an exception, and the same seed showed that it broke the promise about events published after the command. So the command now waits until every group has saved its points.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <set>
+#include <thread>
 
 #include "admin/status/fields.h"
 
@@ -65,6 +66,17 @@ Result<SessionList> list_sessions(Observer& cluster, std::string_view tenant) {
     coverage.add(first ? read_pages(cluster, cluster.membership().brokers[index], question, first, found) : first);
   found.shortfall = coverage.shortfall();
   return found;
+}
+
+Error await_widening(Observer& cluster, std::string_view tenant, Duration patience) {
+  const json::object question{{"op", "tenant"}, {"action", "refresh"}, {"name", tenant}};
+  const Instant deadline = Instant::clock::now() + patience;
+  Coverage coverage;
+  for (;; std::this_thread::sleep_for(20ms)) {
+    cluster.ask_all(
+        question, [&](std::size_t, const Reply& reply) { coverage.add(reply); }, kCheckTimeout);
+    if (coverage.shortfall().code == Code::ok || Instant::clock::now() > deadline) return coverage.shortfall();
+  }
 }
 
 Result<const BrokerHealth*> edge_of(Observer& cluster, std::string_view session) {

@@ -21,4 +21,8 @@ Result<const BrokerHealth*> edge_of(Observer& cluster, std::string_view session)
 /// The session's "broker", "state" and "subscriptions".
 Reply show_session(Observer& cluster, std::string_view session);
 
+/// Waits until every session group has saved where the tenant's wider entitlement takes effect. Every broker must have
+/// heard of it already.
+Error await_widening(Observer& cluster, std::string_view tenant, Duration patience);
+
 }  // namespace weir::admin

@@ -164,6 +164,13 @@ void settle(const json::object& request, Roles& roles, Reply reply) {
   });
 }
 
+void add_widened_groups(json::object& answer, const Roles& roles) {
+  const Membership& membership = roles.services.context.cluster.membership;
+  answer["group_count"] = membership.log_count() - membership.shape.streams;
+  json::array& groups = answer["groups"].emplace_array();
+  for (const LogId group : roles.edge.widening_points().finished_groups()) groups.emplace_back(raw(group));
+}
+
 void tenants(const json::object& request, Roles& roles, Reply reply) {
   if (!roles.front_end.tenants())
     return reply(outcome({Code::invalid_request, "a cluster without security has no tenants"}));
@@ -171,6 +178,8 @@ void tenants(const json::object& request, Roles& roles, Reply reply) {
   const bool is_confirmation = request.contains("flushed") && request.at("flushed") == true;
   const auto finish = [&roles, is_confirmation, reply](Result<json::object> answer) {
     if (!answer) return reply(outcome(answer.error()));
+    if (const json::value* widened = answer->if_contains("widened"); widened && *widened == true)
+      add_widened_groups(*answer, roles);
     if (!is_confirmation) return reply(json::serialize(*answer));
     roles.directory.await_flush([reply, written = json::serialize(*answer)](bool is_flushed) {
       reply(is_flushed ? written : outcome({Code::unavailable, "this broker's disk has not saved the record yet"}));

@@ -179,6 +179,7 @@ void administer_tenants(const json::object& request, TenantRegistry& tenants, co
       const auto known = accounts.find(name);
       reply(json::object{{"revision", revision_of(accounts, name)},
                          {"deleted", known != accounts.end() && known->second.tenant.is_deleted},
+                         {"widened", known != accounts.end() && !known->second.tenant.widenings.empty()},
                          {"moment", now().to_json()}});
     });
   }

@@ -33,6 +33,7 @@ class DownstreamTest : public testing::Test, protected TestBroker, private WorkC
   /// Offers the feed, and returns the first child's share. Returns nothing if that is the batch as it is.
   std::optional<std::vector<std::uint64_t>> offer(std::vector<Child*> children) {
     const flow::Batch batch{.to = 1000, .events = feed.view(), .count = feed.count()};
+    reads_in_offer_ = 0;
     downstream.offer({&batch, 1}, children);
     std::uint64_t withheld = 0;
     if (downstream.take(*children[0], batch, 0, withheld)) return std::nullopt;
@@ -55,7 +56,9 @@ class DownstreamTest : public testing::Test, protected TestBroker, private WorkC
   Duration time_to_match{};
 
  private:
-  Duration read() override { return worked_ += time_to_match; }
+  Duration read() override { return worked_ += ++reads_in_offer_ == 2 ? time_to_match : Duration{}; }
+
+  int reads_in_offer_ = 0;
   Duration worked_{};
 };
 

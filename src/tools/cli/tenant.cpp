@@ -141,20 +141,24 @@ void revoke_temporary_credential(const ClientOptions& holder) {
                kTemporaryTenant, id_of(holder.credential));
 }
 
-/// Makes every broker read the tenant's record again and save it, and returns those that did not confirm that. A
-/// broker that refuses the caller has confirmed nothing.
-std::vector<std::string> refresh_at_every_broker(std::string_view tenant, admin::Observer& cluster) {
+struct Refreshed {
+  std::vector<std::string> unconfirmed;  ///< A broker that refuses the caller has confirmed nothing.
+  bool is_widened = false;
+};
+
+/// Makes every broker read the tenant's record again and save it.
+Refreshed refresh_at_every_broker(std::string_view tenant, admin::Observer& cluster) {
   json::object request = request_for("refresh", tenant);
   request["flushed"] = true;
+  Refreshed result;
   std::set<std::size_t> failed;
   const auto on_reply = [&](std::size_t index, const admin::Reply& reply) {
     if (!reply) failed.insert(index);
+    result.is_widened |= reply && admin::flag(*reply, "widened");
   };
   cluster.ask_all(request, on_reply, kRefreshTimeout);
-  std::vector<std::string> unconfirmed;
-  unconfirmed.reserve(failed.size());
-  for (const std::size_t index : failed) unconfirmed.push_back(cluster.membership().brokers[index].name);
-  return unconfirmed;
+  for (const std::size_t index : failed) result.unconfirmed.push_back(cluster.membership().brokers[index].name);
+  return result;
 }
 
 /// The caller gives the order itself, so that it is refused once the caller has been revoked. `confirmer` must be one
@@ -167,7 +171,10 @@ int change_and_confirm(const TenantFlags& flags, const ClientOptions& confirmer,
     return fail({error.code, "the change is saved, but no broker has confirmed it: " + error.message});
   // A retired or replaced broker goes on admitting clients for as long as it runs, and its silence may be a firewall's.
   cluster.include_retired();
-  std::vector<std::string> unconfirmed = refresh_at_every_broker(flags.name, cluster);
+  auto [unconfirmed, is_widened] = refresh_at_every_broker(flags.name, cluster);
+  if (is_widened && request.contains("entitlement") && unconfirmed.empty())
+    if (const Error error = admin::await_widening(cluster, flags.name, kTimeout); error.code != Code::ok)
+      return fail({error.code, "the change is saved, but is not yet in force for every session: " + error.message});
   std::set<std::string> out_of_service;
   for (const std::string& name : unconfirmed)
     if (cluster.membership().find(name)->retired) out_of_service.insert(name);

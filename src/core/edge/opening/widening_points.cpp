@@ -3,15 +3,24 @@
 namespace weir {
 
 void WideningPoints::work() {
-  if (accounts_.widened_records == 0) return;
+  const std::uint64_t records = accounts_.widened_records;
+  if (records == 0) return;
   for (auto& [id, group] : sessions_.groups()) {
     if (!fencing_.are_predecessors_fenced(group)) continue;
-    if (std::exchange(records_seen_[id], accounts_.widened_records) == accounts_.widened_records) continue;
+    if (std::exchange(progress_[id].written, records) == records) continue;
     group.flush();  // This brings the session table up to date.
     for (const auto& [number, record] : group.session_table().sessions())
       if (const Account* account = accounts_.owner_of(record.name)) write(group, record, account->tenant);
+    group.when_saved([this, log = id, records] { progress_[log].saved = records; });
     group.flush();
   }
+}
+
+std::vector<LogId> WideningPoints::finished_groups() const {
+  std::vector<LogId> groups;
+  for (const auto& [id, progress] : progress_)
+    if (progress.saved == accounts_.widened_records && sessions_.groups().contains(id)) groups.push_back(id);
+  return groups;
 }
 
 bool WideningPoints::write(SessionGroup& group, const SessionTable::Session& record, const Tenant& tenant) const {
