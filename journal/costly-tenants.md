@@ -24,6 +24,22 @@ Three brokers of four threads, a tenth of Tidewater without bursts, as 40 tenant
 - **The index ran a whole group of events** after the tenant had been left behind, since it had asked about those filters already. That could still use up a round.
 - **A tenant that came back was not noticed,** because its filters were still being skipped from the time before. So its replay was neither short nor paid for.
 
+## At full size
+
+Tidewater without bursts, on 9 brokers and 32 quiet cores. One run of 6 s each, in this order on one cluster. The aim is that none adds over 5 ms, so the second and third miss it.
+
+| | p50 | p99 |
+|---|--:|--:|
+| One tenant without quotas | 9.2 | 17.4 |
+| 400 tenants with the default quotas | 9.5 | 23.0 |
+| Those, with one subscriber in a hundred stalled | 16.4 | 30.7 |
+| Those, with `uncover` | 9.0 | 20.5 |
+| Those, with the costly tenant | 15.4 | 573 |
+
+The costly tenant was never unloaded there. The likely reason is that a busy edge has so few turns that the short replay stays within the tenant's share, and after 5 s it was no longer short.
+So a tenant that is still behind after a second is now unloaded too. With that, and 500,000 events a second on the three small brokers, the others' p99 was 9.0, against 10.2 without the tenant.
+The full-size run has not been repeated. The causes of the other two misses have not been traced.
+
 ## Not covered
 
 Matches and the walk through the index cannot be skipped, only checks. And filters just under 10 µs an event count as ordinary, though at 500,000 events a second they would take five cores. Both still

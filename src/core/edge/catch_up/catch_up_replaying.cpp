@@ -316,7 +316,8 @@ void CatchUp::work() {
     const auto is_costly = [&](const SessionRef& member) {
       return replay_group.has(member) && dispatcher_.was_left_behind(member->account);
     };
-    if (!is_shared && std::ranges::any_of(replay_group.members, is_costly)) dispatcher_.shorten_replay();
+    const auto costly = is_shared ? replay_group.members.end() : std::ranges::find_if(replay_group.members, is_costly);
+    if (costly != replay_group.members.end()) dispatcher_.shorten_replay(*(*costly)->account);
     if (!is_shared) return advance(replay_group);
     const MatchingWork before = dispatcher_.work_of_replays();
     if (advance(replay_group)) return true;

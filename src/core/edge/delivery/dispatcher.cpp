@@ -150,7 +150,11 @@ void Dispatcher::begin_replay(std::size_t replay_groups, bool is_shared, Borrowe
 }
 
 /// Another tenant's event waits for several turns on its way, and a turn may come here several times.
-void Dispatcher::shorten_replay() {
+/// On a busy edge such short slices never add up to the tenant's share, so it is unloaded if it stays behind.
+void Dispatcher::shorten_replay(const Account& account) {
+  constexpr Duration kPatience = 1s;
+  const Instant left_at = account.pays_for_replays_until - MatchingWork::kReplaysChargedFor;
+  if (context_.clock.now - left_at > kPatience) charges_.unload(*context_.tenants.accounts.named(account.name));
   const Work work = context_.settings[setting::matching_per_turn] / 1ns / kPartsOfATurn / 10;
   replay_limits_.work = std::min(replay_limits_.work, work_of_replays().total() + work);
 }

@@ -59,7 +59,7 @@ class Dispatcher {
   /// Whether a live round has lately stopped running the tenant's filters for their cost.
   bool was_left_behind(const Account* account) const { return charges_.left_behind().contains(account); }
   /// Call it after begin_replay() for a group that has only such a tenant.
-  void shorten_replay();
+  void shorten_replay(const Account& account);
   /// Sends one stream's events, from the one with the index `first`, to the sessions whose `replayed` is `cursor`.
   /// It stops before the index `end`. Returns the index of the first that is left for a later call. The workers help
   /// if there are many.

@@ -59,6 +59,17 @@ TEST_F(DispatcherTest, ARetiredVersionMatchesNothingAndIsClearedAtTheEndOfTheTur
   EXPECT_EQ(session->loaded(), Cost{});
 }
 
+TEST_F(DispatcherTest, ATenantThatStaysLeftBehindIsUnloadedThoughItsReplayIsWithinItsShare) {
+  Account& account = context.tenants.accounts["costly"];
+  account.name = "costly";
+  MatchingWork::charge_for_coming_replays(account, context.clock.now);
+  for (const bool is_unloaded : {false, true}) {
+    context.clock.now += 600ms;
+    dispatcher.shorten_replay(account);
+    EXPECT_EQ(context.tenants.shedder.is_unloaded("costly"), is_unloaded);
+  }
+}
+
 TEST_F(DispatcherTest, TimeThatNoEstimateCoversStillEndsTheTurn) {
   FakeWorkClock slow(1s);
   context.work_clock = &slow;

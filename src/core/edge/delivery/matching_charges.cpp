@@ -28,6 +28,13 @@ void MatchingCharges::note_left_behind(Account& account) {
   left_behind_.insert(&account);
 }
 
+void MatchingCharges::unload(Account& account) {
+  account.matching = {};
+  account.pays_for_replays_until = {};
+  left_behind_.erase(&account);
+  context_.tenants.shedder.on_matching_overload(account.name, context_.clock.now);
+}
+
 void MatchingCharges::list_limited_tenants() {
   Accounts& accounts = context_.tenants.accounts;
   const auto has_filters_here = [](const Account& account) { return account.form_terms > 0; };

@@ -41,6 +41,8 @@ class MatchingCharges {
   /// and share this edge with another.
   std::span<Account* const> limited_tenants() const { return limited_tenants_; }
   void note_left_behind(Account& account);
+  /// Has the tenant shed, and cancels its debt.
+  void unload(Account& account);
   /// Each stays in this for as long as it pays for its replays.
   const boost::unordered_flat_set<const Account*>& left_behind() const { return left_behind_; }
 
