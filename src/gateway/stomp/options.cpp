@@ -41,6 +41,9 @@ Error read_connect_options(const Frame& connect, bool is_padded, StompClient& cl
   const auto conflate = number_up_to(1h / 1ms, header("conflate", "0"));
   if (!conflate) return bad_option("conflate must be a number of milliseconds, up to an hour");
   client.conflate = std::chrono::milliseconds(*conflate);
+  const Bytes notices = header("notices", "false");
+  if (notices != "true" && notices != "false") return bad_option("notices must be true or false");
+  client.wants_notices = notices == "true";
   return wire::check_key_attributes(client.key);
 }
 
@@ -58,6 +61,7 @@ Result<SubscribeOptions> read_subscribe_options(const Frame& subscribe, bool is_
   if (!is_durable || subscribe.find("replace") == "true") return bad_option("from needs a new durable subscription");
   options.from = start_in(*from);
   if (!options.from) return bad_option("from must be milliseconds since 1970, or a message-id");
+  options.from->or_resume = true;  // A client that reconnects sends the same headers again.
   return options;
 }
 
