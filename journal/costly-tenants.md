@@ -40,6 +40,8 @@ The costly tenant was never unloaded there. The likely reason is that a busy edg
 So a tenant that is still behind after a second is now unloaded too. With that, and 500,000 events a second on the three small brokers, the others' p99 was 9.0, against 10.2 without the tenant.
 The full-size run has not been repeated. The causes of the other two misses have not been traced.
 
+No ordinary tenant was left behind or unloaded, with bursts, in all of Tidewater as 400 tenants or in a quarter of `adverts` as 10.
+
 ## Not covered
 
 Matches and the walk through the index cannot be skipped, only checks. And filters just under 10 µs an event count as ordinary, though at 500,000 events a second they would take five cores. Both still
