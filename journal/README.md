@@ -34,6 +34,7 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [fencing-at-the-source.md](fencing-at-the-source.md) | Fencing a deposed edge without a lease | Stands |
 | [failover-at-peak-load.md](failover-at-peak-load.md) | Losing a broker at peak load | Stands |
 | [third-copy.md](third-copy.md) | A third copy, so that a failover needs no snapshot | Stands |
+| [steady-traffic.md](steady-traffic.md) | A shorter time-out after steady traffic | Stands |
 | [deferred-backup-index.md](deferred-backup-index.md) | What a warm backup costs when nothing fails | Stands |
 | [two-sites.md](two-sites.md) | Copies in two sites | Stands |
 | [placement-by-load.md](placement-by-load.md) | Placing new sessions and publishers by load | Stands |
@@ -102,9 +103,11 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [heartbeats.md](heartbeats.md) | The cost of an idle broker | Stands |
 | [load-generator.md](load-generator.md) | The load generator | Stands |
 | [rounds.md](rounds.md) | Delivering in rounds, on a pool of workers | Stands |
+| [round-costs.md](round-costs.md) | What a round costs | Stands |
+| [write-budget.md](write-budget.md) | A budget for writes to clients | Stands |
 | [io-threads.md](io-threads.md) | Sockets and TLS on other threads | Partly replaced |
 | [linger.md](linger.md) | One rule for batching | Partly replaced |
-| [changes-on-workers.md](changes-on-workers.md) | Changes of filter on workers | Stands |
+| [changes-on-workers.md](changes-on-workers.md) | Changes of filter on workers | Partly replaced |
 | [cost-of-a-change.md](cost-of-a-change.md) | The cost of a change, on all threads | Stands |
 | [pace-of-changes.md](pace-of-changes.md) | The pace of changes | Stands |
 | [upkeep-out-of-bursts.md](upkeep-out-of-bursts.md) | Keeping upkeep out of bursts | Stands |
@@ -120,6 +123,7 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [security.md](security.md) | TLS, credentials, entitlements and quotas | Partly replaced |
 | [tenants.md](tenants.md) | Isolating tenants from each other | Stands |
 | [filter-costs.md](filter-costs.md) | Limiting what a tenant's filters cost | Stands |
+| [costly-tenants.md](costly-tenants.md) | Letting a costly tenant fall behind alone | Stands |
 | [fatal-sessions.md](fatal-sessions.md) | Sessions that crash a broker | Stands |
 | [floods.md](floods.md) | Floods of unauthenticated connections | Stands |
 | [monitoring.md](monitoring.md) | Metrics, explanations and the console | Stands |
@@ -161,3 +165,4 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [half-failures-check.md](half-failures-check.md) | Checks under partial failures | Record |
 | [checking-the-rules-clients.md](checking-the-rules-clients.md) | An independent check of the rules for clients | Record |
 | [checking-threads-and-failover.md](checking-threads-and-failover.md) | An independent check of the redesign | Record |
+| [checking-keys-and-widening.md](checking-keys-and-widening.md) | An independent check of keys, replay and widening | Record |

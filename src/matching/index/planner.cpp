@@ -4,6 +4,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "base/keyed_hash.h"
+
 namespace weir::match {
 namespace {
 
@@ -218,7 +220,7 @@ Sliced Planner::split(Draft& draft) {
 // A table that decides a form outright saves its checks only with the last cut, so adding cuts one by one may never get
 // there. Each common form is offered one for nothing, and prune() withdraws it if it does not pay.
 Sliced Planner::offer_deciding_tables() {
-  boost::unordered_flat_map<std::uint64_t, std::size_t> terms_by_form;
+  boost::unordered_flat_map<std::uint64_t, std::size_t, KeyedHash> terms_by_form;
   for (const Sample::Term& term : sample_.terms()) {
     co_yield 50;
     if (!term.is_whole_filter || term.conditions.size() > kMaxSides + 1) continue;
