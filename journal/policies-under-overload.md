@@ -79,4 +79,5 @@ Tidewater on 80 brokers still misses 25 ms by far. In most runs one or two relay
 
 `MatchBypass` acts after a batch, and a relay's replays did not ask it at all. With 5,000 summary entries that each need a check, one chunk took about 100 ms, and 2.5 s under
 ThreadSanitizer. There the broker was taken for dead, its clients reconnected, and the replay began again, for 13 minutes until it was stopped.
-A run of the matcher now has 5 ms and 20 µs for each event. After that its remaining events go to every child.
+A run of the matcher now has 5 ms and 20 µs for each event. After that its remaining events go to every child. That alone was not enough: a turn matches several chunks,
+so a replay now begins the bypass and honours it. And one event with a string of 64 KB was searched once for each of 2,000 entries, so a parent now takes such a search to succeed.

@@ -15,26 +15,34 @@ class BatchMatcher {
  public:
   using Tags = Matches::Tags;
 
+  BatchMatcher() { matches_.skips_long_searches = true; }
+
   /// Calls next(event) until it returns false, and calls visit(event, tags) for each event in order. The index's
   /// tags are below `tags`. Once matching has proved very dear, the remaining events are given every tag, so that no
-  /// summary can hold a parent up for long. A child may always be sent more than it wants.
+  /// summary can hold a parent up for long. A child may always be sent more than it wants. Returns whether all were
+  /// matched.
   template <class Next, class Visit>
-  void run(const Index& index, std::size_t tags, WorkClock* clock, Next&& next, Visit&& visit) {
+  bool run(const Index& index, std::size_t tags, WorkClock* clock, Next&& next, Visit&& visit) {
     Stopwatch stopwatch(clock);
     Duration allowed = kTimeForARun;
     for (std::size_t count = kGroupSize; count == kGroupSize;) {
       for (count = 0; count < kGroupSize && next(events_[count]);) ++count;
-      if (count == 0) return;
+      if (count == 0) break;
       for (std::size_t at = 0; at < count; ++at) bodies_[at] = events_[at].publication.event;
       index.match(std::span(bodies_).first(count), matches_, scratch_);
       for (std::size_t at = 0; at < count; ++at) visit(events_[at], matches_[at]);
       allowed += kTimeForAnEvent * std::int64_t(count) - 1ns * std::int64_t(stopwatch.lap());
       if (allowed >= 0s || count < kGroupSize) continue;
-      std::vector<std::uint32_t> all(tags);
-      std::iota(all.begin(), all.end(), 0);
-      while (next(events_[0])) visit(events_[0], Tags(all));
-      return;
+      pass_all(tags, next, visit);
+      return false;
     }
+    return true;
+  }
+  template <class Next, class Visit>
+  static void pass_all(std::size_t tags, Next&& next, Visit&& visit) {
+    std::vector<std::uint32_t> all(tags);
+    std::iota(all.begin(), all.end(), 0);
+    for (flow::Event event; next(event);) visit(event, Tags(all));
   }
   /// Lets the index learn from the events that have been matched. Nobody may be matching meanwhile.
   void report_to(Index& index) { index.absorb(scratch_); }

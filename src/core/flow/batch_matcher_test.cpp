@@ -33,5 +33,24 @@ TEST(BatchMatcher, GivesUpOnlyIfMatchingIsVeryDear) {
   EXPECT_EQ(passed_unmatched(10ms), 1000 - int(Matches::kMaxEvents));
 }
 
+TEST(BatchMatcher, MissesNothingInALongString) {
+  Index index;
+  for (int n = 0; n < 100; ++n)
+    index.add(Filter::of(Filter::parse("s LIKE '%abc%' AND n > " + std::to_string(-n))->terms()[0]), 7);
+  const auto matches = [&](const std::string& text) {
+    const std::string body(Event().set("n", 1).set("s", text).bytes());
+    std::size_t found = 0, left = 1;
+    const auto next = [&](flow::Event& event) {
+      event.publication.event = body;
+      return left-- > 0;
+    };
+    BatchMatcher().run(index, 8, nullptr, next,
+                       [&](const flow::Event&, BatchMatcher::Tags tags) { found = tags.size(); });
+    return found;
+  };
+  EXPECT_EQ(matches("xyz"), 0u);
+  EXPECT_EQ(matches(std::string(10'000, 'x') + "abc"), 100u);
+}
+
 }  // namespace
 }  // namespace weir

@@ -92,7 +92,8 @@ class Downstream {
   /// may be listed more than once.
   template <class Next, class Visit>
   void match(Next next, Visit visit) {
-    matcher_.run(index_, children_.size(), context_.work_clock, next, visit);
+    if (bypass_.is_active(context_.clock.now)) return BatchMatcher::pass_all(children_.size(), next, visit);
+    if (!matcher_.run(index_, children_.size(), context_.work_clock, next, visit)) bypass_.begin(context_.clock.now);
     matcher_.report_to(index_);
   }
 

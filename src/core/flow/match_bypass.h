@@ -26,10 +26,11 @@ class MatchBypass {
     }
     excess_ += work - kAlwaysAllowed * std::int64_t(events) - 2 * kTimeToSendAKilobyte * std::int64_t(bytes) / 1000;
     if (excess_ < kMostExcess) return false;
-    until_ = now + kDuration;
+    begin(now);
     return true;
   }
 
+  void begin(Instant now) { until_ = now + kDuration; }
   bool is_active(Instant now) const { return now < until_; }
 
  private:

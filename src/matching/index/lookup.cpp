@@ -333,6 +333,7 @@ void Lookup::run_checks() {
 // Groups the matches by event with a counting sort. Some of them stand for findings. It replaces each of those with its
 // filter's tag if the filter accepts the event and is not yet listed for it, and otherwise removes it.
 void Lookup::collect(Matches& matches) {
+  skips_long_searches_ = matches.skips_long_searches;
   const auto& [unsorted, events] = search_.matches;
   std::array<std::uint32_t, kGroupSize + 1> ends;
   std::fill_n(ends.begin(), count_ + 1, 0);
@@ -388,7 +389,10 @@ Verdict Lookup::run_filter(const Check& check, bool is_remainder_enough, std::si
     return (is_remainder_enough ? filter.remainder_accepts(view) : filter.accepts(view)) ? Verdict::accept
                                                                                          : Verdict::reject;
   };
-  if (!observer_) return run();
+  if (!observer_) {
+    const bool is_skipped = skips_long_searches_ && bytes_to_search(filter, view) > kAssumedStringBytes;
+    return is_skipped ? Verdict::accept : run();
+  }
   // The observer may have begun to choose since the check was run.
   if (observer_->wants_only_some && !observer_->wants(check.tag)) return Verdict::reject;
   const Footprint footprint = filter.footprint();

@@ -60,6 +60,9 @@ class Matches {
   static constexpr std::size_t kMaxEvents = 128;
   using Tags = std::span<const std::uint32_t>;
 
+  /// If the caller sets this, a filter that would have to search a long string is taken to accept the event.
+  bool skips_long_searches = false;
+
   /// How many of the events were matched. It is all of them unless there was a CheckObserver.
   std::size_t events() const { return events_; }
   Tags operator[](std::size_t event) const {
