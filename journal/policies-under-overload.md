@@ -17,7 +17,7 @@ far behind before it skips it. A large site's relays take no new sessions.
 *Wrong guess:* that the policies took a starved machine's wall time for their own cost. They use the thread's processor time. It was the counts that overload distorted.
 
 With only the agreement, `logs` had a p99 of 164 ms, and `telemetry` 2,753 with 24 skips. With the longer backlog, and other work on rounds and sockets, `telemetry` had 434.
-Of the nine runs of 80 brokers with unmerged summaries on a quiet machine after the first change, none collapsed.
+Of the first nine runs of 80 brokers with unmerged summaries on a quiet machine after the first change, none collapsed.
 
 ## What limits 80 brokers
 
@@ -74,3 +74,14 @@ Wherever the last is over 0.1, the boxes pull the whole feed, so a real relay fl
 ## Not solved
 
 Tidewater on 80 brokers still misses 25 ms by far. In most runs one or two relays are busier than the others by two thirds, apparently because their index has made a new plan and moves two entries for each update.
+
+With the index's moves slowed and all of the above, these were the p99s on 32 quiet cores. The cores that the host withheld are in brackets, and nothing was wrong in any run.
+
+| Load | p99 |
+|---|---|
+| `telemetry` | 172 (0.2), 213 (2.3) |
+| `logs` | 197 (3.1) |
+| 80 brokers | 152 (0.5), 156 (0.6), **4,719** (2.0) |
+| The same with `linger` 400 µs, on 16.5 cores in place of 19.5 | 119 (1) |
+
+So 80 brokers can still collapse on a disturbed host. That run's counters were not kept, and its cause is not known. A longer `linger` has now won twice on a quiet machine, and is the next thing to adopt.

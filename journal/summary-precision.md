@@ -125,7 +125,7 @@ host of its own, and hosts differ by more than the variants do. A star marks a r
 
 A run either has a p99 of a few hundred ms or collapses. Groups 2 and 3 counted what happened. In each of their seven collapses relays moved
 streams (2 to 110 moves), and wherever edges were allowed to flood, 5 to 8 did. No other run had an edge that flooded, or more than one move.
-Whether those start a collapse or only follow it is not known. [A later entry](policies-under-overload.md) has the cure.
+Whether those start a collapse or only follow it is not known. [A later entry](policies-under-overload.md) has the causes that were found.
 
 Wrong guesses: that boxes would cure it, that the bypass fired (it did not in the four collapses where that was counted), that a higher `relay_work` would stop
 the moves (110 in one run), and that churn alone made edges flood. The last two rules are in `experiments/crowded-relays.patch`.
