@@ -85,3 +85,9 @@ With the index's moves slowed and all of the above, these were the p99s on 32 qu
 | The same with `linger` 400 µs, on 16.5 cores in place of 19.5 | 119 (1) |
 
 So 80 brokers can still collapse on a disturbed host. That run's counters were not kept, and its cause is not known. A longer `linger` has now won twice on a quiet machine, and is the next thing to adopt.
+
+## A bound within one batch
+
+`MatchBypass` acts after a batch, and a relay's replays did not ask it at all. With 5,000 summary entries that each need a check, one chunk took about 100 ms, and 2.5 s under
+ThreadSanitizer. There the broker was taken for dead, its clients reconnected, and the replay began again, for 13 minutes until it was stopped.
+A run of the matcher now has 5 ms and 20 µs for each event. After that its remaining events go to every child.
