@@ -49,7 +49,7 @@ TEST(BatchMatcher, MissesNothingInALongString) {
     return found;
   };
   EXPECT_EQ(matches("xyz"), 0u);
-  EXPECT_EQ(matches(std::string(10'000, 'x') + "abc"), 100u);
+  EXPECT_EQ(matches(std::string(10'000, 'x').append("abc")), 100u);
 }
 
 }  // namespace
