@@ -4,6 +4,7 @@
 // read a page at a time, so what changes meanwhile may be shown as it was before or after.
 
 #include "admin/status/observer.h"
+#include "base/time.h"
 
 namespace weir::admin {
 
