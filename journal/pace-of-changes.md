@@ -64,3 +64,19 @@ Neither was measured alone.
 
 - Routine checkpoints wait for the next opening, so that their confirmations need no packet of their own. By arithmetic that is 3,000 packets a second on nine brokers.
 - A change behind an unanswered one of its own session waits for a confirmation or the answer for up to 200 ms. With a connection for each session and slow rounds, nearly every change had its own packet.
+
+## Where it ended
+
+**No loaded row met its target for changes.** These are single runs of 5 to 9 s on 32 virtual cores, as worst second and change p99, in ms.
+
+| | Quiet, before the last two limits above were lifted | 948f831b, while the host withheld 2 to 4 cores |
+|---|---|---|
+| Nearly idle | 3.0, 6.3 | |
+| Nine brokers | 63, 92 | 209, 287; 160, 262 |
+| Three brokers | 46, 168 | 152, 205; 188, 254; 102, 152 |
+| Twice the rates, on six | 38, 104 | 868, 1,343; 737, 1,147; 418, 737 |
+| `listings` | | 524, 705 |
+
+The right column shows only that a change's p99 is now 1.3 to 1.8 times the events' worst second. It had been 3.7 times on three brokers, and 14 times on `listings`. It cannot rule out that something became slower.
+
+The time for additions still follows the estimated time of matching. So a load with few matches and very many changes may still be throttled.
