@@ -17,7 +17,7 @@ far behind before it skips it. A large site's relays take no new sessions.
 *Wrong guess:* that the policies took a starved machine's wall time for their own cost. They use the thread's processor time. It was the counts that overload distorted.
 
 With only the agreement, `logs` had a p99 of 164 ms, and `telemetry` 2,753 with 24 skips. With the longer backlog, and other work on rounds and sockets, `telemetry` had 434.
-Of the nine runs of 80 brokers with unmerged summaries on a quiet machine after the first change, none collapsed.
+Of the first nine runs of 80 brokers with unmerged summaries on a quiet machine after the first change, none collapsed.
 
 ## What limits 80 brokers
 
@@ -39,6 +39,9 @@ A star marks a group of runs from which the host withheld about two cores. The l
 **Events first.** A parent indexed up to 64 KiB of entries in a turn, which was all that arrived even in a burst. While it is selecting events, that is now 4 KiB. Turns follow at once while
 entries wait, so this is a priority that needs no clock and wastes no time. On a shared machine, in turn, p99 was 295 and 201 before and 131 and 156 after. That step also had the two rules on shedding and the
 rotation below, and no stream moved on either side.
+
+The price is paid by changes. On a busier machine their p99 rose from about 450 ms to between 700 and 3,080, and one run did not finish in time. Twice the budget made no difference. So the priority now ends
+when entries have waited for two heartbeats. Three runs with one heartbeat had p99s of 475 to 3,342, but the machine was by then so busy that brokers failed over in two of them.
 
 **No sessions on relays** took them from 0.52 to 0.46 of a core. A third had been expected, but a relay's turns were paid for already. At first all three relays chose the same
 least busy brokers, so each now goes round from a place of its own.
@@ -71,3 +74,21 @@ Wherever the last is over 0.1, the boxes pull the whole feed, so a real relay fl
 ## Not solved
 
 Tidewater on 80 brokers still misses 25 ms by far. In most runs one or two relays are busier than the others by two thirds, apparently because their index has made a new plan and moves two entries for each update.
+
+With the index's moves slowed and all of the above, these were the p99s on 32 quiet cores. The cores that the host withheld are in brackets, and nothing was wrong in any run.
+
+| Load | p99 |
+|---|---|
+| `telemetry` | 172 (0.2), 213 (2.3) |
+| `logs` | 197 (3.1) |
+| 80 brokers | 152 (0.5), 156 (0.6), **4,719** (2.0) |
+| The same with `linger` 400 µs, on 16.5 cores in place of 19.5 | 119 (1) |
+
+So 80 brokers can still collapse on a disturbed host. That run's counters were not kept, and its cause is not known. A longer `linger` has now won twice on a quiet machine, and is the next thing to adopt.
+
+## A bound within one batch
+
+`MatchBypass` acts after a batch, and a relay's replays did not ask it at all. With 5,000 summary entries that each need a check, one chunk took about 100 ms, and 2.5 s under
+ThreadSanitizer. There the broker was taken for dead, its clients reconnected, and the replay began again, for 13 minutes until it was stopped.
+A run of the matcher now has 5 ms and 20 µs for each event. After that its remaining events go to every child. That alone was not enough: a turn matches several chunks,
+so a replay now begins the bypass and honours it. And one event with a string of 64 KB was searched once for each of 2,000 entries, so a parent now takes such a search to succeed.

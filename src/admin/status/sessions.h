@@ -4,6 +4,7 @@
 // read a page at a time, so what changes meanwhile may be shown as it was before or after.
 
 #include "admin/status/observer.h"
+#include "base/time.h"
 
 namespace weir::admin {
 
@@ -20,5 +21,9 @@ Result<const BrokerHealth*> edge_of(Observer& cluster, std::string_view session)
 
 /// The session's "broker", "state" and "subscriptions".
 Reply show_session(Observer& cluster, std::string_view session);
+
+/// Waits until every session group has saved where the tenant's wider entitlement takes effect. Every broker must have
+/// heard of it already.
+Error await_widening(Observer& cluster, std::string_view tenant, Duration patience);
 
 }  // namespace weir::admin
