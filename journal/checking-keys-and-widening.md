@@ -1,7 +1,7 @@
 # Checking keys, replay, widening and the third copy on real processes
 
 **Status: record.** A model that wrote none of the code tried to break snapshots, leaves, conflation, replay, widening in place, the third copy, the deferred backup index,
-open change batches and shapes by reference. It found one wrong answer and one deadlock. Each has a fix, and a test that failed before it. The first fix leaves a rare silent gap.
+open change batches and shapes by reference. It found one wrong answer and one deadlock. Each has a fix, and a test that failed before it. The first fix left a rare silent gap, which needed another.
 
 All runs shared a machine with compilers, at a load average of 60 to 120, so they say nothing about speed. Every cluster was secure.
 
@@ -27,9 +27,17 @@ No run is left out. *Keyed* is `--shapes keys copies-in-two-sites`. *Warm* is th
 | c41f163b | 43000 | Keyed | 33 | No | None | Its judge took quadratic time, and was stopped. The faster judge found the record clean |
 | 2f371b94 | 455483 | `keys` | 16 | Yes | 1 | **The exception in the fix of fault 1**, once in 45 widenings |
 | | 606057 | Warm | 34 | Yes | 0 | |
+| 4e1ff79c | 44499 | Keyed | 21 | Yes | 1 | The judge's third mistake. Clean when judged again |
+| 7403c40c | 474114 | Warm, `nine` and `keys` | 23 | Yes | 1 | **That exception again**, once in 52 widenings. Also the judge's third mistake |
+| 3aecf331 | 455483 | `keys` | 18 | Yes | 0 | |
+| | 474114 | Warm, `nine` and `keys` | 22 | Yes | 2 | No breach, but a forgery was not caught by its rule |
+| | 689836 | `one-site`, only failovers and restarts | 20 | Yes | 0 | |
 
 The judge's first mistake was to demand of a conflating session an event that deletes a key which was in no subscription, although a later event had replaced it. Its second was not to allow for the
-early sending that the manual describes, which comes after 64 KiB where the seed shrinks `client_backlog_bytes`.
+early sending that the manual describes, which comes after 64 KiB where the seed shrinks `client_backlog_bytes`. Its third was to count only a line's text towards that, and not its overhead in memory.
+In those two runs a forged empty snapshot was also caught under `keyed_event`, which is now accepted.
+
+The last exit 2 shows a gap that is still there. `order` passes over two swapped events of different STOMP connections, and leaves them to `overtaken`, which looks only at IDs.
 
 ## Other trials
 
@@ -44,7 +52,8 @@ early sending that the manual describes, which comes after 64 KiB where the seed
 ## What was found
 
 1. **A widening took effect at two points,** so a session's next process got events for the first time after later ones. See [administration.md](administration.md). The fix added an exception to the manual, for a session whose broker
-   fails meanwhile. The judge does not allow it, and it does happen: three sessions never got events that were sent 14 and 66 ms after the command had exited 0.
+   fails meanwhile. The judge does not allow it, and it did happen: three sessions never got events that were sent 14 and 66 ms after the command had exited 0.
+   Since 3aecf331 the command waits for every session group, and the exception has gone. The 145 widenings since were clean, though at about one gap in a hundred that is weak evidence.
 2. **The Python client could hang for good.** Its reader and its thread took two locks in opposite orders once 256 KiB were waiting. The code was old, but snapshots arrive in just such lumps.
 3. A snapshot shows values that were published before a widening, and a standing subscription is not sent them. The manual now says so.
 4. A start that is wholly kept is refused if some stream has a later event and no earlier one, and has ever been trimmed. That happens after `keep` is turned on, and after `weir recover --empty`.
