@@ -92,3 +92,4 @@ So 80 brokers can still collapse on a disturbed host. That run's counters were n
 ThreadSanitizer. There the broker was taken for dead, its clients reconnected, and the replay began again, for 13 minutes until it was stopped.
 A run of the matcher now has 5 ms and 20 µs for each event. After that its remaining events go to every child. That alone was not enough: a turn matches several chunks,
 so a replay now begins the bypass and honours it. And one event with a string of 64 KB was searched once for each of 2,000 entries, so a parent now takes such a search to succeed.
+With 300 entries, just under that bound, the same loop came back. So a parent no longer checks a child's entries once one has matched, and a replay's budget counts time as well as bytes.

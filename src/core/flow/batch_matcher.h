@@ -15,7 +15,7 @@ class BatchMatcher {
  public:
   using Tags = Matches::Tags;
 
-  BatchMatcher() { matches_.skips_long_searches = true; }
+  BatchMatcher() { matches_.is_for_routing = true; }
 
   /// Calls next(event) until it returns false, and calls visit(event, tags) for each event in order. The index's
   /// tags are below `tags`. Once matching has proved very dear, the remaining events are given every tag, so that no

@@ -33,6 +33,7 @@ std::size_t bytes_to_search(const Filter& filter, const EventView& event) {
 
 void Lookup::match(std::span<const Bytes> events, Matches& matches, CheckObserver* observer) {
   observer_ = observer;
+  is_for_routing_ = matches.is_for_routing;
   for (count_ = events.size(); !walk(events.first(count_)); count_ = std::max<std::size_t>(count_ / 8, 1)) clear();
   run_checks();
   collect(matches);
@@ -301,15 +302,19 @@ void Lookup::run_checks() {
   std::uint32_t* tags = search_.matches.links.room(links.size());
   std::uint8_t* events = search_.matches.events.room(links.size());
   Work work = 0;
+  std::array<std::uint64_t, kGroupSize> low_tags_found{};  // By event.
   for (std::size_t i = 0; i < links.size(); ++i) {
     if (i + kChecksAhead < links.size()) prefetch_check(pool_, links[i + kChecksAhead]);
     const Check& check = check_at(pool_, links[i]);
     Finding finding{.link = links[i], .event = candidates_.events[i]};
+    const std::uint64_t bit = is_for_routing_ && check.tag < 64 ? std::uint64_t{1} << check.tag : 0;
+    if (low_tags_found[finding.event] & bit) continue;
     if (work < most_work) run_check(check, finding);
     work += finding.work_to_report;
     if (finding.has_run && finding.outcome == Check::Outcome::fails && finding.work_to_report == 0) continue;
     const bool is_settled = finding.outcome == Check::Outcome::passes && !check.may_repeat &&
                             finding.work_to_report == 0 && check.tag < kUndecided;
+    if (bit && is_settled) low_tags_found[finding.event] |= bit;
     *events++ = finding.event;
     *tags++ = is_settled ? check.tag : kUndecided + findings_.size();
     if (!is_settled) findings_.push(finding);
@@ -333,7 +338,6 @@ void Lookup::run_checks() {
 // Groups the matches by event with a counting sort. Some of them stand for findings. It replaces each of those with its
 // filter's tag if the filter accepts the event and is not yet listed for it, and otherwise removes it.
 void Lookup::collect(Matches& matches) {
-  skips_long_searches_ = matches.skips_long_searches;
   const auto& [unsorted, events] = search_.matches;
   std::array<std::uint32_t, kGroupSize + 1> ends;
   std::fill_n(ends.begin(), count_ + 1, 0);
@@ -390,7 +394,7 @@ Verdict Lookup::run_filter(const Check& check, bool is_remainder_enough, std::si
                                                                                          : Verdict::reject;
   };
   if (!observer_) {
-    const bool is_skipped = skips_long_searches_ && bytes_to_search(filter, view) > kAssumedStringBytes;
+    const bool is_skipped = is_for_routing_ && bytes_to_search(filter, view) > kAssumedStringBytes;
     return is_skipped ? Verdict::accept : run();
   }
   // The observer may have begun to choose since the check was run.

@@ -80,7 +80,7 @@ class Lookup {
   EventReader reader_;
   WalkMeter meter_{pool_};
   CheckObserver* observer_ = nullptr;
-  bool skips_long_searches_ = false;
+  bool is_for_routing_ = false;
   std::int64_t until_sample_ = 0;  ///< The work that is left before the observer is next told.
   SplitMix sampling_{0};
   MatchCounts counts_;

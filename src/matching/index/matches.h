@@ -60,8 +60,9 @@ class Matches {
   static constexpr std::size_t kMaxEvents = 128;
   using Tags = std::span<const std::uint32_t>;
 
-  /// If the caller sets this, a filter that would have to search a long string is taken to accept the event.
-  bool skips_long_searches = false;
+  /// If the caller sets this, a filter that would have to search a long string is taken to accept the event, and
+  /// a tag need not be listed for each of its filters that does.
+  bool is_for_routing = false;
 
   /// How many of the events were matched. It is all of them unless there was a CheckObserver.
   std::size_t events() const { return events_; }

@@ -110,13 +110,15 @@ void RelayReplays::match(ReplayCache::Chunk& chunk) {
   chunk.matches.assign(downstream_.children().size(), {});
   chunk.matched_in_round = round_;
   std::uint32_t count = 0;
+  Stopwatch stopwatch(flows_.context.work_clock);
   downstream_.match(events_.each(), [&](const flow::Event&, const BatchMatcher::Tags& slots) {
     for (const std::uint32_t slot : slots)
       if (auto& matches = chunk.matches[slot]; matches.empty() || matches.back() != count) matches.push_back(count);
     ++count;
   });
   flows_.context.telemetry.counters[metric::replay_events_scanned] += count;
-  budget_ -= chunk.events.size();
+  constexpr std::uint64_t kMostNanosecondsForAByte = 10;  // Dearer summaries use the budget up sooner.
+  budget_ -= std::max<std::uint64_t>(chunk.events.size(), stopwatch.lap() / kMostNanosecondsForAByte);
   bytes_since_trim_ += chunk.bytes();
 }
 
