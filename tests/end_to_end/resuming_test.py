@@ -1,9 +1,10 @@
 """What a subscriber can learn of its own session: what it holds, that it has caught up, and that it is waiting."""
 
 import json
+import subprocess
 import unittest
 
-from harness import WeirTest, stop, weir
+from harness import WEIR, WeirTest, stop, weir
 from secure_harness import SecureTest
 from stomp_socket import StompSocket
 
@@ -59,13 +60,15 @@ class OverStomp(SecureTest):
         self.assertEqual(desk.next()[""], "RECEIPT")
 
     def test_one_connection_has_a_thousand_durable_subscriptions(self) -> None:
+        # Opening them takes time in the square of their number, which is ten minutes under ThreadSanitizer.
+        count = 200 if b"libtsan" in subprocess.check_output(["ldd", WEIR]) else 1000
         desk, feed = self.call({"client-id": "desk"}), self.call({})
-        for n in range(1000):
+        for n in range(count):
             desk.send("SUBSCRIBE", {"id": n, "destination": f"/topic/{n}", "durable": "true", "receipt": n})
-        self.assertEqual([desk.next().get("receipt-id") for _ in range(1000)], [str(n) for n in range(1000)])
-        for n in range(1000):
+        self.assertEqual([desk.next().get("receipt-id") for _ in range(count)], [str(n) for n in range(count)])
+        for n in range(count):
             feed.send("SEND", {"destination": f"/topic/{n}"})
-        self.assertEqual(sorted(int(desk.next()["subscription"]) for _ in range(1000)), list(range(1000)))
+        self.assertEqual(sorted(int(desk.next()["subscription"]) for _ in range(count)), list(range(count)))
         self.assertEqual(desk.request("DISCONNECT", {})[""], "RECEIPT")
 
 
