@@ -63,3 +63,48 @@ Of seeds 6188000 to 6207999 at 73520d20, one failed. In 6195366, a1 is not ready
 they began to. Nothing was lost or wrong. The links had nothing to do with it. The seed's disks hold four seconds of events, and were full on and off. etcd was a second away, so each step of a move took 3.5 to 7 s.
 Any moment of fullness began a move, with no pause between moves, so some log was always on its way: 37 changes of holders in 32 s. A disk must now have been full for as long as a step takes.
 With that rule applied to the same history from when etcd moves away, there are 14 changes, and all is settled after 8 s.
+
+## Every load at cf2f9c58
+
+One run of 8 s each, with fresh seeds, in ms. Nothing was wrong in any that finished. The last column is how many processors the host withheld.
+
+| Load | Seed | p50 | p99 | Worst second | Longest | Change p99 | Cores | Withheld |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Idle | 175702 | 1.4 | 4.2 | 6.1 | 9.8 | 10.0 | 1.7 | 0.1 |
+| 9 brokers | 177463 | 13.1 | 74 | 88 | 148 | 143 | 14.4 | 1.8 |
+| 3 brokers | 551369 | 13.1 | 47 | 55 | 84 | 92 | 9.7 | 0.5 |
+| 80 brokers | 648277 | 90 | 1,475 | 2,359 | 3,158 | 3,211 | 19.4 | 2.0 |
+| 30,000 connections | 446529 | 209 | 672 | 819 | 1,233 | 1,032 | 14.7 | 1.1 |
+| Twice the rates | 833765 | 21 | 47 | 56 | 104 | 96 | 16.0 | 0.6 |
+| Killed | 615674 | 11 | 52 | 102 | 192 | 111 | 14.6 | 0.5 |
+| Frozen | 156948 | 11 | 393 | 573 | 758 | 541 | 14.6 | 0.2 |
+| Site lost | 53562 | 8.1 | 754 | 950 | 1,392 | 1,049 | 9.3 | 0.1 |
+| 1,000 brokers, up in 16 s | 476402 | 36 | 270 | 434 | 738 | 672 | 24.9 | 0.6 |
+| gauges | 675533 | 10.5 | 41 | 50 | 83 | 80 | 12.1 | 0.6 |
+| payments | 5723 | 14.3 | 88 | 119 | 171 | 176 | 14.0 | 1.0 |
+| telemetry | 98283 | 18.4 | 197 | 233 | 334 | 385 | 15.9 | 0.7 |
+| rides | 942743 | 12.5 | 100 | 135 | 173 | 180 | 15.2 | 0.3 |
+| logs | 851677 | 12.8 | 127 | 172 | 252 | 270 | 15.5 | 0.1 |
+| listings | 359530 | 15.4 | 152 | 201 | 306 | 295 | 16.5 | 0.1 |
+| adverts | 300044 | 41 | 258 | 319 | 451 | 467 | 17.5 | 0.8 |
+| Random | 503979 | | Not finished after 53 s | | | | | |
+| Random | 805251 | 1,278 | 9,961 | 10,224 | 10,443 | 11,010 | 17.7 | 1.5 |
+| Random | 422480 | 15.1 | 76 | 125 | 181 | 152 | 15.4 | 0.4 |
+| Random | 660660 | 52 | 217 | 287 | 362 | 336 | 19.1 | 0.2 |
+| Random | 136602 | 16.1 | 104 | 152 | 193 | 172 | 16.7 | 0.0 |
+
+Three more runs of some, with the withheld processors in brackets:
+
+| Figure | Runs |
+|---|---|
+| Idle, p50; change p99 | 1.6, 1.2, 1.4; 7.2, 6.3, 7.3 |
+| 9 brokers, worst second | 111 (2.7), 37 (0.0), 64 (1.1) |
+| 3 brokers, worst second | 76 (1.4), 92 (0.4), 68 (0.0) |
+| Killed, longest | 230 (0.4), 372 (1.4), 273 (0.2) |
+| rides, p99 | 66 (0.0), 70 (0.0), 72 (0.1) |
+| rides at 2f371b94, alternating with those | 125 (2.9), 51 (0.0), 68 (0.2) |
+
+The last two rows were run because the first table suggested that the latest changes had slowed `rides`. They do not show that. On 9 brokers the figure follows the withheld processors almost exactly, so
+there is no slack.
+
+Seed 2527 of `weir_sim --keys` fails at this commit: a replay's start is refused while a host is being lost. A full disk was the first guess, but that seed's disks have no limit.
