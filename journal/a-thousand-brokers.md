@@ -36,4 +36,7 @@ Those few had 1,000 links each, and one fair share of a full machine. They were 
 
 A wrong guess was that HTTP/2's limit of 250 streams was reached. One member took 1,200 watches without complaint.
 
+The shared watch request had a bug for a while: nothing read etcd's confirmations, so every broker gave its watch up after 10 s. It then read all its keys again, polled the witnesses,
+and told any client that was opening a name to try again. A script that opened 900 sessions and did not retry showed it. The first guess was the tenant's quota of lookups. The failures' period of 10.25 s gave it away.
+
 Three scans of all 1,000 members in every housekeeping turn now cover only the peers that a broker has met.

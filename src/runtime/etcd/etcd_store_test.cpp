@@ -188,6 +188,14 @@ TEST_F(EtcdStoreTest, AWatchReportsWhatIsThereAndWhatComesUnderItsPrefixOnly) {
   EXPECT_TRUE(seen == (std::map<std::string, std::string>{{"log/1", "old"}, {"log/2", std::string(100'000, 'n')}}));
 }
 
+TEST_F(EtcdStoreTest, WatchesThatEtcdHasConfirmedAreNotRestarted) {
+  start(1);
+  for (const std::string prefix : {"a/", "b/", "c/", "d/"}) watch(prefix);
+  const std::uint64_t before = get("started").interruptions;
+  std::this_thread::sleep_for(Watch::kConfirmationTimeout + 1s);
+  EXPECT_EQ(get("started").interruptions, before);
+}
+
 TEST_F(EtcdStoreTest, CarriesOnWhileEachMemberInTurnIsFrozenAndThenOneIsKilled) {
   start(3);
   watch("log/");

@@ -247,7 +247,7 @@ std::optional<Changes> read_watch_line(std::string_view line) {
   const json::value& result = field(whole, "result");
   if (!result.is_object() || is_true(field(result, "canceled"))) return std::nullopt;
   // The header's revision may be ahead of what this watch has been sent, so only the events count.
-  Changes changes;
+  Changes changes{.confirms_watch = is_true(field(result, "created"))};
   for (const json::value& event : list(field(result, "events"))) add(changes, field(event, "kv"));
   return changes;
 }

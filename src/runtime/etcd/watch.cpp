@@ -28,7 +28,7 @@ void Watch::start() {
 
 void Watch::follow() {
   unconfirmed_ = prefixes_.size();
-  http_.after(10s, [this, start_number = starts_] {
+  http_.after(kConfirmationTimeout, [this, start_number = starts_] {
     if (start_number == starts_ && unconfirmed_ > 0) retry();
   });
   cancel_ = http_.send({.server = members_[member_],

@@ -12,6 +12,9 @@ namespace weir::etcd {
 /// All prefixes share one request, because etcd takes time over every response for each request that it has open.
 class Watch {
  public:
+  /// It starts again unless etcd has by then confirmed that it watches every prefix.
+  static constexpr Duration kConfirmationTimeout = 10s;
+
   Watch(http::Client& http, Members& members) : http_(http), members_(members) {}
 
   void add(std::string prefix, std::function<void(Changes)> report);
