@@ -30,7 +30,7 @@ class TextFiles(SecureTest):
         self.assertEqual([subscriber.next()["attributes"] for _ in range(3)], [{"n": 1}, {"n": 2}, {"n": 3}])
         self.assertIn("line 3", weir("pub", "--server", self.server, stdin="\n\nnonsense\n").stdout)
 
-    def test_a_cluster_starts_after_an_editor_has_saved_all_its_files(self):
+    def test_brokers_start_after_an_editor_has_saved_all_its_files(self):
         description = json.loads((self.plan / "cluster.json").read_text())
         stop(self.process)
         files = [file for file in self.plan.rglob("*") if file.suffix in (".toml", ".pem", ".key", ".credential")]
