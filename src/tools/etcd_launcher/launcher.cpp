@@ -4,18 +4,18 @@
 #include <sys/stat.h>
 
 #include <csignal>
-#include <limits>
-#include <mutex>
 #include <random>
 #include <thread>
 #include <utility>
 
-#include "runtime/http/server.h"
 #include "runtime/os/files.h"
 #include "runtime/os/process.h"
+#include "tools/etcd_launcher/announcement.h"
 #include "tools/etcd_launcher/comparison.h"
 #include "tools/etcd_launcher/etcd_api.h"
 #include "tools/etcd_launcher/etcd_process.h"
+#include "tools/etcd_launcher/trial_judge.h"
+#include "tools/etcd_launcher/waiting.h"
 #include "tools/etcd_launcher/watchdog.h"
 
 namespace weir::launcher {
@@ -23,21 +23,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Duration kPoll = 50ms;
-/// How long the others get to elect a leader, or to finish comparing logs, before a member with data starts and votes.
-constexpr Duration kElectionWait = 5s;
 /// How long a member with data waits for a majority whose logs agree with its own. Then it tries without, since etcd's
 /// voters need not be those of the plan.
 constexpr Duration kLongestComparison = 60s;
-/// How long a member's keys may disagree with the others' although it has their whole log. It may still be applying
-/// that log, or compacting.
-constexpr Duration kLongestDisagreement = 5s;
-/// How long a member may go without accepting an entry that the leader has for it. One whose log has forked from the
-/// leader's, below its own commit index, never does.
-constexpr Duration kLongestStall = 10s;
-/// A voting member whose trial has shown nothing either way for this long is started as it is.
-constexpr Duration kLongestTrial = 60s;
-constexpr Duration kRetryDamaged = 30s, kRepeatLog = 10s;
+constexpr Duration kRetryDamaged = 30s;
 /// A process that has been killed keeps its ports and locks until its last thread has left the kernel.
 constexpr Duration kPredecessorWait = 10s;
 /// How long the members of an etcd that has just been founded get to record where they run.
@@ -49,60 +38,10 @@ constexpr int kMostFailedJoins = 5;
 constexpr const char* kSetAside = "set-aside";
 constexpr const char* kLeftOver = "left-over";
 
-Instant now() { return Instant::clock::now(); }
-void wait_a_moment() { std::this_thread::sleep_for(kPoll); }
-
 std::string random_token() {
   std::random_device random;
   return fmt::format("{}{:08x}{:08x}", kTokenMark, random(), random());
 }
-
-/// An HTTP server that answers every request with status 503 and a text, until it is destroyed. It keeps the
-/// bodies of the requests, in which running members send their notices.
-class Announcement {
- public:
-  Announcement(os::Descriptor socket, const tls::Context& tls, std::string_view text)
-      : text_(text), server_([this](http::Server::Request request, http::Server::Respond respond) {
-          keep(std::move(request.body));
-          respond({503, current_text()});
-        }) {
-    static constexpr std::size_t kMaxPending = 128;
-    std::vector<accept::Listener> listeners;
-    listeners.push_back(server_.listener(std::move(socket), tls));
-    acceptor_.emplace(std::move(listeners), accept::Acceptor::Options{.capacity = [] { return kMaxPending; }},
-                      metrics_);
-  }
-
-  void say(std::string text) {
-    const std::scoped_lock lock(mutex_);
-    text_ = std::move(text);
-  }
-
-  std::vector<std::string> take_received() {
-    const std::scoped_lock lock(mutex_);
-    return std::exchange(received_, {});
-  }
-
- private:
-  void keep(std::string body) {
-    static constexpr std::size_t kMostKept = 256, kLongest = 4096;
-    const std::scoped_lock lock(mutex_);
-    if (body.starts_with(kSaysComparing) && body.size() <= kLongest && received_.size() < kMostKept)
-      received_.push_back(std::move(body));
-  }
-
-  std::string current_text() {
-    const std::scoped_lock lock(mutex_);
-    return text_;
-  }
-
-  std::mutex mutex_;
-  std::string text_;
-  std::vector<std::string> received_;
-  http::Server server_;
-  accept::Metrics metrics_;
-  std::optional<accept::Acceptor> acceptor_;
-};
 
 /// Tells the other launchers, at our peer port, why no etcd runs here.
 Result<std::unique_ptr<Announcement>> announce(const Config& config, const tls::Context& tls, std::string_view text) {
@@ -130,31 +69,6 @@ Result<os::Descriptor> claim_member_once_free(const Config& config) {
   }
 }
 
-/// A clock for the timeouts of a trial run. A long gap between two readings counts as a short one, so that a pause of
-/// this process or of the whole machine neither ends the checks early nor looks like a member that makes no progress.
-class TrialClock {
- public:
-  Instant read() {
-    const Instant previous = last_read_;
-    last_read_ = now();
-    time_ += std::min(last_read_ - previous, kLongestGap);
-    return time_;
-  }
-
- private:
-  static constexpr Duration kLongestGap = 1s;
-  Instant last_read_ = now(), time_ = last_read_;
-};
-
-/// What this member shows to those that compare logs. The log changes during a trial, and the verdicts stay.
-struct ShownLog {
-  ShownLog(const Config& config, LogEnd at_start) : log(std::move(at_start)), comparison(config, log) {}
-  ShownLog(const ShownLog&) = delete;
-
-  LogEnd log;
-  LogComparison comparison;
-};
-
 /// Does all the checks and repairs that come before etcd is started for good. launcher.h lists the rules that it keeps.
 class Launcher {
  public:
@@ -174,8 +88,7 @@ class Launcher {
   }
 
  private:
-  enum class Outcome { healthy, failed, differs, interrupted, has_rival };
-  enum class Keys { agree, differ, unknown };
+  using Outcome = TrialJudge::Outcome;
 
   std::optional<Error> check_data(const LogEnd& log) {
     ShownLog shown(config_, log);
@@ -185,11 +98,11 @@ class Launcher {
     if (leader) {
       if (const auto flaw = flaw_in(log, *leader, own_url_)) return give_up_data(*leader, log, *flaw);
     }
-    const Outcome outcome = run_trial(Bootstrap::resume(config_), log, shown, leader.has_value());
+    const Outcome outcome = judge_.run_trial(Bootstrap::resume(config_), log, shown, leader.has_value());
     if (outcome == Outcome::has_rival) return move_data_to(kLeftOver);
     if (outcome == Outcome::healthy) ready_ = Bootstrap::resume(config_);
     if (outcome == Outcome::healthy || outcome == Outcome::interrupted) return std::nullopt;
-    if (outcome == Outcome::failed && !starts_on_an_empty_folder())
+    if (outcome == Outcome::failed && !judge_.starts_on_an_empty_folder())
       return Error{Code::invalid_config, "etcd fails even on an empty folder, so its data has been left alone"};
 
     // The leader that we saw may have depended on the trial's vote.
@@ -201,7 +114,7 @@ class Launcher {
       const Survey survey = api_.survey();
       // Data that failed with no majority to ask gets another trial first, since it may have failed for that reason.
       if (survey.leader) return leader ? give_up_data(*survey.leader, log, why) : std::nullopt;
-      report_waiting("for a majority of the other members, to replace this member's data: " + why);
+      waits_.report("for a majority of the other members, to replace this member's data: " + why);
     }
     return std::nullopt;
   }
@@ -227,9 +140,9 @@ class Launcher {
       if (step == Step::start || (is_free_to_start && now() - free_since > kElectionWait)) break;
       // A founder shows its proposal only while its etcd runs, and has nothing to compare.
       if (step == Step::await_others && log.term <= 1) break;
-      if (step == Step::await_others) report_waiting("without a vote, until a majority of the members has started");
-      if (step == Step::await_verdict) report_waiting("without a vote, until another member has compared logs with it");
-      if (step == Step::stay_apart) report_waiting("without a vote, because its log and another member's have forked");
+      if (step == Step::await_others) waits_.report("without a vote, until a majority of the members has started");
+      if (step == Step::await_verdict) waits_.report("without a vote, until another member has compared logs with it");
+      if (step == Step::stay_apart) waits_.report("without a vote, because its log and another member's have forked");
       wait_a_moment();
     }
     return survey.leader;
@@ -266,7 +179,7 @@ class Launcher {
     if (!*leader) return std::nullopt;
     const LogEnd log{.member = (*leader)->find(own_url_)->id};
     ShownLog shown(config_, log);
-    const Outcome outcome = run_trial(Bootstrap::join(config_, **leader), log, shown, true);
+    const Outcome outcome = judge_.run_trial(Bootstrap::join(config_, **leader), log, shown, true);
     // etcd refuses to join one that was founded a moment ago and has not yet agreed on its version.
     if (outcome == Outcome::failed && ++failed_joins_ == kMostFailedJoins)
       return Error{Code::unavailable, "etcd exited while it was joining the others"};
@@ -289,7 +202,7 @@ class Launcher {
         return std::optional<Leader>();
       }
       if (!survey.leader) {
-        report_waiting("with no data, until a majority of the members is working or has no data either");
+        waits_.report("with no data, until a majority of the members is working or has no data either");
         continue;
       }
       const ListedMember* listed = survey.leader->find(own_url_);
@@ -304,7 +217,7 @@ class Launcher {
       if (!listed) remove_abandoned_learner(*survey.leader);
       const auto refusal = listed ? api_.remove(*survey.leader, listed->id) : api_.add_self_as_learner(*survey.leader);
       if (refusal) {
-        report_waiting("for the others to take this member back: " + *refusal);
+        waits_.report("for the others to take this member back: " + *refusal);
         std::this_thread::sleep_for(10 * kPoll);
       } else {
         os::log("etcd_rejoining", config_.self.name + (listed ? " has been removed" : " has been added as a learner"));
@@ -327,7 +240,7 @@ class Launcher {
                       "`moves = {2}` in a file that was made by hand",
                       config_.self.name, place, home->moves + 1)};
     if (listed && listed->peer_url != own_url_ && api_.answers_at(listed->peer_url)) {
-      report_waiting("for the member with its name at " + listed->peer_url + " to be stopped");
+      waits_.report("for the member with its name at " + listed->peer_url + " to be stopped");
       return false;
     }
     if (config_.moves <= home->moves) return true;
@@ -335,7 +248,7 @@ class Launcher {
     unrecorded_since_ = displaces_unrecorded ? std::min(unrecorded_since_, now()) : kNever;
     if (displaces_unrecorded && now() - unrecorded_since_ < kRecordWait) return false;
     api_.record_home(config_.others[leader.other], config_.self, *home);
-    report_waiting("for the others to record its address");
+    waits_.report("for the others to record its address");
     return false;
   }
 
@@ -350,143 +263,15 @@ class Launcher {
     }
   }
 
-  /// Runs etcd where clients cannot reach it, until it is a voting member with the same keys as the others. It votes
-  /// meanwhile, so all the members can be in their trial runs at once. It goes on showing the verdicts that
-  /// `shown` has reached, or a member that is still waiting could take it to be needed by a forked one.
-  Outcome run_trial(const Bootstrap& bootstrap, const LogEnd& log, ShownLog& shown, bool has_leader) {
-    const std::uint64_t member = log.member;
-    TrialRun trial(config_, bootstrap);
-    TrialClock clock;
-    Instant deadline = clock.read() + kLongestTrial, differing_since = kNever;
-    Instant leader_awaited_until = has_leader ? clock.read() + kElectionWait : Instant();
-    std::optional<Leader> first_leader;
-    std::uint64_t match = 0;
-    const Instant began_at = clock.read();
-    Instant advanced_at = began_at, answered_at = kNever;
-    for (wait_a_moment(); trial.state() == TrialRun::State::running; wait_a_moment()) {
-      const auto own_list = api_.members_at(config_.self);
-      if (own_list) answered_at = std::min(answered_at, clock.read());
-      const auto is_us_voting = [&](const ListedMember& listed) { return listed.id == member && !listed.is_learner; };
-      const bool is_voter = own_list && std::ranges::any_of(*own_list, is_us_voting);
-      const Survey survey = api_.survey();
-      const std::optional<Leader>& leader = survey.leader;
-      if (!leader) {
-        // The trial may have followed a leader meanwhile, and so have forked from a member that waits.
-        const std::optional<LogEnd> latest = survey.notices.empty() ? std::nullopt : read_log_end(config_.data);
-        if (latest && latest->member == member) shown.log = *latest;
-        api_.answer_notices(survey.notices, shown.comparison);
-        if (own_list && has_never_served(*own_list) && !trial.has_reached_majority() &&
-            survey.must_give_way(config_.self.name, log))
-          return Outcome::has_rival;
-        // A member that has been left alone goes back to waiting, where the next to start can compare logs with it.
-        const bool is_left_alone = is_voter && log.term > 1 && survey.is_alone();
-        const bool is_in_doubt = is_voter && shown.comparison.is_in_doubt(survey);
-        if (!survey.is_anyone_serving && !is_left_alone && !is_in_doubt) advanced_at = clock.read();
-        if (!trial.has_reached_majority()) deadline = clock.read() + kLongestTrial;
-        if (!is_voter || clock.read() <= leader_awaited_until) continue;
-        // No leader is visible if all members are in trial runs, or if this one leads. A forked history shows only
-        // after an election.
-        if (trial.has_reached_majority()) {
-          const bool is_sole_voter = std::ranges::count(*own_list, false, &ListedMember::is_learner) == 1;
-          const Keys keys = is_sole_voter ? Keys::agree : compare_keys(0, std::numeric_limits<std::uint64_t>::max());
-          if (keys == Keys::agree || (keys == Keys::unknown && clock.read() > deadline)) return Outcome::healthy;
-        }
-        // A member whose etcd is starting is out of reach, so a trial that is alone allows it as long as its own took.
-        const Duration longest_stall = is_left_alone ? kLongestStall + (answered_at - began_at) : kLongestStall;
-        // Stopping the trial lets the others elect a leader, which can judge our data.
-        if (clock.read() - advanced_at > longest_stall) return Outcome::interrupted;
-        report_waiting("out of the clients' sight, until it is part of a majority and has another member's keys");
-        continue;
-      }
-      if (is_voter && clock.read() > deadline) return Outcome::healthy;
-      leader_awaited_until = clock.read() + kElectionWait;
-      const ListedMember* listed = leader->find(own_url_);
-      if (!listed || listed->id != member) return Outcome::interrupted;
-      if (listed->is_learner) {  // etcd refuses to promote it until it has nearly caught up.
-        if (const auto refusal = api_.promote(*leader, member)) {
-          report_waiting("to be promoted: " + *refusal);
-        } else {
-          os::log("etcd_rejoined", config_.self.name + " has caught up, and votes again");
-        }
-        deadline = clock.read() + kLongestTrial;
-        continue;
-      }
-      if (!first_leader) {
-        first_leader = leader;
-        advanced_at = clock.read();
-      }
-      if (!own_list && clock.read() > deadline) return Outcome::healthy;
-      if (match != listed->match || listed->awaits_snapshot || !own_list) advanced_at = clock.read();
-      match = listed->match;
-      // `match` alone is not enough. A member whose commit index is beyond the leader's reports it as matched, although
-      // it accepts no entries.
-      const bool is_following = match >= first_leader->commit && (!is_voter || trial.has_reached_majority());
-      if (!is_following && clock.read() - advanced_at > kLongestStall) return Outcome::differs;
-      if (!is_voter || !is_following) continue;
-
-      const Keys keys = compare_keys(first_leader->revision, leader->revision);
-      if (keys == Keys::agree) return Outcome::healthy;
-      if (keys == Keys::differ) differing_since = std::min(differing_since, clock.read());
-      if (keys == Keys::differ && clock.read() - differing_since > kLongestDisagreement) return Outcome::differs;
-    }
-    return trial.state() == TrialRun::State::failed ? Outcome::failed : Outcome::interrupted;
-  }
-
-  /// Finds what the log's end cannot show: damaged values, and a history that forked from the others' long ago. The
-  /// trial has been sent everything up to revision `sent`, and the leader was at `latest` a moment ago.
-  Keys compare_keys(std::uint64_t sent, std::uint64_t latest) {
-    const std::optional<KeysHash> ours = api_.hash_at(config_.self, 0);
-    if (!ours) return Keys::unknown;
-    if (ours->revision < sent) return Keys::differ;
-    Keys keys = ours->revision > latest ? Keys::differ : Keys::unknown;
-    // Agreement with one member is enough, since a member that disagrees may be the damaged one.
-    for (const Member& other : config_.others) {
-      std::optional<KeysHash> theirs = api_.hash_at(other, ours->revision);
-      // An idle etcd compacts up to its latest revision, and then takes no request that names it.
-      if (!theirs) theirs = api_.hash_at(other, 0);
-      if (!theirs || !theirs->is_comparable_with(*ours)) continue;
-      if (theirs->hash == ours->hash) return Keys::agree;
-      keys = Keys::differ;
-    }
-    return keys;
-  }
-
-  /// Distinguishes a fault in the data from one in the program, its options or the machine, which rejoining would not
-  /// mend.
-  bool starts_on_an_empty_folder() {
-    Config alone = config_;
-    alone.others.clear();
-    alone.cluster += "-self-test";
-    alone.data /= "self-test";
-    std::error_code ignored;
-    fs::remove_all(alone.data, ignored);
-    bool has_started = false;
-    {
-      TrialRun trial(alone, Bootstrap::found(alone));
-      for (const Instant deadline = now() + kLongestTrial; !has_started && now() < deadline; wait_a_moment()) {
-        if (trial.state() != TrialRun::State::running) break;
-        has_started = api_.members_at(alone.self).has_value();
-      }
-    }
-    fs::remove_all(alone.data, ignored);
-    return has_started;
-  }
-
-  /// Logs at most one line in each kRepeatLog, and none in the first two seconds, within which most waits end.
-  void report_waiting(const std::string& what_for) {
-    if (now() < next_report_) return;
-    next_report_ = now() + kRepeatLog;
-    os::log("etcd_waiting", config_.self.name + " waits " + what_for);
-  }
-
   const Config& config_;
   const std::string own_url_;
   const tls::Context as_server_;
   EtcdApi api_;
+  WaitLog waits_{config_.self.name};
+  TrialJudge judge_{config_, api_, waits_};
   std::optional<Bootstrap> ready_;
   int failed_joins_ = 0;
   Instant unrecorded_since_ = kNever;
-  Instant next_report_ = now() + 2s;
 };
 
 Result<tls::Context> tls_for(const Config& config, tls::Context::Side side) {
