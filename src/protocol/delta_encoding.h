@@ -69,39 +69,31 @@ struct SplitPublication {
   static constexpr std::size_t kMostExtraBytes = 2 * 5 + kMaxVarintBytes - sizeof number;
 };
 
+/// Writes a publication of a run up to its shape, and returns the end. The name is empty if it is that of the one before.
+[[gnu::always_inline]] inline char* store_delta_head(char* to, std::size_t values_bytes, Bytes name, std::uint64_t number) {
+  to = store_varint(to, values_bytes * 4 + !name.empty());
+  if (!name.empty()) {
+    *to = static_cast<char>(name.size());
+    to = store_bytes(to + 1, name);
+  }
+  return store_varint(to, number);
+}
+
+/// Adds a shape to the head that lies between `head` and `end`, and returns the new end.
+[[gnu::always_inline]] inline char* add_delta_shape(char* head, char* end, Bytes shape) {
+  *head |= 2;
+  return store_bytes(store_varint(end, shape.size()), shape);
+}
+
 /// Writes one publication of a run, and returns the end. It takes a copy, since a store through `to` would make the
 /// compiler read the original again.
 [[gnu::always_inline]] inline char* store_delta(char* to, const SplitPublication next, bool has_new_publisher,
                                                 bool has_new_shape, std::uint64_t last_number) {
-  to = store_varint(to, next.values.size() * 4 + has_new_shape * 2 + has_new_publisher);
-  if (has_new_publisher) {
-    *to = static_cast<char>(next.publisher.size());
-    to = store_bytes(to + 1, next.publisher);
-  }
-  to = store_varint(to, next.number - (has_new_publisher ? 0 : last_number));
-  if (has_new_shape) to = store_bytes(store_varint(to, next.shape.size()), next.shape);
-  return store_bytes(to, next.values);
+  char* end = has_new_publisher ? store_delta_head(to, next.values.size(), next.publisher, next.number)
+                                : store_delta_head(to, next.values.size(), {}, next.number - last_number);
+  if (has_new_shape) end = add_delta_shape(to, end, next.shape);
+  return store_bytes(end, next.values);
 }
-
-/// Writes one run for a client. It compares bytes, and so repeats a name or a shape only if it must. A needless repeat
-/// would tell the client that its broker had fetched an event in between, for some other tenant's filter.
-class ExactDeltaEncoder {
- public:
-  /// Returns the end. The bytes of `next` must last until the next call.
-  [[gnu::always_inline]] char* write(char* to, const SplitPublication& next) {
-    const bool has_new_publisher = is_new(next.publisher, publisher_), has_new_shape = is_new(next.shape, shape_);
-    return store_delta(to, next, has_new_publisher, has_new_shape, std::exchange(number_, next.number));
-  }
-
- private:
-  [[gnu::always_inline]] static bool is_new(Bytes next, Bytes& last) {
-    if (next.data() == last.data() && next.size() == last.size()) return false;
-    return !same_bytes(next, std::exchange(last, next));
-  }
-
-  Bytes publisher_, shape_;
-  std::uint64_t number_ = 0;
-};
 
 /// Writes one run. All the ids that it is given must come from one Dictionary.
 class DeltaEncoder {

@@ -1,135 +1,209 @@
 #include "core/edge/delivery/delivery_list.h"
 
+#include <bitset>
 #include <numeric>
 
 namespace weir {
 namespace {
 
-// These compare whole words, because a branch for each field would often be mispredicted.
-std::uint64_t item_key(const Match& match) { return std::uint64_t{match.connection} << 32 | match.event; }
-bool are_of_one_recipient(const Match& a, const Match& b) {
-  return ((item_key(a) ^ item_key(b)) | (a.channel ^ b.channel)) == 0;
-}
+using Item = DeliveryList::Item;
+
 bool is_listed_before(const Match& a, const Match& b) {
-  return a.channel != b.channel ? a.channel < b.channel : a.id < b.id;
+  return std::tie(a.connection, a.channel, a.id) < std::tie(b.connection, b.channel, b.id);
 }
 
-/// Sorts the matches of each item. Most items have one or a few, so it is an insertion sort until that takes long.
-void sort_recipients(std::span<Match> matches) {
-  constexpr std::ptrdiff_t kMostMoves = 24;
-  Match *const first = matches.data(), *const end = first + matches.size();
-  for (Match* next = first + 1; next < end; ++next) {
-    const std::uint64_t key = item_key(*next);
-    if ((key ^ item_key(next[-1])) | (next[-1].channel < next->channel)) continue;
-    const Match moving = *next;
-    Match* place = next;
-    for (; place > first && item_key(place[-1]) == key && is_listed_before(moving, place[-1]); --place)
-      *place = place[-1];
-    *place = moving;
-    if (next - place <= kMostMoves) continue;
-    while (place > first && item_key(place[-1]) == key) --place;
-    while (next + 1 < end && item_key(next[1]) == key) ++next;
-    std::sort(place, next + 1, [](const Match& a, const Match& b) { return is_listed_before(a, b); });
+/// A varint that is made without branches, since nothing predicts the length of an id.
+struct ShortVarint {
+  static constexpr std::uint64_t kLimit = 1 << 28;
+
+  explicit ShortVarint(std::uint32_t value) {
+    value += value & ~0x7Fu;
+    value += value & ~0x7FFFu;
+    value += value & ~0x7FFFFFu;
+    const unsigned bits_before_last = (std::bit_width(value | 1) - 1) & ~7u;
+    bytes = value | (0x808080 & ((1u << bits_before_last) - 1));
+    bits = bits_before_last + 8;
   }
+
+  std::uint64_t bytes;
+  unsigned bits;
+};
+
+/// The Item::word of a recipient with one id, or zero if that is too long.
+std::uint64_t inline_recipient(const Match& match) {
+  const std::uint64_t wide_id = zigzag(match.id);
+  if ((match.channel | wide_id) >= ShortVarint::kLimit) return 0;
+  const ShortVarint channel(match.channel), id(wide_id);
+  const std::uint64_t bytes = (channel.bits + id.bits) / 8 + 1;
+  if (bytes > Item::kMostInlineBytes) return 0;
+  return channel.bytes | (id.bytes << 8 | 1) << channel.bits | bytes << Item::kSizeShift;
 }
 
-/// Puts the indexes of one event's matches nearly in the order of their channels, which leaves sort_recipients() little
-/// to do. Unlike that, this has no branch to mispredict.
-void order_by_channel(std::span<const Match> matches, std::span<std::uint32_t> indexes) {
-  std::array<std::uint32_t, 128> places{};
-  const std::uint32_t first = indexes.front(), end = first + indexes.size();
-  for (std::uint32_t at = first; at < end; ++at) ++places[matches[at].channel % places.size()];
-  std::exclusive_scan(places.begin(), places.end(), places.begin(), 0u);
-  for (std::uint32_t at = first; at < end; ++at) indexes[places[matches[at].channel % places.size()]++] = at;
+/// Moves a match back to its place among the earlier ones of its connection, and next to any of its session. Returns
+/// how far it has looked.
+std::size_t move_into_order(Match* first, Match* moved) {
+  const Match moving = *moved;
+  Match *place = moved, *seen = moved;
+  for (; seen > first && seen[-1].session != moving.session; --seen) {
+    if (seen[-1].connection != moving.connection) continue;
+    if (seen[-1].channel < moving.channel) break;
+    place = seen - 1;
+  }
+  if (seen > first && seen[-1].session == moving.session)
+    for (place = seen; place > first && place[-1].session == moving.session && place[-1].id > moving.id;) --place;
+  std::copy_backward(place, moved, moved + 1);
+  *place = moving;
+  return moved - std::min(seen, place);
 }
 
 }  // namespace
 
-/// The order in which to take the matches, so that those of an event that has many come by their channels.
-std::span<const std::uint32_t> RecipientEncoder::choose_order(std::span<const Match> matches,
-                                                              std::span<const Event> events) {
-  constexpr std::size_t kMany = 40;
-  const std::span order(order_.room(matches.size()), matches.size());
-  std::iota(order.begin(), order.end(), 0);
-  for (std::size_t first = 0; const Event& event : events) {
-    if (event.matches >= kMany) order_by_channel(matches, order.subspan(first, event.matches));
-    first += event.matches;
-  }
-  return order;
+void DeliveryList::add(const wire::SplitPublication& event) {
+  // A head that is too long runs on into what is written next.
+  constexpr std::size_t kRoomForAnyHead = (UINT8_MAX + 3 * kMaxVarintBytes) / sizeof(Event) + 1;
+  if (sources.empty() || sources.end()[-1].data() != event.publisher.data()) sources.push(event.publisher);
+  Event& added = *events.room(kRoomForAnyHead);
+  char* const head = reinterpret_cast<char*>(&added);
+  const std::size_t head_bytes =
+      wire::store_delta_head(head, event.values.size(), wire::Source(event.publisher).name(), event.number) - head;
+  added.head_bytes = head_bytes <= Event::kMostHeadBytes ? head_bytes : 0;
+  added.source = sources.size() - 1;
+  added.shape_bytes = event.shape.size();
+  added.values_bytes = event.values.size();
+  added.shape = event.shape.data();
+  added.values = event.values.data();
+  added.number = event.number;
+  events.commit_to(&added + 1);
 }
 
-/// A counting sort, which keeps each connection's matches in the order of their events. After the last comes one that
-/// is of no connection.
-std::span<Match> RecipientEncoder::sort_by_connection(std::span<const Match> matches,
-                                                      std::span<const std::uint32_t> order) {
-  std::uint32_t *const connections = connections_.room(matches.size()), *end = connections;
-  for (const Match& match : matches) {
-    if (match.connection >= ends_.size()) ends_.resize(2 * match.connection + 1);
-    *end = match.connection;
-    end += ends_[match.connection]++ == 0;
-  }
-  std::uint32_t total = 0;
-  for (const std::uint32_t connection : std::span(connections, end)) total += std::exchange(ends_[connection], total);
-  Match* const sorted = sorted_.room(total + 1);
-  for (const std::uint32_t at : order) sorted[ends_[matches[at].connection]++] = matches[at];
-  for (const std::uint32_t connection : std::span(connections, end)) ends_[connection] = 0;
-  sorted[total] = {.connection = UINT32_MAX};
-  return {sorted, total};
-}
-
-/// After a crash a session's open change batch may or may not be in force, so an event is sent now only if both
-/// outcomes agree on it. The first on which they differ is held, and so are all later ones, to keep their order.
-/// This narrows the matches to those that are in force after the batch, and returns whether the outcomes agree.
-bool RecipientEncoder::keep_those_in_force(std::span<Match>& of_a_session) {
-  using Phase = FilterTable::Phase;
-  ids_before_.clear();
-  std::size_t kept = 0;
-  for (const Match match : of_a_session) {
-    if (match.phase != Phase::entering) ids_before_.push_back(match.id);
-    if (match.phase != Phase::leaving) of_a_session[kept++] = match;
-  }
-  of_a_session = of_a_session.first(kept);
-  return std::ranges::equal(of_a_session, ids_before_, {}, &Match::id);
-}
-
-void RecipientEncoder::add(std::span<const Match> matches, std::span<const Event> events, DeliveryList& list) {
-  if (matches.empty()) return;
-  const std::span<Match> sorted = sort_by_connection(matches, choose_order(matches, events));
-  sort_recipients(sorted);
-
-  DeliveryList::Item* const items = list.items.room(sorted.size());
-  std::uint32_t* const connections = list.connections.room(sorted.size());
-  char* to = list.recipients.room(2 * kMaxVarintBytes * sorted.size() + DeliveryList::kReadableBytes);
-  const char* const recipients = list.recipients.begin();
-  constexpr std::uint64_t kNoItem = UINT64_MAX;
-  std::uint64_t open_item = kNoItem;
-  std::uint32_t count = 0, sessions = 0;
-  for (Match *next = sorted.data(), *const end = next + sorted.size(); next < end;) {
-    const Match first = *next;
-    std::span<Match> in_force(next, 1);
-    bool is_plain = first.is_plain();
-    for (++next; are_of_one_recipient(*next, first); in_force = {in_force.data(), ++next}) is_plain &= next->is_plain();
-    const bool is_held = !is_plain && (!keep_those_in_force(in_force) || first.is_holding);
-    if (!in_force.empty()) to = store_varint(store_varint(to, first.channel), in_force.size());
-    for (const Match& match : in_force) to = store_varint(to, zigzag(match.id));
-
-    // A further recipient rewrites the open item, which costs less than a branch would.
-    const bool is_new = item_key(first) != std::exchange(open_item, item_key(first));
-    count += is_new;
-    sessions = sessions * !is_new + 1;
-    if (is_held) [[unlikely]] {
-      count += !is_new;
-      sessions = 0;
-      open_item = kNoItem;
+/// A radix sort, which usually needs one pass. It leaves move_into_order() little to do, and unlike that has no branch
+/// to mispredict.
+void RecipientEncoder::sort_by_channel(std::span<Match> matches) {
+  constexpr unsigned kBits = 7, kDigits = 1 << kBits;
+  Match* const sorted = sorted_.room(matches.size());
+  for (std::uint64_t shift = 0, all = 1; all >> shift; shift += kBits) {
+    std::array<std::uint32_t, kDigits> places{};
+    for (const Match& match : matches) {
+      ++places[(match.channel >> shift) % kDigits];
+      all |= match.channel;
     }
-    const Event& event = events[first.event];
-    connections[count - 1] = first.connection;
-    items[count - 1] = {first.session, event.place, event.bytes, static_cast<std::uint32_t>(to - recipients), sessions};
+    const auto used = places.begin() + std::min<std::size_t>((all >> shift) + 1, kDigits);
+    std::exclusive_scan(places.begin(), used, places.begin(), 0u);
+    for (const Match& match : matches) sorted[places[(match.channel >> shift) % kDigits]++] = match;
+    std::copy_n(sorted, matches.size(), matches.begin());
   }
-  list.items.commit_to(items + count);
-  list.connections.commit_to(connections + count);
-  list.recipients.commit_to(to);
-  if (sorted.size_bytes() > kMostBytesKeptBetweenRounds) *this = {};
+  if (matches.size_bytes() > kMostBytesKeptBetweenRounds) sorted_ = {};
+}
+
+/// Puts each event's matches for one connection in order, with those of a session side by side. Matches for different
+/// connections need no order, so most are not moved. It also lists the connections that are new to the slice.
+void RecipientEncoder::put_in_order(std::span<Match> matches, DeliveryList& list) {
+  constexpr std::size_t kMostStepsForAMatch = 32;
+  DeliveryList::Total* totals = list.totals.room(matches.size() + 1);
+  std::span<Tally> tallies = tallies_;
+  std::size_t steps = 0;
+  std::bitset<Matches::kMaxEvents> is_unsorted;
+  for (Match& match : matches) {
+    if (match.connection >= tallies.size()) [[unlikely]] {
+      tallies_.resize(2 * match.connection + 1);
+      tallies = tallies_;
+    }
+    const Event& event = events_[match.event];
+    const std::uint64_t key = std::uint64_t{event.place + 1} << 32 | match.channel;
+    const std::uint64_t last = tallies[match.connection].last;
+    tallies[match.connection].last = std::max(key, last);
+    totals->session = match.session;
+    totals->connection = match.connection;
+    totals += last == 0;
+    if (key > last) [[likely]]
+      continue;
+    if (steps < kMostStepsForAMatch * matches.size())
+      steps += move_into_order(&matches[event.first_match], &match);
+    else
+      is_unsorted[match.event] = true;
+  }
+  list.totals.commit_to(totals);
+  if (is_unsorted.none()) return;
+  for (std::size_t at = 0; at < events_.size(); ++at)
+    if (is_unsorted[at]) std::ranges::sort(matches.subspan(events_[at].first_match, events_[at].matches), is_listed_before);
+}
+
+/// Returns the Item::word. After a crash a session's open change batch may or may not be in force, so an event is sent
+/// now only if both outcomes agree on it. The first on which they differ is held, and so are all later ones, to keep
+/// their order.
+std::uint64_t RecipientEncoder::encode(std::span<const Match> of_a_session, DeliveryList& list) {
+  using Phase = FilterTable::Phase;
+  Session& session = *of_a_session.front().session;
+  bool is_held = session.is_holding() || session.is_diverted();
+  std::size_t in_force = 0;
+  for (std::size_t at = 0; at < of_a_session.size(); ++at) {
+    const Match& match = of_a_session[at];
+    in_force += match.phase != Phase::leaving;
+    // Only a version that is leaving and the one that enters in its place have the same id.
+    if (match.phase != Phase::steady && !(at > 0 && of_a_session[at - 1].id == match.id))
+      is_held |= at + 1 == of_a_session.size() || of_a_session[at + 1].id != match.id;
+  }
+  char* const start = list.recipients.room(kMaxVarintBytes * (2 + in_force));
+  char* end = in_force ? store_varint(store_varint(start, session.channel), in_force) : start;
+  for (const Match& match : of_a_session)
+    if (match.phase != Phase::leaving) end = store_varint(end, zigzag(match.id));
+  list.recipients.commit_to(end);
+  list.unusual.push({&session, static_cast<std::uint32_t>(start - list.recipients.begin()),
+                     static_cast<std::uint32_t>(end - start), is_held});
+  return list.unusual.size() - 1;
+}
+
+void RecipientEncoder::add(std::span<Match> matches, std::span<const wire::SplitPublication> events,
+                           const std::uint32_t* counts, DeliveryList& list) {
+  constexpr std::size_t kManyMatches = 32;
+  if (matches.empty()) return;
+  std::array<std::uint8_t, Matches::kMaxEvents> wanted;
+  std::size_t count = 0;
+  for (std::size_t at = 0; at < events.size(); ++at) {
+    wanted[count] = at;
+    count += counts[at] > 0;
+  }
+  for (std::uint32_t first_match = 0; const std::size_t at : std::span(wanted).first(count)) {
+    const wire::SplitPublication& event = events[at];
+    const std::uint32_t shape = event.shape.size() <= DeliveryList::kShortShapeBytes ? event.shape.size() : 0;
+    const std::uint32_t most = event.size() + wire::SplitPublication::kMostExtraBytes + 1, place = list.events.size();
+    events_[at] = {first_match, counts[at], place, most - shape, shape, event.shape.data()};
+    list.add(event);
+    if (counts[at] >= kManyMatches) sort_by_channel(matches.subspan(first_match, counts[at]));
+    first_match += counts[at];
+  }
+  put_in_order(matches, list);
+  add_items(matches, list);
+}
+
+void RecipientEncoder::add_items(std::span<const Match> matches, DeliveryList& list) {
+  Item* item = list.items.room(matches.size());
+  Tally* const tallies = tallies_.data();
+  for (const Match *next = matches.data(), *const end = next + matches.size(); next < end;) {
+    const Match& match = *next++;
+    const auto is_continued = [&] { return next < end && next->session == match.session && next->event == match.event; };
+    const Event& event = events_[match.event];
+    Tally& tally = tallies[match.connection];
+    tally.most_bytes += (std::exchange(tally.counted_event, event.place) != event.place) * event.most_bytes +
+                        (std::exchange(tally.shape, event.shape) != event.shape) * event.shape_bytes +
+                        Item::kMostInlineBytes;
+    std::uint64_t word = inline_recipient(match);
+    if (word == 0 || !match.is_plain || is_continued()) [[unlikely]] {
+      while (is_continued()) ++next;
+      word = encode({&match, next}, list);
+      tally.most_bytes += list.unusual[word].bytes;
+      // A leave has a frame of its own, after which another begins.
+      if (match.session->is_diverted())
+        tally.most_bytes += 2 * (DeliveryList::kFrameHeadBytes + event.most_bytes + event.shape_bytes);
+    }
+    *item++ = {match.connection, event.place, word};
+  }
+  list.items.commit_to(item);
+}
+
+void RecipientEncoder::finish(DeliveryList& list) {
+  for (DeliveryList::Total& total : list.totals)
+    total.most_bytes = std::exchange(tallies_[total.connection], {}).most_bytes;
 }
 
 }  // namespace weir

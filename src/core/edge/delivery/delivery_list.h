@@ -18,35 +18,71 @@ void clear_for_next_round(List& items) {
   items.clear();
 }
 
-/// What a Slice hands to the second stage of its Round: the events that are wanted, and who is to get each.
+/// What a Slice hands to the second stage of its Round: the events that are wanted, and who is to get each. Another
+/// processor reads it, so it is small, and is read from start to end.
 struct DeliveryList {
-  /// One event for one connection.
-  struct Item {
-    Session* session;              ///< One of its recipients.
-    std::uint32_t event;           ///< An index into `events`.
-    std::uint32_t event_bytes;     ///< A copy of that event's size().
-    std::uint32_t recipients_end;  ///< Where its part of `recipients` ends. It begins where the item before it ends.
-    /// How many recipients it has. Zero says that it is for `session` alone, which must hold its events from here on.
-    /// Such an item has an empty part of `recipients` if no filter that stays in force accepts the event.
-    std::uint32_t sessions;
+  struct alignas(64) Event {
+    static constexpr std::size_t kMostHeadBytes = 27;
+
+    /// How it begins in a frame after an event of another publisher. The size is zero if that does not fit here.
+    std::array<char, kMostHeadBytes> head;
+    std::uint8_t head_bytes;
+    std::uint32_t source;  ///< An index into `sources`.
+    std::uint32_t shape_bytes, values_bytes;
+    const char *shape, *values;
+    std::uint64_t number;
   };
-  /// So many bytes may be read from the start of any item's recipients.
-  static constexpr std::size_t kReadableBytes = 32;
+  /// One event for one session. Its *recipient* is the session's channel and ids, as they are in a `deliveries` frame.
+  struct Item {
+    static constexpr std::size_t kMostInlineBytes = 7, kSizeShift = 56;
 
-  WorkList<wire::SplitPublication> events;
-  WorkList<Item> items;                 ///< Those of one connection are in the order of their events.
-  WorkList<std::uint32_t> connections;  ///< The ClientConnection::slot of each item. Every shard reads all of these.
-  WorkList<char> recipients;            ///< As in a `deliveries` frame, but without the zero that ends each list.
+    std::uint32_t connection;  ///< ClientConnection::slot
+    std::uint32_t event;       ///< An index into `events`.
+    /// The recipient, with its size in the highest byte. If that is zero, this is an index into `unusual`.
+    std::uint64_t word;
 
-  Bytes recipients_of(std::size_t item) const {
-    const std::uint32_t start = item == 0 ? 0 : items[item - 1].recipients_end;
-    return {recipients.begin() + start, items[item].recipients_end - start};
+    std::size_t inline_bytes() const { return word >> kSizeShift; }
+  };
+  /// The rest of an item that has a long recipient, or is not simply to be sent.
+  struct Unusual {
+    Session* session;
+    /// Its part of `recipients`, which is empty if no filter that stays in force accepts the event.
+    std::uint32_t start, bytes;
+    bool is_held;  ///< The session must hold its events from here on, or is diverted.
+  };
+  /// One for each connection that has items.
+  struct Total {
+    const Session* session;  ///< Any of its own.
+    std::size_t most_bytes;  ///< What its items take at most, if they are written as one frame.
+    std::uint32_t connection;
+  };
+  /// A Total counts a shape of up to this size only where it differs from the last.
+  static constexpr std::size_t kShortShapeBytes = 256;
+  static constexpr std::size_t kFrameHeadBytes = wire::kLengthBytes + 1;
+
+  WorkList<Bytes> sources;
+  WorkList<Event> events;
+  WorkList<Item> items;  ///< In the order of their events.
+  WorkList<Unusual> unusual;
+  WorkList<char> recipients;
+  WorkList<Total> totals;
+
+  void add(const wire::SplitPublication& event);
+  wire::SplitPublication publication_of(const Item& item) const {
+    const Event& event = events[item.event];
+    return {sources[event.source], {event.shape, event.shape_bytes}, {event.values, event.values_bytes}, event.number};
+  }
+  Bytes recipient_of(const Item& item) const {
+    if (item.inline_bytes()) return {reinterpret_cast<const char*>(&item.word), item.inline_bytes()};
+    return {recipients.begin() + unusual[item.word].start, unusual[item.word].bytes};
   }
   void clear() {
+    clear_for_next_round(sources);
     clear_for_next_round(events);
     clear_for_next_round(items);
-    clear_for_next_round(connections);
+    clear_for_next_round(unusual);
     clear_for_next_round(recipients);
+    clear_for_next_round(totals);
   }
 };
 
@@ -56,38 +92,50 @@ struct Match {
   std::uint32_t connection;  ///< ClientConnection::slot
   wire::Channel channel;
   FilterTable::Phase phase;
-  bool is_holding;  ///< The session was holding its events when the round began.
+  bool is_plain;  ///< The filter is steady, and the session was neither holding its events nor diverted.
   wire::SubscriptionId id;
   Session* session;
-
-  bool is_plain() const { return phase == FilterTable::Phase::steady && !is_holding; }
 };
 
-/// Turns the matches of a group of events into items of a DeliveryList. A group is small, so this work stays in the
-/// cache of the thread that has matched it. Each worker has its own.
+/// Turns the matches of a slice into the items of its DeliveryList, a group of events at a time. A group is small, so
+/// this work stays in the cache of the thread that has matched it. Each worker has its own.
 ///
-/// A client must learn nothing of other tenants, whose filters shape the order of matches. So an event's recipients are
-/// in the order of their channels and ids.
+/// A client must learn nothing of other tenants, whose filters shape the order of matches. So an event's recipients on
+/// one connection are in the order of their channels and ids.
 class RecipientEncoder {
  public:
-  struct Event {
-    std::uint32_t matches;
-    std::uint32_t place, bytes;  ///< Its index in DeliveryList::events, and its size, if it has any matches.
-  };
-
-  /// The matches are in the order of their events.
-  void add(std::span<const Match> matches, std::span<const Event> events, DeliveryList& list);
+  /// The matches are in the order of their events, and `counts` says how many each has.
+  void add(std::span<Match> matches, std::span<const wire::SplitPublication> events, const std::uint32_t* counts,
+           DeliveryList& list);
+  /// Call it after a slice's last group.
+  void finish(DeliveryList& list);
 
  private:
-  std::span<const std::uint32_t> choose_order(std::span<const Match> matches, std::span<const Event> events);
-  std::span<Match> sort_by_connection(std::span<const Match> matches, std::span<const std::uint32_t> order);
-  bool keep_those_in_force(std::span<Match>& of_a_session);
+  /// An event of the group that has matches.
+  struct Event {
+    std::uint32_t first_match, matches;
+    std::uint32_t place;  ///< Its index in DeliveryList::events.
+    /// The most that it takes in a frame that has its shape already, and how much more in any other.
+    std::uint32_t most_bytes, shape_bytes;
+    const char* shape;
+  };
+  /// What the slice has had so far for one connection.
+  struct alignas(32) Tally {
+    /// Its last event's place plus one, and below that the highest channel that gets the event.
+    std::uint64_t last = 0;
+    std::size_t most_bytes = 0;
+    const char* shape = nullptr;
+    std::uint32_t counted_event = UINT32_MAX;
+  };
 
-  WorkList<std::uint32_t> order_;
+  void sort_by_channel(std::span<Match> matches);
+  void put_in_order(std::span<Match> matches, DeliveryList& list);
+  void add_items(std::span<const Match> matches, DeliveryList& list);
+  std::uint64_t encode(std::span<const Match> of_a_session, DeliveryList& list);
+
+  std::array<Event, Matches::kMaxEvents> events_;
+  std::vector<Tally> tallies_;  ///< By slot. All are empty between slices.
   WorkList<Match> sorted_;
-  WorkList<std::uint32_t> connections_;  ///< The slots of those that have a match.
-  std::vector<std::uint32_t> ends_;      ///< By slot, where its matches end. It is all zeros between calls.
-  std::vector<wire::SubscriptionId> ids_before_;
 };
 
 }  // namespace weir

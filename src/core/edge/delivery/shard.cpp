@@ -11,81 +11,68 @@ namespace {
 
 /// A new frame is begun after this many bytes, since a client handles nothing of a frame until all of it has come.
 constexpr std::ptrdiff_t kLongFrameBytes = 32 << 10;
-constexpr std::size_t kFrameHeadBytes = wire::kLengthBytes + 1;
+constexpr std::size_t kFrameHeadBytes = DeliveryList::kFrameHeadBytes;
+/// Short pieces are copied with a fixed size, so this much may be written beyond the end.
+constexpr std::size_t kCopiedBytes = 32;
 
-/// The most that an item takes, even if it has a frame of its own, which is split into parts.
-std::size_t most_bytes_of(const DeliveryList& list, std::uint32_t index) {
-  constexpr std::size_t kBytesForEachByteOfParts = 1024;
-  const std::size_t bytes = list.items[index].event_bytes + list.recipients_of(index).size() + 1;
-  return kFrameHeadBytes + wire::SplitPublication::kMostExtraBytes + bytes + bytes / kBytesForEachByteOfParts;
+/// What that many bytes of one frame may take once they are in several, each of which repeats a shape and has parts.
+std::size_t with_framing(std::size_t bytes) {
+  static_assert(kFrameHeadBytes + DeliveryList::kShortShapeBytes < kLongFrameBytes / 100);
+  return bytes + bytes / 64 + kFrameHeadBytes + kCopiedBytes;
 }
 
-/// Calls `visit` with each session's channel and its part of the bytes.
-template <class Visit>
-void for_each_recipient(Bytes recipients, Visit visit) {
-  for (Reader in(recipients); !in.empty();) {
-    const Bytes rest = in.rest();
-    const auto channel = static_cast<wire::Channel>(in.varint());
-    for (std::uint64_t ids = in.varint(); ids > 0; --ids) in.varint();
-    visit(channel, rest.substr(0, rest.size() - in.rest().size()));
-  }
-}
+void prefetch_line_to_write(const void* address) { asm volatile("prefetchw (%0)" : : "r"(address)); }
 
-[[gnu::always_inline]] inline wire::SplitPublication as_sent(wire::SplitPublication event, bool wants_sources) {
-  if (!wants_sources) event.publisher = wire::Source(event.publisher).name();
-  return event;
+wire::Channel channel_of(const DeliveryList& list, const DeliveryList::Item& item) {
+  return item.inline_bytes() ? Reader(list.recipient_of(item)).varint() : list.unusual[item.word].session->channel;
 }
 
 }  // namespace
 
-/// A shard is a range of slots. All shards find the same ranges, with about as many items in each, from one sample.
-void ShardEncoder::pick_items(std::size_t index, std::size_t shards, std::size_t all_items) {
+/// A shard is a range of slots. All shards find the same ranges, with about as many bytes in each, from one sample.
+double ShardEncoder::choose_slots(std::size_t index, std::size_t shards) {
   constexpr std::size_t kSamples = 128;
-  std::uint32_t lowest = 0, limit = UINT32_MAX;
-  if (shards > 1) {
-    boost::container::static_vector<std::uint32_t, kSamples> sample;
-    for (std::size_t at = 0; const Slice& slice : slices_) {
-      const auto& connections = slice.deliveries().connections;
-      for (; at < connections.size(); at += all_items / kSamples + 1) sample.push_back(connections[at]);
-      at -= connections.size();
-    }
-    std::sort(sample.begin(), sample.end());
-    if (index > 0) lowest = sample[sample.size() * index / shards];
-    if (index + 1 < shards) limit = sample[sample.size() * (index + 1) / shards];
-  }
-  for (const Slice& slice : slices_) {
-    const auto& connections = slice.deliveries().connections;
-    std::uint32_t* end = picked_.room(connections.size());
-    for (std::uint32_t at = 0; const std::uint32_t slot : connections) {
-      *end = at++;
-      end += slot - lowest < limit - lowest;
-    }
-    picked_.commit_to(end);
-    picked_ends_.push_back(picked_.size());
-  }
-}
-
-std::span<std::uint32_t> ShardEncoder::picked_from(std::size_t slice) const {
-  return {picked_.begin() + (slice == 0 ? 0 : picked_ends_[slice - 1]), picked_.begin() + picked_ends_[slice]};
+  first_slot_ = 0;
+  slots_ = UINT32_MAX;
+  if (shards == 1) return 1;
+  std::size_t all_bytes = 0, bytes = 0;
+  for (const Slice& slice : slices_)
+    for (const DeliveryList::Total& total : slice.deliveries().totals) all_bytes += total.most_bytes;
+  boost::container::static_vector<std::uint32_t, kSamples> sample;
+  for (const Slice& slice : slices_)
+    for (const DeliveryList::Total& total : slice.deliveries().totals)
+      for (bytes += total.most_bytes; sample.size() * all_bytes < kSamples * bytes;) sample.push_back(total.connection);
+  std::sort(sample.begin(), sample.end());
+  if (index > 0) first_slot_ = sample[kSamples * index / shards];
+  slots_ = (index + 1 < shards ? sample[kSamples * (index + 1) / shards] : UINT32_MAX) - first_slot_;
+  return std::ranges::count_if(sample, [this](std::uint32_t slot) { return slot - first_slot_ < slots_; }) / double(kSamples);
 }
 
 void ShardEncoder::measure_outputs() {
-  constexpr std::size_t kItemsAhead = 48;
-  for (std::size_t slice = 0; slice < slices_.size(); ++slice) {
-    const DeliveryList& list = slices_[slice].deliveries();
-    const std::span<const std::uint32_t> picked = picked_from(slice);
-    for (std::size_t at = 0; at < picked.size(); ++at) {
-      prefetch(&list.items[picked[std::min(at + kItemsAhead, picked.size() - 1)]]);
-      const std::uint32_t index = picked[at], slot = list.connections[index];
+  for (const Slice& slice : slices_) {
+    for (const auto& [session, most_bytes, slot] : slice.deliveries().totals) {
+      if (slot - first_slot_ >= slots_) continue;
       if (slot >= output_of_.size()) output_of_.resize(2 * slot + 1);
       if (output_of_[slot] == 0) {
-        outputs_.push_back({.session = list.items[index].session, .slot = slot});
+        outputs_.push_back({.session = session, .slot = slot});
         output_of_[slot] = outputs_.size();
-        prefetch(list.items[index].session);
+        prefetch(session);
       }
-      outputs_[output_of_[slot] - 1].most_bytes += most_bytes_of(list, index);
+      outputs_[output_of_[slot] - 1].most_bytes += most_bytes;
     }
   }
+}
+
+/// The shard's own among those items. They last until the next call.
+std::span<const DeliveryList::Item> ShardEncoder::pick(std::span<const Item> items) {
+  const std::uint32_t first_slot = first_slot_, slots = slots_;
+  if (slots == UINT32_MAX) return items;
+  Item *const first = picked_.room(items.size()), *end = first;
+  for (const Item& item : items) {
+    *end = item;
+    end += item.connection - first_slot < slots;
+  }
+  return {first, end};
 }
 
 /// The largest share such that all connections fit if none gets more.
@@ -104,51 +91,57 @@ void ShardEncoder::cut_short(std::size_t most_bytes) {
   const std::size_t share = share_of_each_connection(most_bytes);
   if (share == SIZE_MAX) return;
   for (Output& output : outputs_) output.most_bytes = 0;
-  std::vector<bool> is_cut(outputs_.size());
   boost::unordered_flat_set<Address, KeyedHash> overflowed;
-  std::size_t total = 0, next = 0, kept = 0;
-  for (std::size_t slice = 0; slice < slices_.size(); picked_ends_[slice++] = kept) {
-    const DeliveryList& list = slices_[slice].deliveries();
-    for (; next < picked_ends_[slice]; ++next) {
-      const std::uint32_t index = picked_[next], number = output_of_[list.connections[index]] - 1;
-      Output& output = outputs_[number];
-      const std::size_t bytes = most_bytes_of(list, index);
-      // While there is room, one event may go beyond the share. Otherwise one that is larger would never be written.
-      if (is_cut[number] || output.most_bytes + (total > most_bytes ? bytes : 0) > share) {
-        is_cut[number] = true;
-        const auto report = [&](wire::Channel channel, Bytes) {
-          if (overflowed.insert({output.slot, channel}).second)
-            shard_->overflowed.emplace_back(output.session->connection, channel);
-        };
-        report(list.items[index].session->channel, {});
-        for_each_recipient(list.recipients_of(index), report);
+  std::size_t total = 0;
+  for (const Slice& slice : slices_) {
+    const DeliveryList& list = slice.deliveries();
+    std::vector<Item>& kept = kept_.emplace_back();
+    for (const Item& item : list.items) {
+      if (item.connection - first_slot_ >= slots_) continue;
+      Output& output = outputs_[output_of_[item.connection] - 1];
+      const DeliveryList::Event& event = list.events[item.event];
+      const bool is_new = std::exchange(output.last_event, &event) != &event;
+      const bool is_held = !item.inline_bytes() && list.unusual[item.word].is_held;
+      // What is held has a frame of its own. It may be a leave, after which the event is written again.
+      if (is_held) output.last_event = nullptr;
+      std::size_t bytes = list.recipient_of(item).size();
+      if (is_new || is_held) {
+        bytes += kFrameHeadBytes + list.publication_of(item).size() + wire::SplitPublication::kMostExtraBytes + 1;
+        // While there is room, one event may go beyond the share. Otherwise one that is larger would never be written.
+        output.is_cut_short |= output.most_bytes + (total > most_bytes ? bytes : 0) > share;
+      }
+      if (output.is_cut_short) {
+        if (overflowed.insert({output.slot, channel_of(list, item)}).second)
+          shard_->overflowed.emplace_back(output.session->connection, channel_of(list, item));
         continue;
       }
       output.most_bytes += bytes;
       total += bytes;
-      picked_[kept++] = index;
+      kept.push_back(item);
     }
   }
+  for (Output& output : outputs_) output.last_event = nullptr;
 }
 
 void ShardEncoder::place_outputs() {
   std::size_t total = 0;
-  for (const Output& output : outputs_) total += output.most_bytes + DeliveryList::kReadableBytes;
+  for (const Output& output : outputs_) total += with_framing(output.most_bytes);
   shard_->frames = std::make_shared<Buffer>();
   char* next = shard_->frames->room(total);
   shard_->frames->commit(total);
   for (Output& output : outputs_) {
     prefetch_to_write(next);
     output.wants_sources = output.session->wants_sources;
-    output.start = output.frame = output.end = next;
-    next += output.most_bytes + DeliveryList::kReadableBytes;
+    any_wants_sources_ |= output.wants_sources;
+    output.start = output.frame = output.end = output.frame_is_full_at = next;
+    next += with_framing(output.most_bytes);
   }
 }
 
 void ShardEncoder::withhold(Session& session, bool is_dropped) {
   const std::uint32_t slot = session.connection_slot;
   if (slot >= output_of_.size() || output_of_[slot] == 0) return;
-  outputs_[output_of_[slot] - 1].withholds_some = true;
+  outputs_[output_of_[slot] - 1].withheld_channels |= std::uint64_t{1} << session.channel % 64;
   withheld_.try_emplace({slot, session.channel}, Withheld{&session, is_dropped});
 }
 
@@ -162,21 +155,26 @@ void ShardEncoder::run(std::span<const Slice> slices, std::span<Shard> shards, s
   if (all_items == 0) return;
   slices_ = slices;
   shard_ = &shards[index];
-  pick_items(index, shards.size(), all_items);
+  const double share = choose_slots(index, shards.size());
   measure_outputs();
-  // No shard knows what the others need. This gives them twice the bytes at most, and a lone connection all of them.
-  if (unshared_bytes > bytes_for_all)
-    cut_short(bytes_for_all * std::max(1.0 / shards.size(), double(picked_.size()) / all_items));
+  // This gives the shards twice the bytes at most, and a lone connection all of them.
+  if (unshared_bytes > bytes_for_all) cut_short(bytes_for_all * std::max(1.0 / shards.size(), share));
   place_outputs();
   for (const Slice& slice : slices)
     for (Session* session : slice.costs().dropped) withhold(*session, /*is_dropped=*/true);
-  for (std::size_t slice = 0; slice < slices.size(); ++slice)
-    write_items(slices[slice].deliveries(), picked_from(slice));
+  for (std::size_t slice = 0; slice < slices.size(); ++slice) {
+    constexpr std::size_t kPickedTogether = 2048;
+    const DeliveryList& list = slices[slice].deliveries();
+    number_publishers(list);
+    const auto items = kept_.empty() ? std::span(list.items.begin(), list.items.end()) : std::span(kept_[slice]);
+    for (std::size_t first = 0; first < items.size(); first += kPickedTogether)
+      write_items(list, pick(items.subspan(first, std::min(kPickedTogether, items.size() - first))));
+  }
 
   for (const Output& output : outputs_) prefetch(output.session);
   for (Output& output : outputs_) {
     if (output.end == output.start) continue;
-    if (output.end != output.frame) end_frame(output);
+    end_frame(output);
     const std::size_t start = output.start - shard_->frames->data(), bytes = output.end - output.start;
     shard_->sent.push_back({output.session->connection, start, bytes, output.session->account, output.deliveries});
     shard_->bytes_sent += bytes;
@@ -185,6 +183,7 @@ void ShardEncoder::run(std::span<const Slice> slices, std::span<Shard> shards, s
 }
 
 void ShardEncoder::end_frame(Output& output) {
+  if (output.end == output.frame) return;
   const std::size_t length = output.end - output.frame - wire::kLengthBytes;
   store(output.frame, static_cast<std::uint32_t>(length));
   if (length > wire::kMaxClientFrameBytes) [[unlikely]] {
@@ -196,97 +195,117 @@ void ShardEncoder::end_frame(Output& output) {
   output.frame = output.end;
 }
 
-[[gnu::always_inline]] inline void ShardEncoder::send(Output& output, const wire::SplitPublication& event,
-                                                      Bytes recipients, std::uint32_t sessions) {
-  output.deliveries += sessions;
-  char* to;
-  if (std::exchange(output.last_event, &event) == &event) [[unlikely]] {
-    to = output.end - 1;  // These recipients join those that it has.
+/// Numbers tell publishers apart exactly as their bytes would, so a name is repeated only if it must be.
+void ShardEncoder::number_publishers(const DeliveryList& list) {
+  constexpr std::size_t kAhead = 8;
+  const auto number_of = [this](Bytes bytes) { return publishers_.try_emplace(bytes, publishers_.size() + 1).first->second; };
+  publisher_numbers_.clear();
+  for (std::size_t ahead = 0; const Bytes source : list.sources) {
+    for (; ahead < std::min(publisher_numbers_.size() + kAhead, list.sources.size()); ++ahead)
+      prefetch(list.sources[ahead].data(), list.sources[ahead].size());
+    publisher_numbers_.push_back({number_of(wire::Source(source).name()), any_wants_sources_ ? number_of(source) : 0});
+  }
+}
+
+/// Writes the event, unless the connection has it already. Returns the place for a recipient.
+[[gnu::always_inline]] inline char* ShardEncoder::begin_recipient(Output& output, const DeliveryList& list, const DeliveryList::Event& event) const {
+  ++output.deliveries;
+  if (std::exchange(output.last_event, &event) == &event) return output.end - 1;
+  if (output.end >= output.frame_is_full_at) [[unlikely]] {
+    end_frame(output);
+    output.frame_is_full_at = output.end + kLongFrameBytes;
+    output.end[wire::kLengthBytes] = static_cast<char>(wire::ClientType::deliveries);
+    output.end += kFrameHeadBytes;
+    output.publisher = output.shape_bytes = 0;
+  }
+  const std::uint64_t last_number = std::exchange(output.number, event.number);
+  const Bytes shape(event.shape, event.shape_bytes);
+  const Bytes last_shape(std::exchange(output.shape, shape.data()), std::exchange(output.shape_bytes, shape.size()));
+  const std::uint32_t publisher = publisher_numbers_[event.source][output.wants_sources];
+  char *const start = output.end, *to = start + event.head_bytes;
+  if (std::exchange(output.publisher, publisher) == publisher) {
+    to = wire::store_delta_head(start, event.values_bytes, {}, event.number - last_number);
+  } else if (event.head_bytes > 0 && !output.wants_sources) [[likely]] {
+    std::memcpy(start, &event, kCopiedBytes);
   } else {
-    if (output.end - output.frame > kLongFrameBytes) end_frame(output);
-    to = output.end;
-    if (to == output.frame) {
-      output.encoder = {};
-      to[wire::kLengthBytes] = static_cast<char>(wire::ClientType::deliveries);
-      to += kFrameHeadBytes;
-    }
-    to = output.encoder.write(to, as_sent(event, output.wants_sources));
+    const Bytes source = list.sources[event.source];
+    to = wire::store_delta_head(start, event.values_bytes, output.wants_sources ? source : wire::Source(source).name(), event.number);
   }
-  if (recipients.size() <= DeliveryList::kReadableBytes) [[likely]]
-    std::memcpy(to, recipients.data(), DeliveryList::kReadableBytes);
-  else
-    std::memcpy(to, recipients.data(), recipients.size());
-  to += recipients.size();
-  *to = 0;
-  output.end = to + 1;
-  prefetch_to_write(to + 64);
-  prefetch_to_write(to + 128);
+  if (shape.size() != last_shape.size() || (shape.data() != last_shape.data() && shape != last_shape))
+    to = wire::add_delta_shape(start, to, shape);
+  to = store_bytes(to, {event.values, event.values_bytes});
+  prefetch_line_to_write(to + 64);
+  prefetch_line_to_write(to + 128);
+  return to;
 }
 
-void ShardEncoder::write_items(const DeliveryList& list, std::span<const std::uint32_t> picked) {
+void ShardEncoder::send(Output& output, const DeliveryList& list, const Item& item) const {
+  char* const end = store_bytes(begin_recipient(output, list, list.events[item.event]), list.recipient_of(item));
+  *end = 0;
+  output.end = end + 1;
+}
+
+void ShardEncoder::write_items(const DeliveryList& list, std::span<const Item> items) {
   // An item leads to its event, and that to bytes. Other processors have written all three.
-  constexpr std::size_t kEventsAhead = 24, kBytesAhead = 10;
-  const auto prefetch_event = [&](std::uint32_t index) {
-    const wire::SplitPublication& event = list.events[list.items[index].event];
-    prefetch(&event);
-    prefetch(&event.number);
-    prefetch(list.recipients.begin() + list.items[index].recipients_end);
-  };
-  const auto prefetch_bytes = [&](std::uint32_t index) {
-    const wire::SplitPublication& event = list.events[list.items[index].event];
-    prefetch(event.publisher.data());
-    prefetch(event.values.data());
-    prefetch(event.values.data() + event.values.size() / 2);
-    prefetch(event.values.data() + event.values.size());
-  };
-  std::ranges::for_each(picked.first(std::min(picked.size(), kEventsAhead)), prefetch_event);
-  std::ranges::for_each(picked.first(std::min(picked.size(), kBytesAhead)), prefetch_bytes);
-  for (std::size_t at = 0; at < picked.size(); ++at) {
-    prefetch_event(picked[std::min(at + kEventsAhead, picked.size() - 1)]);
-    prefetch_bytes(picked[std::min(at + kBytesAhead, picked.size() - 1)]);
-    const std::uint32_t index = picked[at];
-    const DeliveryList::Item& item = list.items[index];
-    Output& output = outputs_[output_of_[list.connections[index]] - 1];
-    if (item.sessions == 0 || output.withholds_some) [[unlikely]]
-      send_or_withhold(output, list, index);
-    else
-      send(output, list.events[item.event], list.recipients_of(index), item.sessions);
+  constexpr std::size_t kItemsAhead = 64, kEventsAhead = 12, kBytesAhead = 16;
+  Output* const outputs = outputs_.data();
+  const std::uint32_t* const output_of = output_of_.data();
+  const DeliveryList::Event* const events = list.events.begin();
+  for (std::size_t at = 0; at < items.size(); ++at) {
+    const Item& item = items[at];
+    const DeliveryList::Event& coming = events[items[std::min(at + kBytesAhead, items.size() - 1)].event];
+    prefetch(&item + kItemsAhead);
+    prefetch(&coming + kEventsAhead);
+    prefetch(coming.values);
+    prefetch(coming.values + coming.values_bytes);
+    Output& output = outputs[output_of[item.connection] - 1];
+    // A recipient begins with the lowest bits of its channel.
+    const std::uint64_t word = item.word, bytes = item.inline_bytes();
+    if (bytes == 0 || (output.withheld_channels >> word % 64) % 2) [[unlikely]] {
+      send_or_withhold(output, list, item);
+      continue;
+    }
+    char* const to = begin_recipient(output, list, events[item.event]);
+    store(to, word << 8 >> 8);  // The zero that ends the list is in it.
+    output.end = to + bytes + 1;
   }
 }
 
-void ShardEncoder::send_or_withhold(Output& output, const DeliveryList& list, std::uint32_t index) {
-  const DeliveryList::Item& item = list.items[index];
-  const wire::SplitPublication& event = list.events[item.event];
-  if (item.sessions == 0) {
-    // If it was holding already, the slices have marked all its items.
-    if (!item.session->is_holding() && !item.session->is_diverted()) withhold(*item.session, /*is_dropped=*/false);
-    const auto withheld = withheld_.find({output.slot, item.session->channel});
-    if (withheld != withheld_.end() && withheld->second.is_dropped) return;
-    const Session& session = *item.session;
-    if (session.is_diverted() && !session.batch_size() && !session.diversion()->conflates())
-      divert(output, *session.diversion(), event, list.recipients_of(index));
-    else
-      hold(*item.session, event, list.recipients_of(index));
+void ShardEncoder::send_or_withhold(Output& output, const DeliveryList& list, const Item& item) {
+  const wire::SplitPublication event = list.publication_of(item);
+  const Bytes recipient = list.recipient_of(item);
+  const auto find_withheld = [&](wire::Channel channel) -> const Withheld* {
+    if ((output.withheld_channels >> channel % 64) % 2 == 0) return nullptr;
+    const auto found = withheld_.find({output.slot, channel});
+    return found == withheld_.end() ? nullptr : &found->second;
+  };
+  if (item.inline_bytes() || !list.unusual[item.word].is_held) {
+    if (const Withheld* withheld = find_withheld(Reader(recipient).varint()); !withheld)
+      send(output, list, item);
+    else if (!withheld->is_dropped)
+      hold(*withheld->session, event, recipient);
     return;
   }
-  for_each_recipient(list.recipients_of(index), [&](wire::Channel channel, Bytes recipient) {
-    const auto withheld = withheld_.find({output.slot, channel});
-    if (withheld == withheld_.end())
-      send(output, event, recipient, 1);
-    else if (!withheld->second.is_dropped)
-      hold(*withheld->second.session, event, recipient);
-  });
+  Session& session = *list.unusual[item.word].session;
+  // If it was holding already, the slices have marked all its items.
+  if (!session.is_holding() && !session.is_diverted()) withhold(session, /*is_dropped=*/false);
+  if (const Withheld* withheld = find_withheld(session.channel); withheld && withheld->is_dropped) return;
+  if (session.is_diverted() && !session.batch_size() && !session.diversion()->conflates())
+    divert(output, *session.diversion(), list, item);
+  else
+    hold(session, event, recipient);
 }
 
-void ShardEncoder::divert(Output& output, Diversion& diversion, const wire::SplitPublication& event, Bytes recipient) {
+void ShardEncoder::divert(Output& output, Diversion& diversion, const DeliveryList& list, const Item& item) {
+  const Bytes recipient = list.recipient_of(item);
   if (recipient.empty()) return;
   leave_.clear();
-  if (diversion.passes(event, recipient, leave_)) return send(output, event, recipient, 1);
+  if (diversion.passes(list.publication_of(item), recipient, leave_)) return send(output, list, item);
   if (leave_.empty()) return;
-  if (output.end != output.frame) end_frame(output);
+  end_frame(output);
   // It has only some of the event's attributes and recipients, so it fits in the room that was measured for those.
-  WEIR_CHECK(output.end + leave_.size() <= output.start + output.most_bytes);
-  output.frame = output.end = store_bytes(output.end, leave_.view());
+  WEIR_CHECK(output.end + leave_.size() <= output.start + with_framing(output.most_bytes));
+  output.frame = output.frame_is_full_at = output.end = store_bytes(output.end, leave_.view());
   output.last_event = nullptr;
   ++output.deliveries;
 }
@@ -296,8 +315,10 @@ void ShardEncoder::hold(Session& session, const wire::SplitPublication& event, B
   const std::size_t start = out.size();
   if (!recipient.empty()) {
     wire::begin_frame(out, wire::ClientType::deliveries);
-    out.commit_to(wire::ExactDeltaEncoder().write(out.room(event.size() + wire::SplitPublication::kMostExtraBytes),
-                                                  as_sent(event, session.wants_sources)));
+    wire::SplitPublication sent = event;
+    if (!session.wants_sources) sent.publisher = wire::Source(event.publisher).name();
+    out.commit_to(wire::store_delta(out.room(sent.size() + wire::SplitPublication::kMostExtraBytes), sent,
+                                    /*has_new_publisher=*/true, !sent.shape.empty(), 0));
     out.append(recipient);
     out.append_varint(0);
     wire::end_frame(out, start, wire::ClientType::deliveries);
@@ -308,8 +329,11 @@ void ShardEncoder::hold(Session& session, const wire::SplitPublication& event, B
 void ShardEncoder::clear() {
   for (const Output& output : outputs_) output_of_[output.slot] = 0;
   clear_for_next_round(outputs_);
-  clear_for_next_round(picked_);
-  picked_ends_.clear();
+  kept_.clear();
+  any_wants_sources_ = false;
+  constexpr std::size_t kFewPublishers = 1024;
+  if (publishers_.size() > kFewPublishers) publishers_ = decltype(publishers_)();
+  publishers_.clear();
   leave_.clear();
   leave_.release_spare();
   if (!withheld_.empty()) withheld_ = {};

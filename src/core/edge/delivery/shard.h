@@ -42,15 +42,23 @@ class alignas(64) ShardEncoder {
 
  private:
   /// One connection's part of the shard's frames.
-  struct Output {
+  struct alignas(64) Output {
+    // The first cache line holds all that an item touches.
+    char* end = nullptr;
+    char* frame_is_full_at = nullptr;  ///< It is `end` if no frame is open.
+    const DeliveryList::Event* last_event = nullptr;
+    const char* shape = nullptr;
+    std::uint64_t number = 0;
+    std::uint64_t withheld_channels = 0;  ///< A bit for each, by the remainder of its number.
+    std::uint32_t publisher = 0, shape_bytes = 0;  ///< With `shape` and `number`, as of the open frame's last event.
+    std::uint32_t deliveries = 0;
+    bool wants_sources = false;
+
     const Session* session;  ///< Any of its own.
     std::size_t most_bytes = 0;
-    char *start = nullptr, *frame = nullptr, *end = nullptr;
-    const wire::SplitPublication* last_event = nullptr;
-    wire::ExactDeltaEncoder encoder;
-    std::uint32_t slot = 0, deliveries = 0;
-    bool withholds_some = false;
-    bool wants_sources = false;
+    char *start = nullptr, *frame = nullptr;
+    std::uint32_t slot = 0;
+    bool is_cut_short = false;
   };
   /// A session whose items must not be sent, though the slice that listed them could not know that.
   struct Withheld {
@@ -65,25 +73,35 @@ class alignas(64) ShardEncoder {
     std::size_t hash() const { return keyed_hash(slot, channel); }
   };
 
-  void pick_items(std::size_t index, std::size_t shards, std::size_t all_items);
-  std::span<std::uint32_t> picked_from(std::size_t slice) const;
+  using Item = DeliveryList::Item;
+
+  /// Returns the shard's share of the bytes of all.
+  double choose_slots(std::size_t index, std::size_t shards);
   void measure_outputs();
   std::size_t share_of_each_connection(std::size_t most_bytes) const;
   void cut_short(std::size_t most_bytes);
   void place_outputs();
   void withhold(Session& session, bool is_dropped);
-  void write_items(const DeliveryList& list, std::span<const std::uint32_t> picked);
-  void send_or_withhold(Output& output, const DeliveryList& list, std::uint32_t index);
-  static void send(Output& output, const wire::SplitPublication& event, Bytes recipients, std::uint32_t sessions);
+  std::span<const Item> pick(std::span<const Item> items);
+  void write_items(const DeliveryList& list, std::span<const Item> items);
+  void send_or_withhold(Output& output, const DeliveryList& list, const Item& item);
+  void number_publishers(const DeliveryList& list);
+  char* begin_recipient(Output& output, const DeliveryList& list, const DeliveryList::Event& event) const;
+  void send(Output& output, const DeliveryList& list, const Item& item) const;
   static void end_frame(Output& output);
-  void divert(Output& output, Diversion& diversion, const wire::SplitPublication& event, Bytes recipient);
+  void divert(Output& output, Diversion& diversion, const DeliveryList& list, const Item& item);
   void hold(Session& session, const wire::SplitPublication& event, Bytes recipient);
   void clear();
 
   std::span<const Slice> slices_;
   Shard* shard_ = nullptr;
-  WorkList<std::uint32_t> picked_;        ///< The indexes of the shard's items in their lists, slice after slice.
-  std::vector<std::size_t> picked_ends_;  ///< By slice.
+  std::uint32_t first_slot_ = 0, slots_ = 0;
+  WorkList<Item> picked_;
+  std::vector<std::vector<Item>> kept_;  ///< By slice, if some connection is cut short.
+  bool any_wants_sources_ = false;
+  /// For each source of the slice that is being written, the numbers of its name and of all of it.
+  std::vector<std::array<std::uint32_t, 2>> publisher_numbers_;
+  boost::unordered_flat_map<Bytes, std::uint32_t, KeyedHash> publishers_;  ///< Numbered from 1.
   std::vector<Output> outputs_;
   Buffer leave_;
   std::vector<std::uint32_t> output_of_;  ///< By slot, one more than its index in `outputs_`. Zero between rounds.

@@ -28,7 +28,7 @@ void join_bodies(std::size_t count, SliceScratch& scratch) {
 /// Looks up the versions that the matcher has found, keeps those whose sessions are to get the event, and counts them
 /// for each event. It is one loop over all the events, since no branch could predict how many matches each has.
 template <class IsServed>
-std::span<const Match> look_up_matches(SliceScratch& scratch, CountsOfAGroup& counts, IsServed is_served) {
+std::span<Match> look_up_matches(SliceScratch& scratch, CountsOfAGroup& counts, IsServed is_served) {
   using Phase = FilterTable::Phase;
   constexpr std::size_t kVersionsAhead = 48, kSessionsAhead = 20;
   const FilterTable& filters = scratch.matcher.filters();
@@ -55,7 +55,7 @@ std::span<const Match> look_up_matches(SliceScratch& scratch, CountsOfAGroup& co
               session.connection_slot,
               session.channel,
               entry.phase,
-              session.is_holding() || session.is_diverted(),
+              entry.phase == Phase::steady && !session.is_holding() && !session.is_diverted(),
               entry.id,
               &session};
     ++counts[event];
@@ -78,29 +78,23 @@ bool Slice::deliver(const Plan& plan, std::size_t index_of_first, std::size_t co
     group = matcher.match(std::span(scratch.bodies).subspan(first, count - first), index_of_first + first);
     if (group == 0) return false;
     CountsOfAGroup counts{};
-    std::array<RecipientEncoder::Event, SliceScratch::kGroup> events;
     const auto gets = [&](const Session& session, std::size_t event) { return is_served(session, first + event); };
     const auto gets_unless_replaced = [&](const Session& session, std::size_t event) {
       return ((session.is_diverted() && session.wants_sources) || !is_replaced(scratch.events[first + event])) &&
              gets(session, event);
     };
-    const std::span<const Match> matches =
+    const std::span<Match> matches =
         std::ranges::any_of(std::span(scratch.events).subspan(first, group), is_replaced)
             ? look_up_matches(scratch, counts, gets_unless_replaced)
             : look_up_matches(scratch, counts, gets);
 
     const std::size_t kept_before = kept_;
-    wire::SplitPublication* listed = deliveries_.events.room(group);
     std::size_t at = 0;
     for (; at < group && may_go_on; ++at) {
       const Matches::Tags versions = matcher.found()[at];
       costs_.work.add_matches(versions.size(),
                               [&](std::size_t one) { return matcher.filters().account_of(versions[one]); });
       const wire::SplitPublication& event = scratch.events[first + at];
-      events[at] = {counts[at], static_cast<std::uint32_t>(listed - deliveries_.events.begin()),
-                    static_cast<std::uint32_t>(event.size())};
-      *listed = event;
-      listed += counts[at] > 0;
       wanted_ += !versions.empty();
       kept_ += counts[at];
       bytes_ += counts[at] * (event.size() + kBytesOfAMatch);
@@ -111,8 +105,7 @@ bool Slice::deliver(const Plan& plan, std::size_t index_of_first, std::size_t co
     may_go_on = !must_stop(plan, matcher);
     matched_ += at;
     costs_.work.count_undelivered(group - at);
-    deliveries_.events.commit_to(listed);
-    scratch.encoder.add(matches.first(kept_ - kept_before), std::span(events).first(at), deliveries_);
+    scratch.encoder.add(matches.first(kept_ - kept_before), std::span(scratch.events).subspan(first, at), counts.data(), deliveries_);
     if (matcher.found().all().size() * sizeof(Match) > kMostBytesKeptBetweenRounds) scratch.matches = {};
   }
   return may_go_on;
@@ -164,6 +157,7 @@ void Slice::run(const Plan& plan, std::size_t first, std::size_t end, bool is_fi
     run_live(plan, first, scratch);
   else
     run_replay(plan, first, scratch);
+  scratch.encoder.finish(deliveries_);
 }
 
 void Slice::clear() {
