@@ -36,7 +36,7 @@ struct Subscribers {
       if (plan.firm % edges != 0) continue;
       const std::uint32_t slot = has_connection_each ? sessions.size() : plan.firm / edges;
       Session& session = *sessions.emplace_back(new Session);
-      session.state = Session::State::live;
+      session.set_state(Session::State::live);
       session.connection = &connections.try_emplace(slot, ConnectionId{slot}, slot).first->second;
       session.connection_slot = slot;
       session.channel = ++last_channels[slot];

@@ -196,7 +196,7 @@ class SessionsFixture : public EdgeEnvironment {
     group->write(SessionTable::SessionOpened{number, name, /*instance=*/1, /*binding=*/9, /*entitlement=*/0});
     group->flush();
     group->attach(*session, number);
-    session->state = Session::State::live;
+    session->set_state(Session::State::live);
     as_owner(session->join_fence) = 1;
     return session;
   }

@@ -81,7 +81,7 @@ void CatchUp::make_live(Session& session) {
   Session::Progress& progress = session.progress.edit();
   WEIR_CHECK(session.state == State::joining || session.state == State::catching_up);
   WEIR_CHECK(!progress.has_gap && !progress.replayed);
-  session.state = State::live;
+  session.set_state(State::live);
   dispatcher_.filters().borrowed().for_live_events |= 1u << session.borrows_from();
   progress.is_ahead_of_sent = false;
   progress.joined = nullptr;
@@ -165,7 +165,7 @@ void CatchUp::fall_behind(Session& session, OffsetVector sent) {
   }
   leave_replay_group(session);
   if (session.state != State::behind) admission_.add(session);
-  session.state = State::behind;
+  session.set_state(State::behind);
 }
 
 void CatchUp::fall_behind_partly_sent(Session& session, OffsetVector sent) {
@@ -282,7 +282,7 @@ ReplayGroup& CatchUp::form_group(std::vector<SessionRef> members, bool far, bool
   for (const SessionRef& member : replay_group.members) {
     WEIR_CHECK(member->state == State::behind && !member->progress().replayed && member->held().empty());
     lower(replay_group.cursor, *member->progress().sent);
-    member->state = State::catching_up;
+    member->set_state(State::catching_up);
     member->progress.edit().replayed = &replay_group.cursor;
   }
   const ReplayFeed::Services services{flows_, upstream_, offsets_, catch_up_buffer_,

@@ -178,7 +178,7 @@ TEST_F(CatchUpTest, LostEventsStopOnlyTheSessionsThatMayHaveBeenOwedThem) {
 TEST_F(CatchUpTest, ASessionWithAGapAndNoFiltersStaysBehindWhenItIsOpenedAgain) {
   const SessionRef emptied = add_session("emptied", {kOtherClient, 1});
   group->write_offsets(*emptied, offset_vector_at({kStoppedAtGap}));
-  emptied->state = State::joining;
+  emptied->set_state(State::joining);
   catch_up.expect(*emptied, /*is_resuming=*/false);
   catch_up.join(*emptied);
   EXPECT_EQ(emptied->state, State::behind);

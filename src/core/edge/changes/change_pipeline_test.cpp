@@ -566,7 +566,7 @@ TEST_F(ALargeSession, MatchesNothingWhileItIsRetiredThoughItsConnectionIsGoneAnd
   large = nullptr;
   Session& back = sessions.add(*group, {kOtherClient, 1}, "t/large");
   group->attach(back, number);
-  back.state = Session::State::live;
+  back.set_state(Session::State::live);
   CompiledFilter stored = compiled_for(back.account, "x >= 0");
   changes.add_stored_filter(back, 1000, stored);
   dispatcher.sweep();

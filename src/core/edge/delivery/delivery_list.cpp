@@ -9,34 +9,22 @@ namespace {
 using Item = DeliveryList::Item;
 
 bool is_listed_before(const Match& a, const Match& b) {
-  return std::tie(a.connection, a.channel, a.id) < std::tie(b.connection, b.channel, b.id);
+  return std::tie(a.connection, a.channel) < std::tie(b.connection, b.channel);
 }
 
-/// A varint that is made without branches, since nothing predicts the length of an id.
-struct ShortVarint {
-  static constexpr std::uint64_t kLimit = 1 << 28;
+/// A channel below this takes one or two bytes.
+constexpr wire::Channel kShortChannels = 1 << 14;
 
-  explicit ShortVarint(std::uint32_t value) {
-    value += value & ~0x7Fu;
-    value += value & ~0x7FFFu;
-    value += value & ~0x7FFFFFu;
-    const unsigned bits_before_last = (std::bit_width(value | 1) - 1) & ~7u;
-    bytes = value | (0x808080 & ((1u << bits_before_last) - 1));
-    bits = bits_before_last + 8;
-  }
+bool is_usual(const Match& match) {
+  return match.address.phase() == VersionPhase::steady && match.address.encoded_id_bytes() > 0 && !match.is_holding &&
+         match.channel < kShortChannels;
+}
 
-  std::uint64_t bytes;
-  unsigned bits;
-};
-
-/// The Item::word of a recipient with one id, or zero if that is too long.
+/// The Item::word of one usual match. It has no branch, since nothing predicts the lengths.
 std::uint64_t inline_recipient(const Match& match) {
-  const std::uint64_t wide_id = zigzag(match.id);
-  if ((match.channel | wide_id) >= ShortVarint::kLimit) return 0;
-  const ShortVarint channel(match.channel), id(wide_id);
-  const std::uint64_t bytes = (channel.bits + id.bits) / 8 + 1;
-  if (bytes > Item::kMostInlineBytes) return 0;
-  return channel.bytes | (id.bytes << 8 | 1) << channel.bits | bytes << Item::kSizeShift;
+  const std::uint64_t is_long = match.channel >= 0x80, channel = match.channel + (match.channel & ~0x7Fu) + is_long * 0x80;
+  const std::uint64_t one_id = std::uint64_t{match.address.encoded_id()} << 16 | 1 << 8;
+  return channel | one_id << 8 * is_long | (match.address.encoded_id_bytes() + 2 + is_long) << Item::kSizeShift;
 }
 
 /// Moves a match back to its place among the earlier ones of its connection, and next to any of its session. Returns
@@ -49,11 +37,10 @@ std::size_t move_into_order(Match* first, Match* moved) {
     if (seen[-1].channel < moving.channel) break;
     place = seen - 1;
   }
-  if (seen > first && seen[-1].session == moving.session)
-    for (place = seen; place > first && place[-1].session == moving.session && place[-1].id > moving.id;) --place;
+  if (seen > first && seen[-1].session == moving.session) place = seen;
   std::copy_backward(place, moved, moved + 1);
   *place = moving;
-  return moved - std::min(seen, place);
+  return moved - seen;
 }
 
 }  // namespace
@@ -132,23 +119,25 @@ void RecipientEncoder::put_in_order(std::span<Match> matches, DeliveryList& list
 /// now only if both outcomes agree on it. The first on which they differ is held, and so are all later ones, to keep
 /// their order.
 std::uint64_t RecipientEncoder::encode(std::span<const Match> of_a_session, DeliveryList& list) {
-  using Phase = FilterTable::Phase;
-  Session& session = *of_a_session.front().session;
-  bool is_held = session.is_holding() || session.is_diverted();
+  const Match& first = of_a_session.front();
+  ids_.clear();
+  for (const Match& match : of_a_session) ids_.emplace_back(filters_.id_of(match.address), match.address.phase());
+  std::ranges::sort(ids_);
+  bool is_held = first.is_holding;
   std::size_t in_force = 0;
-  for (std::size_t at = 0; at < of_a_session.size(); ++at) {
-    const Match& match = of_a_session[at];
-    in_force += match.phase != Phase::leaving;
+  for (std::size_t at = 0; at < ids_.size(); ++at) {
+    const auto [id, phase] = ids_[at];
+    in_force += phase != VersionPhase::leaving;
     // Only a version that is leaving and the one that enters in its place have the same id.
-    if (match.phase != Phase::steady && !(at > 0 && of_a_session[at - 1].id == match.id))
-      is_held |= at + 1 == of_a_session.size() || of_a_session[at + 1].id != match.id;
+    const bool has_twin = (at > 0 && ids_[at - 1].first == id) || (at + 1 < ids_.size() && ids_[at + 1].first == id);
+    is_held |= phase != VersionPhase::steady && !has_twin;
   }
   char* const start = list.recipients.room(kMaxVarintBytes * (2 + in_force));
-  char* end = in_force ? store_varint(store_varint(start, session.channel), in_force) : start;
-  for (const Match& match : of_a_session)
-    if (match.phase != Phase::leaving) end = store_varint(end, zigzag(match.id));
+  char* end = in_force ? store_varint(store_varint(start, first.channel), in_force) : start;
+  for (const auto& [id, phase] : ids_)
+    if (phase != VersionPhase::leaving) end = store_varint(end, zigzag(id));
   list.recipients.commit_to(end);
-  list.unusual.push({&session, static_cast<std::uint32_t>(start - list.recipients.begin()),
+  list.unusual.push({first.session, static_cast<std::uint32_t>(start - list.recipients.begin()),
                      static_cast<std::uint32_t>(end - start), is_held});
   return list.unusual.size() - 1;
 }
@@ -188,12 +177,12 @@ void RecipientEncoder::add_items(std::span<const Match> matches, DeliveryList& l
                         (std::exchange(tally.shape, event.shape) != event.shape) * event.shape_bytes +
                         Item::kMostInlineBytes;
     std::uint64_t word = inline_recipient(match);
-    if (word == 0 || !match.is_plain || is_continued()) [[unlikely]] {
+    if (!is_usual(match) || is_continued()) [[unlikely]] {
       while (is_continued()) ++next;
       word = encode({&match, next}, list);
       tally.most_bytes += list.unusual[word].bytes;
       // A leave has a frame of its own, after which another begins.
-      if (match.session->is_diverted())
+      if (match.is_holding)
         tally.most_bytes += 2 * (DeliveryList::kFrameHeadBytes + event.most_bytes + event.shape_bytes);
     }
     *item++ = {match.connection, event.place, word};
@@ -204,6 +193,7 @@ void RecipientEncoder::add_items(std::span<const Match> matches, DeliveryList& l
 void RecipientEncoder::finish(DeliveryList& list) {
   for (DeliveryList::Total& total : list.totals)
     total.most_bytes = std::exchange(tallies_[total.connection], {}).most_bytes;
+  if (ids_.capacity() * sizeof ids_[0] > kMostBytesKeptBetweenRounds) ids_ = decltype(ids_)();
 }
 
 }  // namespace weir

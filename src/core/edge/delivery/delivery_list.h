@@ -91,9 +91,8 @@ struct Match {
   std::uint32_t event;       ///< Its index in the group that was matched together.
   std::uint32_t connection;  ///< ClientConnection::slot
   wire::Channel channel;
-  FilterTable::Phase phase;
-  bool is_plain;  ///< The filter is steady, and the session was neither holding its events nor diverted.
-  wire::SubscriptionId id;
+  bool is_holding;  ///< The session was holding its events when the round began, or is diverted.
+  Address address;
   Session* session;
 };
 
@@ -104,6 +103,8 @@ struct Match {
 /// one connection are in the order of their channels and ids.
 class RecipientEncoder {
  public:
+  explicit RecipientEncoder(const FilterTable& filters) : filters_(filters) {}
+
   /// The matches are in the order of their events, and `counts` says how many each has.
   void add(std::span<Match> matches, std::span<const wire::SplitPublication> events, const std::uint32_t* counts,
            DeliveryList& list);
@@ -133,9 +134,11 @@ class RecipientEncoder {
   void add_items(std::span<const Match> matches, DeliveryList& list);
   std::uint64_t encode(std::span<const Match> of_a_session, DeliveryList& list);
 
+  const FilterTable& filters_;
   std::array<Event, Matches::kMaxEvents> events_;
   std::vector<Tally> tallies_;  ///< By slot. All are empty between slices.
   WorkList<Match> sorted_;
+  std::vector<std::pair<wire::SubscriptionId, VersionPhase>> ids_;
 };
 
 }  // namespace weir

@@ -47,8 +47,9 @@ void DeliveryWriter::note_written(ClientConnection& connection) {
 }
 
 void DeliveryWriter::hold(Session& session, Bytes frames) {
-  if (session.is_diverted() && !session.batch_size()) return pass_on(session, frames);
-  session.is_holding.edit() = true;
+  // It is diverted, or its batch was acknowledged during the round.
+  if (!session.batch_size()) return pass_on(session, frames);
+  if (!std::exchange(session.is_holding.edit(), true)) session.update_route();
   if (frames.empty() || session.has_overflowed()) return;
   const Settings& settings = context_.settings;
   Buffer& held = session.held.edit();
@@ -70,6 +71,7 @@ void DeliveryWriter::release(Session& session) {
   if (!session.is_diverted() || session.diversion()->is_needed()) return;
   session.diversion.edit().reset();
   session.is_diverted.edit() = false;
+  session.update_route();
 }
 
 void DeliveryWriter::pass_on(Session& session, Bytes frames) {
@@ -94,6 +96,7 @@ Diversion& DeliveryWriter::divert(Session& session) {
   if (!std::exchange(session.is_diverted.edit(), true))
     session.diversion.edit() = std::make_unique<Diversion>(
         session.channel, session.options.conflate, context_.tenants.accounts.checkpoint_bytes_of(session.account));
+  session.update_route();
   return *session.diversion();
 }
 
@@ -117,7 +120,9 @@ void DeliveryWriter::discard_held(Session& session) {
   WEIR_CHECK(held_bytes_ >= session.held().size());
   held_bytes_ -= session.held().size();
   session.held.edit().release();
-  if (session.is_holding()) session.is_holding.edit() = false;  // A write would take the line from the workers.
+  if (!session.is_holding()) return;  // A write would take the lines from the workers.
+  session.is_holding.edit() = false;
+  session.update_route();
 }
 
 void DeliveryWriter::forget(ClientConnection& connection) {

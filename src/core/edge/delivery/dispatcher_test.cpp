@@ -33,16 +33,19 @@ TEST_F(DispatcherTest, WritesAnEventOnceToEachConnectionWithEverySubscriptionTha
 }
 
 TEST_F(DispatcherTest, HoldsEverythingFromTheFirstEventOnWhichTwoVersionsDiffer) {
+  as_owner(session->batch_size) = 1;
   add_filter(*session, 7, "x > 0", Phase::leaving);
   add_filter(*session, 7, "x > 5", Phase::entering);
   for (const int x : {9, 3, 9}) deliver(x);
   EXPECT_THAT(clients.read(kClient), ElementsAre("event 101 to 1:7"));
+  as_owner(session->batch_size) = 0;
   dispatcher.writer().release(*session);
   EXPECT_THAT(clients.read(kClient), ElementsAre("event 103 to 1:7"));
 }
 
 TEST_F(DispatcherTest, ReportsASessionForWhichTooMuchWouldBeHeld) {
   context.settings[setting::hold_bytes] = 1;
+  as_owner(session->batch_size) = 1;
   add_filter(*session, 7, "x > 0", Phase::entering);
   deliver(1);
   EXPECT_THAT(dispatcher.overflows().take(), IsEmpty());

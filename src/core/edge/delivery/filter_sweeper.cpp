@@ -29,7 +29,7 @@ void FilterSweeper::retire_departed(Work most) {
     const Version version = versions.back();
     versions.pop_back();
     out_of_index = std::min(out_of_index, versions.size());
-    WEIR_CHECK(filters_[version].session == session && filters_[version].phase != FilterTable::Phase::retired);
+    WEIR_CHECK(filters_[version].session == session && filters_.phase(version) != FilterTable::Phase::retired);
     if (session->account) session->account->departing_bytes -= filters_.summary_share(version);
     filters_.retire(version);
     if (versions.empty()) departures_.pop_front();

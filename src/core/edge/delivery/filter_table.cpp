@@ -8,10 +8,11 @@ namespace weir {
 Version FilterTable::create(Session& session, wire::SubscriptionId id, const CompiledFilter& compiled,
                             Version replaces) {
   constexpr std::uint32_t kMostWork = (1 << 24) - 1;
-  WEIR_CHECK(compiled.cost.bytes <= UINT32_MAX && (!is_frozen_ || versions_.has_room_for(1)));
+  WEIR_CHECK(compiled.cost.bytes <= UINT32_MAX && has_room_for(1));
   prefetch_upcoming(kAdditionsAhead);
   const Version version = versions_.reserve();
-  Entry& entry = versions_[version] = {&session, id, summary_.add(compiled.filter), Phase::waiting};
+  Entry& entry = versions_[version] = {&session, id, summary_.add(compiled.filter)};
+  addresses_.add(version, session, id, Phase::waiting);
   entry.work = std::min<Work>(compiled.cost.work, kMostWork);
   entry.bytes = compiled.cost.bytes;
   entry.text_bytes = compiled.text_bytes;
@@ -41,11 +42,15 @@ Version FilterTable::add_in_force(Session& session, wire::SubscriptionId id, con
 
 Version FilterTable::add_borrowed(Session& session, wire::SubscriptionId id) {
   WEIR_CHECK(!is_frozen_);
-  return versions_.insert({&session, id, kNone, Phase::steady});
+  const Version version = versions_.insert({&session, id, kNone});
+  addresses_.add(version, session, id, Phase::steady);
+  return version;
 }
 
 void FilterTable::drop_borrowed(Version version) {
-  set_phase(version, Phase::retired);
+  WEIR_CHECK(!is_frozen_);
+  addresses_.retire(version, *versions_[version].session);
+  addresses_.erase(version);
   versions_.erase(version);
 }
 
@@ -69,14 +74,15 @@ Work FilterTable::collect_index_updates() {
 void FilterTable::freeze() {
   await_index();
   versions_.make_room_for(2 * kVersionsOfATurn);
+  addresses_.make_room_for(2 * kVersionsOfATurn);
   is_frozen_ = true;
 }
 
 void FilterTable::retire(Version version) {
-  WEIR_CHECK(!is_frozen_);
-  Entry& entry = versions_[version];
-  if (entry.phase == Phase::retired) return;
-  entry.phase = Phase::retired;
+  WEIR_CHECK(!is_frozen_ || phase(version) == Phase::leaving);
+  if (phase(version) == Phase::retired) return;
+  const Entry& entry = versions_[version];
+  addresses_.retire(version, *entry.session);
   entry.session->loaded.edit() -= cost(version);
   if (counted(version)) {
     Charge& charge = charges_[version];
@@ -136,19 +142,20 @@ Work FilterTable::clear_some() {
 }
 
 Work FilterTable::clear(Version version) {
-  WEIR_CHECK(versions_[version].phase == Phase::retired && !is_frozen_);
+  WEIR_CHECK(phase(version) == Phase::retired && !is_frozen_);
   const Work estimated = cost(version).work_to_load() / 2;
   if (counted(version)) {
     forms_.remove(*charges_[version].account, charges_[version].form);
     charges_.vacate(version);
   }
   remove_from_summary(version);
+  addresses_.erase(version);
   versions_.erase(version);
   return estimated;
 }
 
 std::size_t FilterTable::spare_bytes() const {
-  return updater_.spare_bytes() + summary_.spare_bytes() + versions_.spare_bytes() + charges_.spare_bytes() +
+  return updater_.spare_bytes() + summary_.spare_bytes() + versions_.spare_bytes() + charges_.spare_bytes() + addresses_.spare_bytes() +
          (to_clear_.capacity() - to_clear_.size()) * sizeof(Version);
 }
 
@@ -166,7 +173,7 @@ std::vector<wire::SubscriptionId> FilterTable::accepting(const Session& session,
   std::vector<wire::SubscriptionId> ids;
   for (const Version version : matches) {
     const Entry& entry = versions_[version];
-    if (entry.session == &session && (entry.phase == Phase::steady || entry.phase == Phase::leaving))
+    if (entry.session == &session && (phase(version) == Phase::steady || phase(version) == Phase::leaving))
       ids.push_back(entry.id);
   }
   return ids;

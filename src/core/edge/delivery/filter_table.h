@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/slots.h"
+#include "core/edge/delivery/address_table.h"
 #include "core/edge/delivery/borrowed_indexes.h"
 #include "core/edge/delivery/form_counts.h"
 #include "core/edge/delivery/index_updater.h"
@@ -16,27 +17,15 @@ namespace weir {
 /// Every version of a session must be given to retire() or FilterSweeper::retire_all() before the session is destroyed.
 class FilterTable {
  public:
-  /// The stages of a version's life, in order. A stored filter skips `entering`, and any stage may lead to `retired`.
-  enum class Phase : std::uint8_t {
-    waiting,   ///< It is in the summary, so that its events start to arrive. If it is indexed, its matches are ignored.
-    entering,  ///< An open change batch adds it. It is in force once the batch is acknowledged.
-    steady,    ///< It is in force.
-    leaving,   ///< An open change batch replaces it. It is in force until the batch is acknowledged.
-    retired,   ///< It matches nothing, and is waiting to be cleared from the index and the summary.
-  };
+  using Phase = VersionPhase;
 
-  /// One version. It is read for every match, so it is kept to half a cache line.
+  /// One version.
   struct alignas(32) Entry {
     Session* session;
     wire::SubscriptionId id;
     Summary::Member member = kNone;
-    Phase phase = Phase::retired;    ///< A replay may still ask about a version that has been cleared.
     std::uint32_t work : 24, bytes;  ///< Its Cost.
     std::uint32_t text_bytes;
-
-    /// Whether it is retired, or is waiting to be. Its session's `connection` may dangle if this is true.
-    bool is_void() const { return phase == Phase::retired || !session->is_active(); }
-    bool may_match() const { return phase != Phase::waiting && !is_void(); }
   };
   static_assert(sizeof(Entry) == 32);
 
@@ -57,10 +46,11 @@ class FilterTable {
   Version add_in_force(Session& session, wire::SubscriptionId id, const CompiledFilter& compiled);
   /// These fetch what set_phase() writes, what any other change of the version does, and the next free numbers' places.
   void prefetch_phase(Version version) const {
-    if (version < versions_.end()) prefetch_to_write(&versions_[version]);
+    if (version < versions_.end()) prefetch_to_write(addresses_.place_of(version));
   }
   void prefetch(Version version) const {
     prefetch_phase(version);
+    if (version < versions_.end()) prefetch_to_write(&versions_[version]);
     if (version < charges_.end()) prefetch_to_write(&charges_[version]);
   }
   void prefetch_for_adding() const {
@@ -72,11 +62,14 @@ class FilterTable {
   void prefetch_for_retiring(Version version) const {
     if (counted(version)) keys_.prefetch(*counted(version));
   }
-  Phase phase(Version version) const { return versions_[version].phase; }
+  Phase phase(Version version) const { return addresses_[version].phase(); }
+  /// Whether it is retired, or is waiting to be. Its session's `connection` may dangle if this is true.
+  bool is_void(Version version) const { return !session_of(version); }
   Cost cost(Version version) const { return {versions_[version].bytes, versions_[version].work}; }
-  void set_phase(Version version, Phase phase) {
-    WEIR_CHECK(!is_frozen_);
-    versions_[version].phase = phase;
+  /// During a round, a version that is entering may become steady, and one that is leaving may be retired.
+  void set_phase(Version version, Phase next) {
+    WEIR_CHECK(!is_frozen_ || (phase(version) == Phase::entering && next == Phase::steady));
+    addresses_.set_phase(version, next);
   }
   /// The version matches nothing from now on. The FilterSweeper later clears it from the index and the summary.
   void retire(Version version);
@@ -137,12 +130,23 @@ class FilterTable {
   void freeze();
   void thaw() { is_frozen_ = false; }
   /// Whether there is room for a turn's worth of add(). While it is frozen, no more can be made.
-  bool can_add() const { return !is_frozen_ || versions_.has_room_for(kVersionsOfATurn); }
+  bool can_add() const { return has_room_for(kVersionsOfATurn); }
 
   const Entry& operator[](Version version) const { return versions_[version]; }
-  /// Null if the version is void.
+  const AddressTable& addresses() const { return addresses_; }
+  wire::SubscriptionId id_of(Address address) const {
+    return address.encoded_id_bytes() ? address.id() : versions_[address.version()].id;
+  }
+  /// These two are null if the version is void.
+  Session* session_of(Version version) const {
+    const Address address = addresses_[version];
+    if (address.phase() == Phase::retired) return nullptr;
+    Session* const session = addresses_.route_of(address).session;
+    return session->is_active() ? session : nullptr;
+  }
   Account* account_of(Version version) const {
-    return versions_[version].is_void() ? nullptr : versions_[version].session->account;
+    const Session* const session = session_of(version);
+    return session ? session->account : nullptr;
   }
   /// The tags of the matches are versions. The index must not be being updated.
   void match(std::span<const Bytes> events, Matches& found, Index::Scratch& scratch, CheckObserver& observer) const {
@@ -155,6 +159,7 @@ class FilterTable {
 
   void start_index_update(IndexUpdater::Limits limits) {
     WEIR_CHECK(!is_frozen_);
+    addresses_.free_unused_routes();
     updater_.start(limits);
   }
   /// Replaced versions of ordinary size stay in the index until the next call, which lets the newest `kept` stay on.
@@ -187,6 +192,9 @@ class FilterTable {
     prefetch(versions_.upcoming(after));
     summary_.prefetch_upcoming(after);
   }
+  bool has_room_for(std::size_t count) const {
+    return !is_frozen_ || (versions_.has_room_for(count) && addresses_.has_room_for(count));
+  }
   Work clear(Version version);
   Version create(Session& session, wire::SubscriptionId id, const CompiledFilter& compiled, Version replaces);
   const KeyCounts::Counted* counted(Version version) const {
@@ -195,6 +203,7 @@ class FilterTable {
 
   Summary& summary_;
   Slots<Entry> versions_;
+  AddressTable addresses_;
   SparseArray<Charge> charges_;  ///< By version. One that has no tenant has no place.
   std::deque<IndexUpdater::Removal> replaced_;
   std::vector<Version> to_clear_;

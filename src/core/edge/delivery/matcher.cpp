@@ -56,15 +56,16 @@ bool Matcher::on_check(std::uint32_t version, Work work, std::size_t event) {
   // tenant will be shed for it. Otherwise the replay would meet the same event in every turn.
   attribute_samples();
   const Work work_to_blame =
-      filters_[version].is_void() ? totals.total() : totals.part_of(filters_.account_of(version));
+      filters_.is_void(version) ? totals.total() : totals.part_of(filters_.account_of(version));
   return work_to_blame <= job_.replay->most_work_of_a_tenant;
 }
 
 /// Lets the index skip the filters of sessions that would not be sent the event. All sessions share the index, so every
 /// replay would otherwise pay for the most expensive tenant's filters.
 bool Matcher::wants(std::uint32_t version) const {
-  if (!filters_[version].may_match()) return false;
-  Session& session = *filters_[version].session;
+  Session* const owner = filters_.addresses()[version].may_match() ? filters_.session_of(version) : nullptr;
+  if (!owner) return false;
+  Session& session = *owner;
   const bool is_served =
       job_.replay ? session.progress().replayed == job_.replay->cursor : session.state == Session::State::live;
   if (dropped_.contains(&session)) return false;
@@ -91,19 +92,20 @@ void Matcher::note_sample(Version version, Work work, bool is_walk) {
   constexpr std::size_t kMostSamples = 256;
   constexpr Work kMostWork = 200'000;
   job_.costs->work.add(nullptr, work);
-  prefetch(&filters_[version]);
+  prefetch(filters_.addresses().place_of(version));
   samples_.push_back({version, is_walk, work});
   work_of_samples_ += work;
   if (samples_.size() == kMostSamples || work_of_samples_ > kMostWork) attribute_samples();
 }
 
 void Matcher::attribute_samples() {
-  for (const Sample& sample : samples_) prefetch(filters_[sample.version].session);
+  const AddressTable& addresses = filters_.addresses();
+  for (const Sample& sample : samples_) prefetch(addresses.route_of(addresses[sample.version]).session);
   for (const auto& [version, is_walk, work] : samples_) {
     Account* const account = filters_.account_of(version);
     leave_behind_if_costly(account, job_.costs->work.attribute(account, work));
     if (!is_walk) continue;
-    if (filters_[version].is_void()) job_.costs->walk_of_retired += work;
+    if (filters_.is_void(version)) job_.costs->walk_of_retired += work;
     const auto walk = std::ranges::find(walks_, account, &std::pair<Account*, Work>::first);
     if (walk == walks_.end())
       walks_.emplace_back(account, work);
@@ -162,7 +164,7 @@ bool Matcher::finish_deferred_checks(Bytes event) {
 const Session* Matcher::session_at_work() const {
   std::optional<Version> version = check_marker.subject();
   if (!version) version = borrowed_.version_at_work();
-  return version && !filters_[*version].is_void() ? filters_[*version].session : nullptr;
+  return version ? filters_.session_of(*version) : nullptr;
 }
 
 }  // namespace weir

@@ -96,6 +96,84 @@ TEST_F(RoundTest, AClientGetsTheSameBytesHoweverTheRoundIsCut) {
   EXPECT_EQ(workers.most_parts, 28u);
 }
 
+/// The expected bytes come from one connection's own events, so they also show that nothing of other events is in them.
+TEST_F(RoundTest, FramesAreThoseOfAPlainEncoderForNamesShapesChannelsAndIdsOfEveryLength) {
+  constexpr std::uint32_t kConnections = 5;
+  std::mt19937_64 random(1);
+  const auto of_any_length = [&](int bits) { return random() >> (64 - 1 - random() % bits); };
+  std::array<std::map<wire::Channel, std::map<wire::SubscriptionId, int>>, kConnections> bounds;
+  for (std::uint32_t n = 0; n < 150; ++n) {
+    const std::uint32_t client = n % kConnections;
+    const wire::Channel channel = of_any_length(32) | 1;
+    if (bounds[client].contains(channel)) continue;
+    Session& next = *add_session(fmt::format("s{}", n), {ConnectionId{10 + client}, channel});
+    next.wants_sources = client == 0;
+    for (int count = n == 7 ? 300 : 3; count > 0; --count)
+      bounds[client][channel][unzigzag(of_any_length(64))] = 5 + 10 * client + random() % 200;
+    for (const auto [id, bound] : bounds[client][channel]) add_filter(next, id, fmt::format("x > {}", bound));
+  }
+
+  struct Expected {
+    Buffer frames;
+    std::size_t frame = 0;
+    std::string publisher, shape;
+    std::uint64_t number = 0;
+  };
+  std::array<Expected, kConnections> expected;
+  flow::EventWriter events;
+  wire::Dictionary dictionary;
+  for (Offset at = 1; at <= 1000; ++at) {
+    const std::int64_t x = of_any_length(8);
+    const std::string name(std::array{1, 12, 24, 200}[random() % 4], 'p');
+    Event event;
+    event.set("x", x).set(std::string(std::array{1, 1, 90, 250}[random() % 4], random() % 2 ? 'a' : 'b'), x);
+    std::string source;
+    const std::string bytes(event.bytes());
+    const wire::Publication publication{wire::Source::write(source, name, at / 9), (at % 2 << 60) + at, bytes};
+    events.add({at, publication, dictionary.of(publication)});
+    for (std::uint32_t client = 0; client < kConnections; ++client) {
+      Buffer recipients;
+      for (const auto& [channel, of_a_session] : bounds[client]) {
+        std::vector<wire::SubscriptionId> ids;
+        for (const auto [id, bound] : of_a_session)
+          if (x > bound) ids.push_back(id);
+        if (ids.empty()) continue;
+        recipients.append_varint(channel);
+        encode(recipients, ids);
+      }
+      if (recipients.empty()) continue;
+      auto& [out, frame, publisher, shape, number] = expected[client];
+      if (out.empty() || out.size() - frame >= 32 << 10) {
+        if (!out.empty()) wire::end_frame(out, frame, wire::ClientType::deliveries);
+        frame = wire::begin_frame(out, wire::ClientType::deliveries);
+        publisher = shape = "";
+      }
+      auto sent = wire::SplitPublication::of(publication, dictionary.last().shape_bytes);
+      if (client != 0) sent.publisher = name;
+      out.commit_to(wire::store_delta(out.room(wire::DeltaEncoder::most_bytes(publication)), sent,
+                                      std::exchange(publisher, sent.publisher) != sent.publisher,
+                                      std::exchange(shape, sent.shape) != sent.shape, std::exchange(number, sent.number)));
+      out.append(recipients.view());
+      out.append_varint(0);
+    }
+  }
+  dispatcher.gather_live({.to = 1000, .events = events.view(), .count = events.count()});
+  dispatcher.start_round();
+  ASSERT_TRUE(dispatcher.finish_round());
+  for (std::uint32_t client = 0; client < kConnections; ++client) {
+    wire::end_frame(expected[client].frames, expected[client].frame, wire::ClientType::deliveries);
+    EXPECT_TRUE(clients.output(ConnectionId{10 + client}).view() == expected[client].frames.view()) << client;
+  }
+}
+
+TEST_F(RoundTest, WhatARoundHoldsForABatchThatHasBeenAcknowledgedIsSentInOrder) {
+  add_filter(*session, 7, "x > 0", Phase::leaving);
+  add_filter(*session, 7, "x > 5", Phase::entering);
+  EXPECT_TRUE(deliver({9, 3, 9}));
+  EXPECT_THAT(clients.read(kClient), ElementsAre("event 1 to 1:7", "event 3 to 1:7"));
+  EXPECT_FALSE(session->is_holding());
+}
+
 TEST_F(RoundTest, RecipientsAreListedByChannelAndIdHoweverManyThereAre) {
   std::vector<std::pair<Session*, int>> filters;
   std::string of_all = "event 1 to", of_a_few = "event 2 to";
@@ -157,7 +235,9 @@ TEST_F(RoundTest, SlicesLeaveOutDuplicatesAndPassOverEmptyBatches) {
 
 TEST_F(RoundTest, AnEventIsWrittenOnceForTheSessionsAroundOneThatHolds) {
   add_filter(*session, 7, "x > 0");
-  add_filter(*add_session("changing", {kClient, 2}), 8, "x > 0", Phase::entering);
+  Session& changing = *add_session("changing", {kClient, 2});
+  as_owner(changing.batch_size) = 1;
+  add_filter(changing, 8, "x > 0", Phase::entering);
   add_filter(*add_session("beside", {kClient, 3}), 9, "x > 0");
   EXPECT_TRUE(deliver({1}));
   EXPECT_THAT(clients.read(kClient), ElementsAre("event 1 to 1:7 3:9"));
@@ -242,12 +322,14 @@ TEST_F(RoundTest, DeliveriesDoNotWaitForTheUpdateOfTheIndexButTheNextRoundDoes) 
 }
 
 TEST_F(RoundTest, ASessionThatBeginsToHoldInOneSliceHoldsInTheLaterOnes) {
+  as_owner(session->batch_size) = 1;
   add_filter(*session, 7, "x > 0", Phase::leaving);
   add_filter(*session, 7, "x > 5", Phase::entering);
   add_filter(*session, 8, "x = -1");
   add_filter(*add_session("beside", {kClient, 2}), 1, "x = -1");
   EXPECT_TRUE(deliver({9, 3, -1, 9}));
   EXPECT_THAT(clients.read(kClient), ElementsAre("event 1 to 1:7", "event 3 to 2:1"));
+  as_owner(session->batch_size) = 0;
   dispatcher.writer().release(*session);
   EXPECT_THAT(clients.read(kClient), ElementsAre("event 3 to 1:8", "event 4 to 1:7"));
 }

@@ -91,7 +91,7 @@ void ShardEncoder::cut_short(std::size_t most_bytes) {
   const std::size_t share = share_of_each_connection(most_bytes);
   if (share == SIZE_MAX) return;
   for (Output& output : outputs_) output.most_bytes = 0;
-  boost::unordered_flat_set<Address, KeyedHash> overflowed;
+  boost::unordered_flat_set<Recipient, KeyedHash> overflowed;
   std::size_t total = 0;
   for (const Slice& slice : slices_) {
     const DeliveryList& list = slice.deliveries();

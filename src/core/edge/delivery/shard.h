@@ -65,11 +65,11 @@ class alignas(64) ShardEncoder {
     Session* session;
     bool is_dropped;  ///< If not, it has begun to hold its events.
   };
-  struct Address {
+  struct Recipient {
     std::uint32_t slot;
     wire::Channel channel;
 
-    bool operator==(const Address&) const = default;
+    bool operator==(const Recipient&) const = default;
     std::size_t hash() const { return keyed_hash(slot, channel); }
   };
 
@@ -105,7 +105,7 @@ class alignas(64) ShardEncoder {
   std::vector<Output> outputs_;
   Buffer leave_;
   std::vector<std::uint32_t> output_of_;  ///< By slot, one more than its index in `outputs_`. Zero between rounds.
-  boost::unordered_flat_map<Address, Withheld, KeyedHash> withheld_;
+  boost::unordered_flat_map<Recipient, Withheld, KeyedHash> withheld_;
 };
 
 }  // namespace weir

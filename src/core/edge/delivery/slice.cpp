@@ -27,39 +27,37 @@ void join_bodies(std::size_t count, SliceScratch& scratch) {
 
 /// Looks up the versions that the matcher has found, keeps those whose sessions are to get the event, and counts them
 /// for each event. It is one loop over all the events, since no branch could predict how many matches each has.
-template <class IsServed>
+template <bool kIsLive, class IsServed>
 std::span<Match> look_up_matches(SliceScratch& scratch, CountsOfAGroup& counts, IsServed is_served) {
-  using Phase = FilterTable::Phase;
-  constexpr std::size_t kVersionsAhead = 48, kSessionsAhead = 20;
+  constexpr std::size_t kAddressesAhead = 48, kRoutesAhead = 16;
   const FilterTable& filters = scratch.matcher.filters();
+  const AddressTable& addresses = filters.addresses();
   const Matches& found = scratch.matcher.found();
   const Matches::Tags versions = found.all();
-  for (const Version version : versions.first(std::min(versions.size(), kVersionsAhead))) prefetch(&filters[version]);
+  for (const Version version : versions.first(std::min(versions.size(), kAddressesAhead))) prefetch(addresses.place_of(version));
   scratch.event_starts.assign(versions.size() + 1, 0);
   std::uint8_t* const event_starts = scratch.event_starts.data();
   for (std::size_t event = 0; event < found.events(); ++event)
     event_starts[found[event].data() - versions.data()] = event;
-  for (const Version version : versions.first(std::min(versions.size(), kSessionsAhead)))
-    prefetch(filters[version].session);
 
   Match *const matches = scratch.matches.room(versions.size()), *end = matches;
   std::uint32_t event = 0;
   for (std::size_t at = 0; at < versions.size(); ++at) {
-    prefetch(&filters[versions[std::min(at + kVersionsAhead, versions.size() - 1)]]);
-    prefetch(filters[versions[std::min(at + kSessionsAhead, versions.size() - 1)]].session);
+    prefetch(addresses.place_of(versions[std::min(at + kAddressesAhead, versions.size() - 1)]));
+    const Route& coming = addresses.route_of(addresses[versions[std::min(at + kRoutesAhead, versions.size() - 1)]]);
+    prefetch(kIsLive ? static_cast<const void*>(&coming) : coming.session);
     event = std::max<std::uint32_t>(event, event_starts[at]);
-    const FilterTable::Entry& entry = filters[versions[at]];
-    if (entry.phase == Phase::waiting || entry.phase == Phase::retired || !is_served(*entry.session, event)) continue;
-    Session& session = *entry.session;
-    *end++ = {event,
-              session.connection_slot,
-              session.channel,
-              entry.phase,
-              entry.phase == Phase::steady && !session.is_holding() && !session.is_diverted(),
-              entry.id,
-              &session};
+    const Address address = addresses[versions[at]];
+    if (!address.may_match()) continue;
+    const Route route = addresses.route_of(address);
+    if (!is_served(route, event)) continue;
+    if (address.encoded_id_bytes() == 0) prefetch(&filters[versions[at]]);
+    const bool is_holding = !route.is_direct && (route.session->is_holding() || route.session->is_diverted());
+    *end++ = {event, route.connection, route.channel, is_holding, address, route.session};
     ++counts[event];
   }
+  // One sample is enough to find a caller that has not updated a route.
+  WEIR_CHECK(end == matches || addresses.route_of(matches->address).is_direct == matches->session->is_direct());
   return {matches, end};
 }
 
@@ -69,7 +67,7 @@ bool Slice::must_stop(const Plan& plan, const Matcher& matcher) const {
   return !matcher.must_match_one() && (matcher.is_out_of_time() || kept_ > plan.most_matches || is_out_of_bytes_);
 }
 
-template <class IsServed>
+template <bool kIsLive, class IsServed>
 bool Slice::deliver(const Plan& plan, std::size_t index_of_first, std::size_t count, SliceScratch& scratch,
                     IsServed is_served) {
   Matcher& matcher = scratch.matcher;
@@ -78,15 +76,14 @@ bool Slice::deliver(const Plan& plan, std::size_t index_of_first, std::size_t co
     group = matcher.match(std::span(scratch.bodies).subspan(first, count - first), index_of_first + first);
     if (group == 0) return false;
     CountsOfAGroup counts{};
-    const auto gets = [&](const Session& session, std::size_t event) { return is_served(session, first + event); };
-    const auto gets_unless_replaced = [&](const Session& session, std::size_t event) {
-      return ((session.is_diverted() && session.wants_sources) || !is_replaced(scratch.events[first + event])) &&
-             gets(session, event);
+    const auto gets = [&](const Route& route, std::size_t event) { return is_served(route, first + event); };
+    const auto gets_unless_replaced = [&](const Route& route, std::size_t event) {
+      return (!is_replaced(scratch.events[first + event]) || (route.session->is_diverted() && route.session->wants_sources)) && gets(route, event);
     };
     const std::span<Match> matches =
         std::ranges::any_of(std::span(scratch.events).subspan(first, group), is_replaced)
-            ? look_up_matches(scratch, counts, gets_unless_replaced)
-            : look_up_matches(scratch, counts, gets);
+            ? look_up_matches<kIsLive>(scratch, counts, gets_unless_replaced)
+            : look_up_matches<kIsLive>(scratch, counts, gets);
 
     const std::size_t kept_before = kept_;
     std::size_t at = 0;
@@ -112,19 +109,20 @@ bool Slice::deliver(const Plan& plan, std::size_t index_of_first, std::size_t co
 }
 
 void Slice::run_live(const Plan& plan, std::size_t first, SliceScratch& scratch) {
-  const auto is_served = [](const Session& session, std::size_t) { return session.state == Session::State::live; };
+  const auto is_served = [](const Route& route, std::size_t) { return route.is_direct || route.session->state == Session::State::live; };
   for (GatheredBatches::Cursor cursor(*plan.live, first, first + size_); cursor.left() > 0;) {
     const std::size_t count = cursor.read(scratch.events);
     size_ = matched_ + count + cursor.left();  // Duplicates do not count.
     join_bodies(count, scratch);
-    if (!deliver(plan, 0, count, scratch, is_served)) break;
+    if (!deliver</*kIsLive=*/true>(plan, 0, count, scratch, is_served)) break;
   }
   if (scratch.joined.capacity() > kMostBytesKeptBetweenRounds) scratch.joined.release();
 }
 
 void Slice::run_replay(const Plan& plan, std::size_t first, SliceScratch& scratch) {
   std::array<Offset, SliceScratch::kGroup> offsets;
-  const auto is_served = [&](const Session& session, std::size_t event) {
+  const auto is_served = [&](const Route& route, std::size_t event) {
+    const Session& session = *route.session;
     return session.is_active() && session.progress().replayed == plan.job.replay->cursor &&
            offsets[event] > (*session.progress().sent)[plan.stream] &&
            (!session.earlier_entitlements ||
@@ -138,7 +136,7 @@ void Slice::run_replay(const Plan& plan, std::size_t first, SliceScratch& scratc
       scratch.events[at] = wire::SplitPublication::of(event.publication, event.dictionary_ids.shape_bytes);
       scratch.bodies[at] = event.publication.event;
     }
-    if (!deliver(plan, first + matched_, count, scratch, is_served)) break;
+    if (!deliver</*kIsLive=*/false>(plan, first + matched_, count, scratch, is_served)) break;
   }
 }
 

@@ -10,7 +10,7 @@ namespace weir {
 struct alignas(64) SliceScratch {
   static constexpr std::size_t kGroup = Matches::kMaxEvents;
 
-  explicit SliceScratch(const FilterTable& filters) : matcher(filters) {}
+  explicit SliceScratch(const FilterTable& filters) : matcher(filters), encoder(filters) {}
 
   Matcher matcher;
   RecipientEncoder encoder;
@@ -62,7 +62,7 @@ class alignas(64) Slice {
   void run_replay(const Plan& plan, std::size_t first, SliceScratch& scratch);
   bool must_stop(const Plan& plan, const Matcher& matcher) const;
   /// Delivers the first `count` events of the scratch. Returns whether it may go on with more.
-  template <class IsServed>
+  template <bool kIsLive, class IsServed>
   bool deliver(const Plan& plan, std::size_t index_of_first, std::size_t count, SliceScratch& scratch,
                IsServed is_served);
 

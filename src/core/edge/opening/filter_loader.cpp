@@ -40,7 +40,7 @@ void FilterLoader::start(Session& session, std::uint64_t client_has, bool is_res
   session.group->restore(session);
   changes_.start(session, client_has);
   catch_up_.expect(session, is_resuming);
-  session.state = State::joining;
+  session.set_state(State::joining);
   started_.push_back(&session);
   context_.clock.wake_at(context_.clock.now);
 }

@@ -162,7 +162,7 @@ TEST_F(RetentionTest, TimeForWhichASessionWaitsForItsOwnTenantsShareIsCharged) {
   const SessionRef session = add_session("acme/desk");
   group->write(SessionTable::FilterPut{session->number(), 7, "x > 0"});
   group->write_offsets(*session, offsets.current());
-  session->state = Session::State::joining;
+  session->set_state(Session::State::joining);
   run_for(60s);
   EXPECT_EQ(fate_of("acme/desk"), Code::ok) << "the broker is merely slow";
   account.loading.charge(1h, context.clock.now);
@@ -190,7 +190,7 @@ TEST_F(RetentionTest, ASessionThatWouldLoadWithinItsLimitAtAQuietBrokerOutlastsI
   const SessionRef session = add_session("acme/desk");
   group->write(SessionTable::FilterPut{session->number(), 7, "x > 0"});
   group->write_offsets(*session, offsets.current());
-  session->state = Session::State::joining;
+  session->set_state(Session::State::joining);
   for (int rival = 0; rival < 30; ++rival)
     accounts.shared_time.charge(accounts[std::to_string(rival)], &Account::loading, 1s, context.clock.now);
   accounts.shared_time.charge(account, &Account::loading, 1s, context.clock.now);
@@ -206,7 +206,7 @@ TEST_F(RetentionTest, TimeForWhichASessionWaitsBecauseOtherTenantsAreBusyIsCharg
   const SessionRef session = add_session("acme/desk");
   group->write(SessionTable::FilterPut{session->number(), 7, "x > 0"});
   group->write_offsets(*session, offsets.current());
-  session->state = Session::State::joining;
+  session->set_state(Session::State::joining);
   for (int rival = 0; rival < 30; ++rival)
     accounts.shared_time.charge(accounts[std::to_string(rival)], &Account::loading, 1s, context.clock.now);
   accounts.shared_time.charge(account, &Account::loading, 10s, context.clock.now);

@@ -8,10 +8,12 @@
 #include "core/edge/sessions/change.h"
 #include "core/edge/sessions/diversion.h"
 #include "core/edge/sessions/owned_by.h"
+#include "core/edge/sessions/route.h"
 #include "core/edge/sessions/session_table.h"
 
 namespace weir {
 
+class AddressTable;
 class BorrowedFilters;
 class CatchUp;
 class ChangeStep;
@@ -102,9 +104,13 @@ struct alignas(64) Session {
     bool has_gap = false;      ///< `sent` has kStoppedAtGap in it. It will not be live until it is opened again.
     OffsetVector beyond_gaps;  ///< For each stream at which it has stopped, where the lost events end.
   };
+  struct Addressing {
+    Route* route = nullptr;  ///< It has one while it has `versions` that are not retired.
+    std::uint32_t number = 0, versions = 0;
+  };
 
   // The first cache line holds all that a delivery touches. Workers read it, so a change does not write to it.
-  State state = State::opening;
+  State state = State::opening;  ///< Change it with set_state().
   bool wants_sources = false;  ///< See wire::Open. It is the same for all the sessions of a connection.
   /// It has a `diversion`. A round treats it as if it were holding its events.
   OwnedBy<DeliveryWriter, bool> is_diverted;
@@ -141,6 +147,7 @@ struct alignas(64) Session {
   /// The cost of all its versions that are not retired, and what they count for in summaries. See KeyCounts::Counted.
   OwnedBy<FilterTable, Cost> loaded;
   OwnedBy<FilterTable, std::uint64_t> summary_share;
+  OwnedBy<AddressTable, Addressing> addressing;
 
   OwnedBy<ChangeStep, Changes> changes;
   OwnedBy<CatchUp, Progress> progress;
@@ -158,6 +165,16 @@ struct alignas(64) Session {
     if (--session->references == 0) session->destroy();
   }
   std::uint32_t use_count() const { return references; }
+
+  void set_state(State next) {
+    state = next;
+    update_route();
+  }
+  /// Whether live events go straight to its connection. Whoever changes that must call update_route().
+  bool is_direct() const { return state == State::live && !is_holding() && !is_diverted(); }
+  void update_route() const {
+    if (Route* route = addressing().route) route->is_direct = is_direct();
+  }
 
   bool is_active() const { return state != State::ending && state != State::gone; }
   bool is_behind() const { return state == State::behind || state == State::catching_up; }

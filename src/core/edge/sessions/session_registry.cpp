@@ -123,7 +123,7 @@ bool SessionRegistry::is_temporary(std::string_view name) const {
 
 void SessionRegistry::stop(Session& session) {
   on_stopping_(session);
-  session.state = State::ending;
+  session.set_state(State::ending);
   ++turnover_;
 }
 
@@ -145,7 +145,7 @@ void SessionRegistry::remove(Session& session) {
   const SessionRef keep_alive = &session;
   stop(session);
   session.group->detach(session);
-  session.state = State::gone;
+  session.set_state(State::gone);
   by_channel_.erase(channel_key);
   session.connection->sessions.edit().erase(session.channel);
 }

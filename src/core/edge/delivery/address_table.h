@@ -1,0 +1,86 @@
+#pragma once
+
+#include <atomic>
+
+#include "base/slots.h"
+#include "core/edge/sessions/session.h"
+
+namespace weir {
+
+/// The stages of a version's life, in order. A stored filter skips `entering`, and any stage may lead to `retired`.
+enum class VersionPhase : std::uint8_t {
+  waiting = 1,  ///< It is in the summary, so that its events start to arrive. If it is indexed, its matches are ignored.
+  entering,     ///< An open change batch adds it. It is in force once the batch is acknowledged.
+  steady,       ///< It is in force.
+  leaving,      ///< An open change batch replaces it. It is in force until the batch is acknowledged.
+  retired = 0,  ///< It matches nothing. It is waiting to be cleared from the index and the summary, or has been.
+};
+
+/// Where a version's matches go: its phase, its session's Route and its subscription's id, in one word.
+class Address {
+ public:
+  Address() = default;
+  Address(Version version, std::uint32_t route, wire::SubscriptionId id);
+
+  VersionPhase phase() const { return static_cast<VersionPhase>(word_ >> kPhaseShift); }
+  bool may_match() const { return phase() >= VersionPhase::entering; }
+  Address with(VersionPhase phase) const {
+    return std::bit_cast<Address>(word_ % (std::uint64_t{1} << kPhaseShift) | std::uint64_t(phase) << kPhaseShift);
+  }
+  std::uint32_t route() const { return (word_ >> kRouteShift) % kMostRoutes; }
+
+  /// The id as it is in a frame. If that takes over four bytes, the size is zero, and version() may be called instead.
+  std::uint32_t encoded_id() const { return static_cast<std::uint32_t>(word_); }
+  std::uint64_t encoded_id_bytes() const { return (word_ >> kSizeShift) % 8; }
+  Version version() const { return static_cast<Version>(word_); }
+  /// Its encoded size must not be zero.
+  wire::SubscriptionId id() const {
+    return unzigzag(Reader(Bytes(reinterpret_cast<const char*>(&word_), sizeof word_)).varint());
+  }
+
+ private:
+  static constexpr unsigned kRouteShift = 32, kSizeShift = 58, kPhaseShift = 61;
+  static constexpr std::uint32_t kMostRoutes = 1 << (kSizeShift - kRouteShift);
+
+  std::uint64_t word_ = 0;
+};
+
+/// The Address of every version, and the Route of every session that has one. Each match reads one of both, so they
+/// are kept apart from all else that is known of versions and sessions. The FilterTable owns it.
+///
+/// While a round reads it, the broker's thread may call set_phase() and retire(), and add() for as long as there is room.
+class AddressTable {
+ public:
+  /// The first route is that of the versions that are retired.
+  AddressTable() { routes_.insert({}); }
+
+  void add(Version version, Session& session, wire::SubscriptionId id, VersionPhase phase);
+  void retire(Version version, Session& session);
+  void erase(Version version) { addresses_.vacate(version); }
+  void set_phase(Version version, VersionPhase phase) {
+    std::atomic_ref(addresses_[version]).store(addresses_[version].with(phase), std::memory_order_relaxed);
+  }
+
+  void free_unused_routes();
+  void make_room_for(std::size_t versions) {
+    addresses_.reserve(addresses_.end() + versions);
+    routes_.make_room_for(versions);
+  }
+  bool has_room_for(std::size_t versions) const {
+    return addresses_.end() + versions <= addresses_.capacity() && routes_.has_room_for(versions);
+  }
+  std::size_t spare_bytes() const { return addresses_.spare_bytes() + routes_.spare_bytes(); }
+
+  Address operator[](Version version) const {
+    return std::atomic_ref(const_cast<Address&>(addresses_[version])).load(std::memory_order_relaxed);
+  }
+  const Route& route_of(Address address) const { return routes_[address.route()]; }
+  const void* place_of(Version version) const { return &addresses_[version]; }
+
+ private:
+  SparseArray<Address> addresses_;
+  Slots<Route> routes_;
+  std::vector<std::uint32_t> unused_routes_;
+};
+
+}  // namespace weir
