@@ -14,7 +14,7 @@ namespace weir {
 
 /// The directory's record of which brokers hold a log.
 struct Placement {
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 16};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 16, 17};
   Directory::Revision revision = 0;  ///< Zero: the directory has no record of the log, as far as we know.
   Epoch epoch = 0;
   BrokerId primary = kNoBroker, backup = kNoBroker;
@@ -37,6 +37,7 @@ struct Placement {
   std::uint64_t id_floor = 0;
   /// A write that changes only this keeps the epoch, and leaves the holders paired unless it begins or ends an order.
   RecoveryRecord recovery = {};
+  std::int64_t reset_at = 0;  ///< When `reset_count` last rose, in nanoseconds since 1970.
 
   /// False if the log has never been placed, as far as we know. An order to recover it may be recorded all the same.
   bool has_holders() const { return primary != kNoBroker; }

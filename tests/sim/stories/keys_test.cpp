@@ -44,6 +44,19 @@ class Keyed : public Story {
   }
   Time time_now() { return Time(1'800'000'000s + world.now()); }
 
+  void expect_replay(Time start, const std::vector<std::uint64_t>& expected) {
+    Subscriber& subscriber = screen({}, ReplayStart{start});
+    acknowledged(subscriber.subscribe(1, everything()));
+    until([&] { return subscriber.received().size() >= expected.size(); });
+    EXPECT_EQ(subscriber.received(), expected);
+  }
+  void expect_refusal(const ReplayStart& start) {
+    Subscriber& subscriber = screen({}, start);
+    subscriber.life().may_end_with = Code::data_lost;
+    subscriber.subscribe(1, everything());
+    EXPECT_EQ(ending_of(subscriber), Code::data_lost);
+  }
+
   int screens = 0;
 };
 
@@ -190,15 +203,56 @@ TEST_F(Keyed, AReplayThatHasBegunKeepsItsEventsAndOneThatIsTooLateIsTold) {
   Subscriber& first = screen({}, start);
   first.subscribe(1, topic_is("oak"), [&] { first.drop(); });
   pass(60s);
-  for (const ReplayStart& gone : {start, ReplayStart{too_early}}) {
-    Subscriber& late = screen({}, gone);
-    late.life().may_end_with = Code::data_lost;
-    late.subscribe(1, everything());
-    EXPECT_EQ(ending_of(late), Code::data_lost);
-  }
+  for (const ReplayStart& gone : {start, ReplayStart{too_early}}) expect_refusal(gone);
   Subscriber& second = successor(first);
   until([&] { return second.received().size() >= expected.size(); });
   EXPECT_EQ(second.received(), expected);
+}
+
+TEST_F(Keyed, ALaterPrimaryReplaysFromAnyTimeSinceTheLastTrimmedEvent) {
+  begin();
+  Publisher& feed = publisher();
+  const Time too_early = time_now();
+  publish_bulk(feed, "oak", 200);  // Several segments, which no restart finds again.
+  pass(30s);
+  const ClusterReport report = cluster->report();
+  ASSERT_EQ(report.find(kStream, "primary")->entries_kept, 0u);
+  for (Machine* machine : cluster->machines()) {
+    machine->crash();
+    machine->settings()[setting::keep] = 1h;
+    machine->start();
+  }
+  until_replicated();
+  const Time start = time_now();
+  pass(2s);
+  const std::vector<std::uint64_t> expected = publish_bulk(feed, "oak", 10);
+  for (Machine* machine : {&primary(), &backup()}) {
+    kill_for_good(*machine);
+    expect_replay(start, expected);
+    until_replicated();
+  }
+  expect_refusal({too_early});
+}
+
+TEST_F(Keyed, AStreamThatWasStartedAfreshReplaysOnlyFromThenOn) {
+  plan.settings[setting::keep] = 1h;
+  begin();
+  const Time too_early = time_now();
+  for (Machine* holder : {&primary(), &backup()}) holder->crash();
+  for (Machine* holder : {&primary(), &backup()}) {
+    holder->drive().damage(Damage::emptied);
+    holder->start();
+  }
+  pass(10s);
+  recover_stuck_logs(/*empty=*/true);
+  until_replicated();
+  expect_refusal({too_early});
+  const Time start = time_now();
+  pass(2s);
+  const std::vector<std::uint64_t> expected = publish_bulk(publisher(), "oak", 10);
+  kill_for_good(holder(kStream, "primary"));
+  expect_replay(start, expected);
+  expect_refusal({too_early});
 }
 
 }  // namespace

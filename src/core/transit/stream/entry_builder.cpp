@@ -33,7 +33,9 @@ void EntryBuilder::append(std::function<void()> saved) {
   // Events never go into the log without the note that says whose requests they were.
   WEIR_CHECK(!notes_.empty() || (events_.empty() && answers_.empty()));
   if (notes_.empty() && !saved) return append_queue_.work();
-  if (!events_.empty()) wire::write(notes_, PublisherTable::Stamp{time_, std::exchange(has_keys_, false)});
+  if (!events_.empty())
+    wire::write(notes_,
+                PublisherTable::Stamp{time_, std::exchange(has_keys_, false), std::exchange(previous_time_, time_)});
   entry_.clear();
   StreamEntry::write(entry_, notes_.view(), events_);
   const std::uint64_t events = events_.count();

@@ -3,6 +3,7 @@
 #include "base/linger.h"
 #include "core/log/append_queue.h"
 #include "core/transit/stream/publisher_channels.h"
+#include "core/transit/stream/start_search.h"
 #include "core/transit/stream/stream_entry.h"
 
 namespace weir {
@@ -47,7 +48,8 @@ class EntryBuilder {
   const PublisherTable& table_ = static_cast<const PublisherTable&>(replica_.state_machine());
   KeyWriter keys_{context_, table_};
   bool has_keys_ = false;
-  wire::EventTime time_ = table_.latest_time();
+  wire::EventTime time_ = time_of_last_event(replica_);
+  wire::EventTime previous_time_ = time_;  ///< That of the last event in earlier entries.
   Buffer notes_, entry_;
   flow::EventWriter events_;
   Instant first_event_at_;

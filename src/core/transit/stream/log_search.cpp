@@ -17,6 +17,7 @@ LogSearch::Progress LogSearch::run(LocalLog& log, std::int64_t& budget) {
       budget -= kWorkOfAnEntry + body->size();
       is_before = is_before_(*body);
       silent_through_ = next->offset;
+      if (is_before == false) before_the_rest_ = next->previous;
     }
     if (!is_before) continue;
     if (*is_before)

@@ -9,13 +9,6 @@ namespace {
 
 constexpr std::int64_t kWorkOfQueriesInATurn = 250'000;
 
-LogSearch::Test is_older_than(wire::EventTime time) {
-  return [time](Bytes entry) -> std::optional<bool> {
-    if (StreamEntry::read(entry).events.empty()) return std::nullopt;
-    return PublisherTable::stamp_of(entry).time < time;
-  };
-}
-
 /// Sets `time` when it meets the event itself.
 LogSearch::Test is_before_event(std::string publisher, std::uint64_t number, wire::EventTime& time) {
   return [publisher = std::move(publisher), number, &time](Bytes entry) {
@@ -48,7 +41,7 @@ void QueryServer::dismiss(const Query& query) {
 }
 
 void QueryServer::on(Link from, const flow::ReadValues& request) {
-  queries_.emplace_back(Query{from, request.flow}).scan.emplace(request.at, request.filters);
+  queries_.emplace_back(from, request.flow).scan.emplace(request.at, request.filters);
 }
 
 void QueryServer::on(Link from, const flow::FindStart& request) {
@@ -57,15 +50,12 @@ void QueryServer::on(Link from, const flow::FindStart& request) {
   const Duration now = context_.read_time_of_day(), time = request.time * 1ns;
   if (request.publisher.empty() && (time < now - context_.settings[setting::keep] || time > now + 1s))
     return peers_.send(from, flow::QueryAnswer{.flow = request.flow, .is_last = true, .is_too_old = true});
-  Query& query = queries_.emplace_back(Query{from, request.flow});
-  query.is_for_an_id = !request.publisher.empty();
-  if (query.is_for_an_id) {
-    query.search.emplace(table_.find(request.publisher) ? replica_.committed() : 0,
-                         is_before_event(std::string(request.publisher), request.number, query.time));
-  } else {
-    query.time = request.time;
-    query.search.emplace(replica_.committed(), is_older_than(request.time));
-  }
+  Query& query = queries_.emplace_back(from, request.flow);
+  if (request.publisher.empty())
+    query.start_search.emplace(replica_, request.time);
+  else
+    query.id_search.emplace(table_.find(request.publisher) ? replica_.committed() : 0,
+                            is_before_event(std::string(request.publisher), request.number, query.time));
 }
 
 QueryServer::Queries::iterator QueryServer::find(Link from, flow::Id flow) {
@@ -111,14 +101,14 @@ QueryServer::Outcome QueryServer::advance_scan(Query& query, std::int64_t& budge
 
 QueryServer::Outcome QueryServer::advance_search(Query& query, std::int64_t& budget) {
   LocalLog& log = replica_.local_log();
-  const LogSearch::Progress progress = query.search->run(log, budget);
+  if (!log.is_complete()) return Outcome::waits;  // What it seeks may be among the entries that are being fetched.
+  const LogSearch::Progress progress =
+      query.id_search ? query.id_search->run(log, budget) : query.start_search->run(log, budget);
   if (progress == LogSearch::Progress::awaits_disk) return Outcome::waits;
   if (progress == LogSearch::Progress::out_of_budget) return Outcome::has_more;
   flow::QueryAnswer answer{.flow = query.flow, .is_last = true, .time = query.time};
-  if (!query.is_for_an_id) {
-    // Only an older event, kept or inherited, shows that none from that time on has been trimmed.
-    answer.start = table_.latest_time() < query.time ? replica_.committed() : query.search->last_before();
-    if (inherited_time_ < query.time) answer.start = std::max(answer.start, inherited_);
+  if (query.start_search) {
+    answer.start = std::min(query.start_search->start(), replica_.committed());
     answer.is_too_old = answer.start < log.trimmed();
     if (!answer.is_too_old)
       starts_[answer.start] = context_.clock.now + 10s + 4 * context_.settings[setting::watermark_interval];
@@ -150,18 +140,17 @@ void QueryServer::work() {
   table_.last_values().pin(oldest);
 }
 
-/// The newest entry that is too old stays too, since it proves to a replay that no later one is missing.
 void QueryServer::find_what_to_keep() {
   std::erase_if(starts_, [this](const auto& start) { return start.second <= context_.clock.now; });
   const Duration keep = context_.settings[setting::keep];
   if (!keep_search_) {
     if (keep == 0s || context_.clock.now < next_keep_search_) return;
-    keep_search_.emplace(replica_.committed(), is_older_than((context_.read_time_of_day() - keep) / 1ns));
+    keep_search_.emplace(replica_, (context_.read_time_of_day() - keep) / 1ns);
   }
   std::int64_t budget = kWorkOfQueriesInATurn / 4;
-  if (keep_search_->run(replica_.local_log(), budget) != LogSearch::Progress::done) return;
-  if (const Offset last = keep_search_->last_before(); last > replica_.local_log().trimmed())
-    too_old_ = replica_.local_log().after(last - 1)->previous;
+  LocalLog& log = replica_.local_log();
+  if (!log.is_complete() || keep_search_->run(log, budget) != LogSearch::Progress::done) return;
+  too_old_ = keep_search_->start();
   keep_search_.reset();
   next_keep_search_ = context_.clock.now + std::clamp<Duration>(keep / 64, 1s, 1min);
 }

@@ -5,8 +5,7 @@
 #include "core/cluster/peers.h"
 #include "core/flow/messages.h"
 #include "core/log/replica.h"
-#include "core/transit/stream/log_search.h"
-#include "core/transit/stream/publisher_table.h"
+#include "core/transit/stream/start_search.h"
 #include "core/transit/stream/value_scan.h"
 
 namespace weir {
@@ -34,14 +33,16 @@ class QueryServer {
 
  private:
   struct Query {
+    Query(Link from, flow::Id id) : link(from), flow(id) {}
+
     Link link;
     flow::Id flow;
     std::uint32_t credit = flow::kQueryWindow;
-    std::optional<ValueScan> scan;  ///< Either this is set, or `search` is.
+    std::optional<ValueScan> scan;  ///< Either this is set, or one of the searches is.
     Buffer rows;
-    std::optional<LogSearch> search;
-    bool is_for_an_id = false;
-    wire::EventTime time = 0;  ///< That which was asked for, or else that of the event once it is found.
+    std::optional<LogSearch> id_search;
+    std::optional<StartSearch> start_search;
+    wire::EventTime time = 0;  ///< That of the event with the ID, once it is found.
   };
   enum class Outcome { finished, waits, has_more };
   using Queries = std::list<Query>;
@@ -58,11 +59,8 @@ class QueryServer {
   const PublisherTable& table_;
   Queries queries_;  ///< The first has the next turn.
 
-  std::optional<LogSearch> keep_search_;
+  std::optional<StartSearch> keep_search_;
   Instant next_keep_search_;
-  /// Where the log stood when we became its primary, and the time of the latest event up to there.
-  const Offset inherited_ = std::max(replica_.committed(), replica_.local_log().trimmed());
-  const wire::EventTime inherited_time_ = table_.latest_time();
   Offset too_old_ = 0;  ///< The last entry that `keep` does not cover.
   /// The starts that were given out lately are kept until their sessions' low watermarks have had time to arrive.
   std::map<Offset, Instant> starts_;

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "core/log/replica.h"
+#include "core/transit/stream/log_search.h"
+#include "core/transit/stream/publisher_table.h"
+#include "core/transit/stream/stream_entry.h"
+
+namespace weir {
+
+/// The time of a stream's last event. If a recovery has lost that, it is the time of the recovery.
+inline wire::EventTime time_of_last_event(const Replica& replica) {
+  const wire::EventTime known = static_cast<const PublisherTable&>(replica.state_machine()).latest_time();
+  return known != 0 ? known : replica.placement().reset_at;
+}
+
+/// Searches a stream's log for the offset after which its events of some time and later lie.
+///
+/// Each entry has the time of the event before its own. So the first that is late enough shows by itself whether any
+/// earlier one was, even if those have been trimmed or lost.
+class StartSearch {
+ public:
+  StartSearch(const Replica& replica, wire::EventTime time)
+      : time_(time),
+        previous_time_(time_of_last_event(replica)),
+        search_(replica.local_log().head(), [this](Bytes entry) { return is_too_early(entry); }) {}
+  StartSearch(const StartSearch&) = delete;
+
+  LogSearch::Progress run(LocalLog& log, std::int64_t& budget) { return search_.run(log, budget); }
+  /// If events of that time may be missing, it lies before the gap, or before what has been trimmed.
+  Offset start() const { return previous_time_ < time_ ? search_.before_the_rest() : search_.last_before(); }
+
+ private:
+  std::optional<bool> is_too_early(Bytes entry) {
+    if (StreamEntry::read(entry).events.empty()) return std::nullopt;
+    const PublisherTable::Stamp stamp = PublisherTable::stamp_of(entry);
+    if (stamp.time >= time_) previous_time_ = stamp.previous_time;
+    return stamp.time < time_;
+  }
+
+  const wire::EventTime time_;
+  wire::EventTime previous_time_;  ///< That of the event before the earliest entry that was found late enough.
+  LogSearch search_;
+};
+
+}  // namespace weir
