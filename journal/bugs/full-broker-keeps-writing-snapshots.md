@@ -10,6 +10,9 @@ Repairs, and snapshots of a state that has grown or shrunk much, do not wait.
 **Test.** `SmallDisks.DoNotKeepWritingTheSameSnapshotsWhileTheyAreFull`. In 20 s the filters were written 153 times before, and 3 times after. The real brokers now write 2 to 3 MB a second.
 The story's last check, that nothing is written at all, is expected to fail.
 
+**Again.** When entries grew by ten bytes, that story left a broker only just full. It had room for a moment every few seconds, which began the waits afresh, so the filters were written 13 times.
+The length of the wait is now forgotten only after sixteen intervals without a snapshot.
+
 **Cost.** The snapshot that frees a full broker's last segments may come eight seconds later. The needless snapshots are slowed, not ended. Ending them would take knowing what each would free, which the journal does not record.
 
 **Found by** a reviewer of the fixes for crowded disks.

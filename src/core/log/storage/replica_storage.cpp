@@ -159,9 +159,12 @@ bool ReplicaStorage::wants_snapshot() {
 /// On a full broker, each group's snapshot makes those of the others look old, so they would all write theirs for ever,
 /// and as fast as they can. So a group that has little new to say waits between them, for longer each time.
 bool ReplicaStorage::is_backing_off() {
-  if (!services_.journal.is_nearly_full()) backoff_ = {};
-  return services_.context.clock.now < snapshot_ended_at_ + backoff_ &&
-         local_log_->bytes_since_snapshot() < local_log_->snapshot_bytes() / 8;
+  const Context& context = services_.context;
+  const Duration waited = context.clock.now - snapshot_ended_at_;
+  const bool is_full = services_.journal.is_nearly_full();
+  // A broker that is just full has room for a moment after some snapshots, and that must not begin the waits afresh.
+  if (!is_full && waited > 2 * kMostIntervalsOfBackoff * context.settings[setting::watermark_interval]) backoff_ = {};
+  return is_full && waited < backoff_ && local_log_->bytes_since_snapshot() < local_log_->snapshot_bytes() / 8;
 }
 
 /// Room is kept for a snapshot as large as the last, but every entry of a session group may have added to its state. So
