@@ -69,8 +69,10 @@ struct SplitPublication {
   static constexpr std::size_t kMostExtraBytes = 2 * 5 + kMaxVarintBytes - sizeof number;
 };
 
-/// Writes a publication of a run up to its shape, and returns the end. The name is empty if it is that of the one before.
-[[gnu::always_inline]] inline char* store_delta_head(char* to, std::size_t values_bytes, Bytes name, std::uint64_t number) {
+/// Writes a publication of a run up to its shape, and returns the end. The name is empty if it is that of the one
+/// before.
+[[gnu::always_inline]] inline char* store_delta_head(char* to, std::size_t values_bytes, Bytes name,
+                                                     std::uint64_t number) {
   to = store_varint(to, values_bytes * 4 + !name.empty());
   if (!name.empty()) {
     *to = static_cast<char>(name.size());

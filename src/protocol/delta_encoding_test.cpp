@@ -21,7 +21,8 @@ std::string run_of_wanted(const std::vector<Sample>& samples) {
   for (const Sample& sample : samples) {
     const Publication publication{sample.publisher, sample.number, sample.event.bytes()};
     const DictionaryIds& ids = dictionary.of(publication);
-    if (sample.is_wanted) out.commit_to(encoder.write(out.room(DeltaEncoder::most_bytes(publication)), publication, ids));
+    if (sample.is_wanted)
+      out.commit_to(encoder.write(out.room(DeltaEncoder::most_bytes(publication)), publication, ids));
   }
   return std::string(out.view());
 }

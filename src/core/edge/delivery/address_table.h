@@ -9,10 +9,11 @@ namespace weir {
 
 /// The stages of a version's life, in order. A stored filter skips `entering`, and any stage may lead to `retired`.
 enum class VersionPhase : std::uint8_t {
-  waiting = 1,  ///< It is in the summary, so that its events start to arrive. If it is indexed, its matches are ignored.
-  entering,     ///< An open change batch adds it. It is in force once the batch is acknowledged.
-  steady,       ///< It is in force.
-  leaving,      ///< An open change batch replaces it. It is in force until the batch is acknowledged.
+  waiting =
+      1,     ///< It is in the summary, so that its events start to arrive. If it is indexed, its matches are ignored.
+  entering,  ///< An open change batch adds it. It is in force once the batch is acknowledged.
+  steady,    ///< It is in force.
+  leaving,   ///< An open change batch replaces it. It is in force until the batch is acknowledged.
   retired = 0,  ///< It matches nothing. It is waiting to be cleared from the index and the summary, or has been.
 };
 
@@ -48,7 +49,8 @@ class Address {
 /// The Address of every version, and the Route of every session that has one. Each match reads one of both, so they
 /// are kept apart from all else that is known of versions and sessions. The FilterTable owns it.
 ///
-/// While a round reads it, the broker's thread may call set_phase() and retire(), and add() for as long as there is room.
+/// While a round reads it, the broker's thread may call set_phase() and retire(), and add() for as long as there is
+/// room.
 class AddressTable {
  public:
   /// The first route is that of the versions that are retired.

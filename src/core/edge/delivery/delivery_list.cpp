@@ -22,7 +22,8 @@ bool is_usual(const Match& match) {
 
 /// The Item::word of one usual match. It has no branch, since nothing predicts the lengths.
 std::uint64_t inline_recipient(const Match& match) {
-  const std::uint64_t is_long = match.channel >= 0x80, channel = match.channel + (match.channel & ~0x7Fu) + is_long * 0x80;
+  const std::uint64_t is_long = match.channel >= 0x80,
+                      channel = match.channel + (match.channel & ~0x7Fu) + is_long * 0x80;
   const std::uint64_t one_id = std::uint64_t{match.address.encoded_id()} << 16 | 1 << 8;
   return channel | one_id << 8 * is_long | (match.address.encoded_id_bytes() + 2 + is_long) << Item::kSizeShift;
 }
@@ -112,7 +113,8 @@ void RecipientEncoder::put_in_order(std::span<Match> matches, DeliveryList& list
   list.totals.commit_to(totals);
   if (is_unsorted.none()) return;
   for (std::size_t at = 0; at < events_.size(); ++at)
-    if (is_unsorted[at]) std::ranges::sort(matches.subspan(events_[at].first_match, events_[at].matches), is_listed_before);
+    if (is_unsorted[at])
+      std::ranges::sort(matches.subspan(events_[at].first_match, events_[at].matches), is_listed_before);
 }
 
 /// Returns the Item::word. After a crash a session's open change batch may or may not be in force, so an event is sent
@@ -170,7 +172,9 @@ void RecipientEncoder::add_items(std::span<const Match> matches, DeliveryList& l
   Tally* const tallies = tallies_.data();
   for (const Match *next = matches.data(), *const end = next + matches.size(); next < end;) {
     const Match& match = *next++;
-    const auto is_continued = [&] { return next < end && next->session == match.session && next->event == match.event; };
+    const auto is_continued = [&] {
+      return next < end && next->session == match.session && next->event == match.event;
+    };
     const Event& event = events_[match.event];
     Tally& tally = tallies[match.connection];
     tally.most_bytes += (std::exchange(tally.counted_event, event.place) != event.place) * event.most_bytes +

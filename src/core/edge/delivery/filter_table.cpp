@@ -155,8 +155,8 @@ Work FilterTable::clear(Version version) {
 }
 
 std::size_t FilterTable::spare_bytes() const {
-  return updater_.spare_bytes() + summary_.spare_bytes() + versions_.spare_bytes() + charges_.spare_bytes() + addresses_.spare_bytes() +
-         (to_clear_.capacity() - to_clear_.size()) * sizeof(Version);
+  return updater_.spare_bytes() + summary_.spare_bytes() + versions_.spare_bytes() + charges_.spare_bytes() +
+         addresses_.spare_bytes() + (to_clear_.capacity() - to_clear_.size()) * sizeof(Version);
 }
 
 std::vector<wire::SubscriptionId> FilterTable::accepting(const Session& session, Bytes event) {

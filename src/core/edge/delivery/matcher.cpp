@@ -55,8 +55,7 @@ bool Matcher::on_check(std::uint32_t version, Work work, std::size_t event) {
   // A replay's first event is taking too long. It is abandoned only if the filters to blame are retired, or if their
   // tenant will be shed for it. Otherwise the replay would meet the same event in every turn.
   attribute_samples();
-  const Work work_to_blame =
-      filters_.is_void(version) ? totals.total() : totals.part_of(filters_.account_of(version));
+  const Work work_to_blame = filters_.is_void(version) ? totals.total() : totals.part_of(filters_.account_of(version));
   return work_to_blame <= job_.replay->most_work_of_a_tenant;
 }
 

@@ -110,7 +110,7 @@ TEST_F(RoundTest, FramesAreThoseOfAPlainEncoderForNamesShapesChannelsAndIdsOfEve
     next.wants_sources = client == 0;
     for (int count = n == 7 ? 300 : 3; count > 0; --count)
       bounds[client][channel][unzigzag(of_any_length(64))] = 5 + 10 * client + random() % 200;
-    for (const auto [id, bound] : bounds[client][channel]) add_filter(next, id, fmt::format("x > {}", bound));
+    for (const auto& [id, bound] : bounds[client][channel]) add_filter(next, id, fmt::format("x > {}", bound));
   }
 
   struct Expected {
@@ -135,7 +135,7 @@ TEST_F(RoundTest, FramesAreThoseOfAPlainEncoderForNamesShapesChannelsAndIdsOfEve
       Buffer recipients;
       for (const auto& [channel, of_a_session] : bounds[client]) {
         std::vector<wire::SubscriptionId> ids;
-        for (const auto [id, bound] : of_a_session)
+        for (const auto& [id, bound] : of_a_session)
           if (x > bound) ids.push_back(id);
         if (ids.empty()) continue;
         recipients.append_varint(channel);
@@ -152,7 +152,8 @@ TEST_F(RoundTest, FramesAreThoseOfAPlainEncoderForNamesShapesChannelsAndIdsOfEve
       if (client != 0) sent.publisher = name;
       out.commit_to(wire::store_delta(out.room(wire::DeltaEncoder::most_bytes(publication)), sent,
                                       std::exchange(publisher, sent.publisher) != sent.publisher,
-                                      std::exchange(shape, sent.shape) != sent.shape, std::exchange(number, sent.number)));
+                                      std::exchange(shape, sent.shape) != sent.shape,
+                                      std::exchange(number, sent.number)));
       out.append(recipients.view());
       out.append_varint(0);
     }

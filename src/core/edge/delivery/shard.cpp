@@ -45,7 +45,8 @@ double ShardEncoder::choose_slots(std::size_t index, std::size_t shards) {
   std::sort(sample.begin(), sample.end());
   if (index > 0) first_slot_ = sample[kSamples * index / shards];
   slots_ = (index + 1 < shards ? sample[kSamples * (index + 1) / shards] : UINT32_MAX) - first_slot_;
-  return std::ranges::count_if(sample, [this](std::uint32_t slot) { return slot - first_slot_ < slots_; }) / double(kSamples);
+  return std::ranges::count_if(sample, [this](std::uint32_t slot) { return slot - first_slot_ < slots_; }) /
+         double(kSamples);
 }
 
 void ShardEncoder::measure_outputs() {
@@ -198,7 +199,9 @@ void ShardEncoder::end_frame(Output& output) {
 /// Numbers tell publishers apart exactly as their bytes would, so a name is repeated only if it must be.
 void ShardEncoder::number_publishers(const DeliveryList& list) {
   constexpr std::size_t kAhead = 8;
-  const auto number_of = [this](Bytes bytes) { return publishers_.try_emplace(bytes, publishers_.size() + 1).first->second; };
+  const auto number_of = [this](Bytes bytes) {
+    return publishers_.try_emplace(bytes, publishers_.size() + 1).first->second;
+  };
   publisher_numbers_.clear();
   for (std::size_t ahead = 0; const Bytes source : list.sources) {
     for (; ahead < std::min(publisher_numbers_.size() + kAhead, list.sources.size()); ++ahead)
@@ -208,7 +211,8 @@ void ShardEncoder::number_publishers(const DeliveryList& list) {
 }
 
 /// Writes the event, unless the connection has it already. Returns the place for a recipient.
-[[gnu::always_inline]] inline char* ShardEncoder::begin_recipient(Output& output, const DeliveryList& list, const DeliveryList::Event& event) const {
+[[gnu::always_inline]] inline char* ShardEncoder::begin_recipient(Output& output, const DeliveryList& list,
+                                                                  const DeliveryList::Event& event) const {
   ++output.deliveries;
   if (std::exchange(output.last_event, &event) == &event) return output.end - 1;
   if (output.end >= output.frame_is_full_at) [[unlikely]] {
@@ -229,7 +233,8 @@ void ShardEncoder::number_publishers(const DeliveryList& list) {
     std::memcpy(start, &event, kCopiedBytes);
   } else {
     const Bytes source = list.sources[event.source];
-    to = wire::store_delta_head(start, event.values_bytes, output.wants_sources ? source : wire::Source(source).name(), event.number);
+    to = wire::store_delta_head(start, event.values_bytes, output.wants_sources ? source : wire::Source(source).name(),
+                                event.number);
   }
   if (shape.size() != last_shape.size() || (shape.data() != last_shape.data() && shape != last_shape))
     to = wire::add_delta_shape(start, to, shape);

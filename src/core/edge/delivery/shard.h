@@ -49,7 +49,7 @@ class alignas(64) ShardEncoder {
     const DeliveryList::Event* last_event = nullptr;
     const char* shape = nullptr;
     std::uint64_t number = 0;
-    std::uint64_t withheld_channels = 0;  ///< A bit for each, by the remainder of its number.
+    std::uint64_t withheld_channels = 0;           ///< A bit for each, by the remainder of its number.
     std::uint32_t publisher = 0, shape_bytes = 0;  ///< With `shape` and `number`, as of the open frame's last event.
     std::uint32_t deliveries = 0;
     bool wants_sources = false;

@@ -34,7 +34,8 @@ std::span<Match> look_up_matches(SliceScratch& scratch, CountsOfAGroup& counts, 
   const AddressTable& addresses = filters.addresses();
   const Matches& found = scratch.matcher.found();
   const Matches::Tags versions = found.all();
-  for (const Version version : versions.first(std::min(versions.size(), kAddressesAhead))) prefetch(addresses.place_of(version));
+  for (const Version version : versions.first(std::min(versions.size(), kAddressesAhead)))
+    prefetch(addresses.place_of(version));
   scratch.event_starts.assign(versions.size() + 1, 0);
   std::uint8_t* const event_starts = scratch.event_starts.data();
   for (std::size_t event = 0; event < found.events(); ++event)
@@ -78,12 +79,13 @@ bool Slice::deliver(const Plan& plan, std::size_t index_of_first, std::size_t co
     CountsOfAGroup counts{};
     const auto gets = [&](const Route& route, std::size_t event) { return is_served(route, first + event); };
     const auto gets_unless_replaced = [&](const Route& route, std::size_t event) {
-      return (!is_replaced(scratch.events[first + event]) || (route.session->is_diverted() && route.session->wants_sources)) && gets(route, event);
+      return (!is_replaced(scratch.events[first + event]) ||
+              (route.session->is_diverted() && route.session->wants_sources)) &&
+             gets(route, event);
     };
-    const std::span<Match> matches =
-        std::ranges::any_of(std::span(scratch.events).subspan(first, group), is_replaced)
-            ? look_up_matches<kIsLive>(scratch, counts, gets_unless_replaced)
-            : look_up_matches<kIsLive>(scratch, counts, gets);
+    const std::span<Match> matches = std::ranges::any_of(std::span(scratch.events).subspan(first, group), is_replaced)
+                                         ? look_up_matches<kIsLive>(scratch, counts, gets_unless_replaced)
+                                         : look_up_matches<kIsLive>(scratch, counts, gets);
 
     const std::size_t kept_before = kept_;
     std::size_t at = 0;
@@ -102,14 +104,17 @@ bool Slice::deliver(const Plan& plan, std::size_t index_of_first, std::size_t co
     may_go_on = !must_stop(plan, matcher);
     matched_ += at;
     costs_.work.count_undelivered(group - at);
-    scratch.encoder.add(matches.first(kept_ - kept_before), std::span(scratch.events).subspan(first, at), counts.data(), deliveries_);
+    scratch.encoder.add(matches.first(kept_ - kept_before), std::span(scratch.events).subspan(first, at), counts.data(),
+                        deliveries_);
     if (matcher.found().all().size() * sizeof(Match) > kMostBytesKeptBetweenRounds) scratch.matches = {};
   }
   return may_go_on;
 }
 
 void Slice::run_live(const Plan& plan, std::size_t first, SliceScratch& scratch) {
-  const auto is_served = [](const Route& route, std::size_t) { return route.is_direct || route.session->state == Session::State::live; };
+  const auto is_served = [](const Route& route, std::size_t) {
+    return route.is_direct || route.session->state == Session::State::live;
+  };
   for (GatheredBatches::Cursor cursor(*plan.live, first, first + size_); cursor.left() > 0;) {
     const std::size_t count = cursor.read(scratch.events);
     size_ = matched_ + count + cursor.left();  // Duplicates do not count.
