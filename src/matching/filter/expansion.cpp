@@ -1,8 +1,10 @@
 #include "matching/filter/expansion.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <cmath>
 
+#include "base/check.h"
 #include "matching/filter/draft_term.h"
 #include "matching/filter/expression.h"
 #include "matching/filter/filter.h"
@@ -14,11 +16,14 @@ namespace weir {
 namespace {
 
 using Terms = DraftList<DraftTerm>;
+using Steps = boost::container::small_vector<Step, 8>;
 
 // Each length is a dimension that an index must probe for every event, so there should not be many.
 constexpr std::size_t kMaxAffixBytes = 64;
 // An infix of each length in use is looked up at every position in a string, so only these lengths are used.
 constexpr std::size_t kInfixLengths[] = {16, 11, 7, 5, 4, 3, 2, 1, 0};
+
+constexpr std::size_t kMaxLoosenedTogether = 64;
 
 /// The most keys and constraints that multiplying out may yield, and may handle on the way.
 constexpr std::size_t kMaxWeight = 2 * kMaxSelectorMembers, kMaxWork = 16 * kMaxWeight;
@@ -77,6 +82,16 @@ bool is_one_step(Bytes steps) {
   if (steps.empty()) return false;
   Step::take(steps);
   return steps.empty();
+}
+
+bool is_conjunction(const Step& step) {
+  return step.op == Op::all || (step.op == Op::any && is_one_step(step.operand));
+}
+
+/// Appends the tests and the disjunctions that the step requires all of.
+void list_conjuncts(const Step& step, Steps& conjuncts) {
+  if (!is_conjunction(step)) return conjuncts.push_back(step);
+  for (Bytes rest = step.operand; !rest.empty();) list_conjuncts(Step::take(rest), conjuncts);
 }
 
 /// Whether the step tests an expression that cannot be a dimension.
@@ -160,7 +175,7 @@ class Expander {
     while (!steps.empty()) {
       const Bytes from = steps;
       const Step step = Step::take(steps);
-      if (step.op == Op::all || (step.op == Op::any && is_one_step(step.operand))) {
+      if (is_conjunction(step)) {
         narrow_by_each(terms, remainder, step.operand);
         continue;
       }
@@ -176,43 +191,53 @@ class Expander {
   /// These steps come last and together, so that each exception adds one alternative and does not double the terms.
   void narrow_by_loosened(Terms& terms) {
     Terms choices = everything();
-    for (const Step& step : loosened_) narrow(choices, step);
-    for (const Constraint& exception : exceptions_) {
-      DraftTerm alone;
-      alone.push_back(memory_, ConstraintView::of(exception));
-      add_choice(choices, alone);
-    }
+    narrow_by_all(choices, loosened_);
+    for (const DraftTerm& exception : exceptions_) add_choice(choices, exception);
     multiply(terms, choices);
   }
 
-  void narrow_loosely(Terms& terms, const Step& test) {
-    const Interval reach = reach_of(test);
-    if (reach == Interval{} || exceptions_.size() >= kMaxTerms || !charge_work(test.attribute.size())) return;
-    auto [bounds, exceptions] = loosen(test.attribute, reach);
-    for (const Constraint& bound : bounds) require(terms, memory_.keep(bound));
-    for (Constraint& added : exceptions) {
-      const auto held = std::ranges::find(exceptions_, added.dimension, &Constraint::dimension);
-      if (held == exceptions_.end())
-        exceptions_.push_back(std::move(added));
-      else
-        held->interval = {std::min(held->interval.low, added.interval.low),
-                          std::max(held->interval.high, added.interval.high)};
+  /// Disjunctions come last, since they multiply the terms.
+  void narrow_by_all(Terms& terms, const Steps& conjuncts) {
+    boost::container::small_vector<RangeTest, 8> loose;
+    for (const Step& step : conjuncts) {
+      if (step.op == Op::any) continue;
+      if (!needs_loosening(step))
+        narrow(terms, step);
+      else if (reach_of(step) != Interval{} && loose.size() < kMaxLoosenedTogether &&
+               charge_work(step.attribute.size()))
+        loose.push_back({step.attribute, reach_of(step)});
+    }
+    if (!loose.empty()) narrow_loosely(terms, {loose.data(), loose.size()});
+    for (const Step& step : conjuncts)
+      if (step.op == Op::any) narrow(terms, step);
+  }
+
+  /// An exception keeps what the term has required so far, or one exceptional event would reach every filter of a form.
+  void narrow_loosely(Terms& terms, std::span<const RangeTest> tests) {
+    const std::vector<LooseBound> bounds = loosen(tests);
+    for (auto next = bounds.begin(); next != bounds.end(); ++next) {
+      const auto& [bound, exception] = *next;
+      if (exception && std::ranges::count(bounds.begin(), next, exception, &LooseBound::exception) == 0) {
+        if (exceptions_.size() >= kMaxTerms) return;
+        for (const DraftTerm& term : terms)
+          if (DraftTerm copy = term.clone(memory_, /*room=*/1); intersect(copy, memory_.keep(*exception)))
+            exceptions_.push_back(memory_, copy);
+      }
+      require(terms, memory_.keep(bound));
     }
   }
 
-  /// Leaves in `terms` what also passes the step. Doing less than that is always safe, if the result is marked inexact.
+  /// Leaves in `terms` what also passes the step, which is a disjunction or a test that needs no loosening. Doing less
+  /// than that is always safe, if the result is marked inexact.
   void narrow(Terms& terms, const Step& step) {
-    if (is_expression(step.attribute)) {
-      if (!is_shared_expression(step.attribute)) return narrow_loosely(terms, step);
-      if (step.op == Op::present) {
-        exact_ &= !step.negated;
-        if (!step.negated) require(terms, {step.attribute, Facet::number});
-        return;
-      }
+    if (is_expression(step.attribute) && step.op == Op::present) {
+      exact_ &= !step.negated;
+      if (!step.negated) require(terms, {step.attribute, Facet::number});
+      return;
     }
     switch (step.op) {
       case Op::all:
-        for (Bytes rest = step.operand; !rest.empty();) narrow(terms, Step::take(rest));
+        WEIR_CHECK(!is_conjunction(step));
         return;
       case Op::any:
         return narrow_to_any(terms, step.operand);
@@ -230,12 +255,13 @@ class Expander {
   }
 
   void narrow_to_any(Terms& terms, Bytes steps) {
-    if (is_one_step(steps)) return narrow(terms, Step::take(steps));
     Terms choices, branch;
     while (!steps.empty()) {
       branch.clear();
       branch.push_back(memory_, {});
-      narrow(branch, Step::take(steps));
+      Steps conjuncts;
+      list_conjuncts(Step::take(steps), conjuncts);
+      narrow_by_all(branch, conjuncts);
       for (const DraftTerm& term : branch) add_choice(choices, term);
     }
     multiply(terms, choices);
@@ -415,8 +441,8 @@ class Expander {
   std::size_t terms_that_fit_;
   bool exact_ = true;
   std::size_t work_ = 0;
-  std::vector<Step> loosened_;
-  std::vector<Constraint> exceptions_;  ///< Of all those steps. See Loosening.
+  Steps loosened_;
+  Terms exceptions_;  ///< Of all those steps. See LooseBound.
 };
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/container/small_vector.hpp>
 #include <boost/container/static_vector.hpp>
 #include <cmath>
 
@@ -149,12 +150,17 @@ std::optional<Sum> multiple_of(Node node) {
   return is_variable(node) || is_multiple ? sum_of(node) : std::nullopt;
 }
 
-/// How large variables may be before their rounding blurs a difference of about `offset`. It is one of few values, so
-/// that many filters have the same exception.
-double limit_beside(double offset) {
-  constexpr int kHeadroomBits = 30, kBitsBetweenLimits = 2, kMostBits = 56;
-  const int bits = std::ilogb(std::clamp(offset, kLeastFactor, kMostFactor)) + kHeadroomBits;
-  return std::ldexp(1, std::min(bits & -kBitsBetweenLimits, kMostBits));
+/// How much rounding may blur the interval before many more events lie in it. `offset` is the size of its constants.
+double tolerable_error(Interval interval, double offset) {
+  constexpr double kShareOfABand = 0x1p-5, kShareOfAThreshold = 0x1p-10, kLeastShare = 0x1p-16;
+  const double width = interval.high - interval.low;
+  return std::isinf(width) ? kShareOfAThreshold * offset : std::max(kShareOfABand * width, kLeastShare * offset);
+}
+
+/// Rounds down to one of few values, so that many filters have the same exception.
+double shared_limit(double limit) {
+  constexpr int kBitsBetweenLimits = 2;
+  return std::ldexp(1, std::ilogb(std::clamp(limit, 0x1p-80, 0x1p56)) & -kBitsBetweenLimits);
 }
 
 Constraint constraint_on(Bytes node, Interval interval) {
@@ -164,16 +170,74 @@ Constraint constraint_on(Bytes node, Interval interval) {
 
 class Loosener {
  public:
-  /// Each node may round twice when it is evaluated, and twice more when its Sum is worked out.
-  explicit Loosener(Node root) : rounding_((root.size() + 4) * 0x1p-51) {}
+  void add(Node root, Interval interval) {
+    // Each node may round twice when it is evaluated, and twice more when its Sum is worked out.
+    rounding_ = (root.size() + 4) * 0x1p-51;
+    interval.low = interval.low < -kMostBound ? -Interval::kInfinity : std::min(interval.low, kMostBound);
+    interval.high = interval.high > kMostBound ? Interval::kInfinity : std::max(interval.high, -kMostBound);
+    if (root.opcode() == Opcode::order || root.opcode() == Opcode::equality) {
+      // Two attributes might be strings. Otherwise the result has the sign of the exact difference.
+      const Interval difference{interval.low >= 0 ? 0 : -Interval::kInfinity,
+                                interval.high <= 0 ? 0 : Interval::kInfinity};
+      const bool has_sign = root.opcode() == Opcode::order || interval.high <= 0;
+      if (has_sign && !(root.left().has_name() && root.right().has_name()))
+        bound(sum_of_two(root.left(), -1, root.right()), difference);
+    } else if (std::vector<Node> bases; interval.high < kMostBound && find_squares(root, bases)) {
+      const double reach = std::sqrt(std::max(interval.high, 0.0)) * (1 + 1e-9) + kUnderflow;
+      for (const Node base : bases) bound(sum_of(base), {-reach, reach});
+    } else if (const std::optional<Sum> sum = sum_of(root)) {
+      bound(sum, interval);
+    } else {
+      bound_product(root, interval);
+    }
+  }
 
-  Loosening take() { return std::move(loosening_); }
+  std::vector<LooseBound> take() {
+    std::vector<LooseBound> bounds;
+    bounds.reserve(drafts_.size());
+    for (const bool has_exception : {false, true})
+      for (const Draft& draft : drafts_)
+        if (has_exception == (draft.proviso.kind != Proviso::Kind::none)) bounds.push_back(draft.finish());
+    return bounds;
+  }
+
+ private:
+  /// What a bound needs of an event.
+  struct Proviso {
+    enum class Kind : std::uint8_t {
+      none,
+      positive,  ///< The node is a divisor.
+      small,     ///< The bound's error grows with the node.
+    };
+    Kind kind = Kind::none;
+    std::string node;
+    double growth = 0;  ///< The error if the node is one.
+    double offset = 0;  ///< The size of the test's constants.
+  };
+
+  /// A bound that does not yet allow for its proviso's error.
+  struct Draft {
+    std::string node;
+    Interval interval;
+    Proviso proviso;
+
+    LooseBound finish() const {
+      using enum Proviso::Kind;
+      if (proviso.kind == none) return {constraint_on(node, interval)};
+      if (proviso.kind == positive)
+        return {constraint_on(node, interval), constraint_on(proviso.node, {.high = kLeastDivisor})};
+      const double limit = shared_limit(tolerable_error(interval, proviso.offset) / proviso.growth);
+      const double error = limit * proviso.growth;
+      return {constraint_on(node, {interval.low - error, interval.high + error}),
+              constraint_on(proviso.node, {.low = limit})};
+    }
+  };
 
   void bound(const std::optional<Sum>& sum, Interval interval) {
     if (!sum || sum->variables.empty()) return;
     const Summand &first = sum->variables.front(), &last = sum->variables.back();
     if (sum->variables.size() == 1) {
-      solve(first, sum->constant, sum->truncation, interval);
+      solve(first, sum->constant, sum->truncation, interval, {});
       return;
     }
     const auto size_of = [](double end) { return std::isinf(end) ? 0 : std::abs(end); };
@@ -208,18 +272,16 @@ class Loosener {
     const std::string node = Node::of(divides ? Opcode::ratio : Opcode::product, x.node, y.node);
     const double factor = divides ? x.factor / y.factor : x.factor * y.factor;
     const double error = !divides ? kUnderflowOfAFactor : left->is_real || right->is_real ? 0 : 1;
-    if (solve({node, factor, std::abs(factor)}, {}, error, interval) && divides) except_unless_positive(y);
+    solve({node, factor, std::abs(factor)}, {}, error, interval, divides ? if_positive(y) : Proviso{});
   }
 
- private:
-  void except_unless_positive(const Summand& divisor) {
-    loosening_.exceptions.push_back(constraint_on(divisor.node, {.high = kLeastDivisor}));
-  }
+  static Proviso if_positive(const Summand& divisor) { return {Proviso::Kind::positive, std::string(divisor.node)}; }
 
-  /// Bounds x, given that `x.factor * x + constant` came out within `error` of the interval, apart from rounding.
-  bool solve(const Summand& x, const Summand& constant, double error, Interval interval) {
+  /// Bounds x, given that `x.factor * x + constant` came out within `error` of the interval, apart from rounding and
+  /// from the proviso's error.
+  void solve(const Summand& x, const Summand& constant, double error, Interval interval, Proviso proviso) {
     const double relative = rounding_ * x.weight / std::abs(x.factor);
-    if (!(relative < 1e-6) || (Node(x.node).opcode() != Opcode::attribute && !is_short(Node(x.node)))) return false;
+    if (!(relative < 1e-6) || (Node(x.node).opcode() != Opcode::attribute && !is_short(Node(x.node)))) return;
     const auto end_for = [&](double end, double outward) {
       if (std::isinf(end)) return outward * Interval::kInfinity;
       const double exact = (end - constant.factor) / x.factor;
@@ -228,25 +290,31 @@ class Loosener {
       return exact + outward * (slack + 4 * relative * (std::abs(exact) + slack));
     };
     if (x.factor < 0) std::swap(interval.low, interval.high);
-    loosening_.bounds.push_back(constraint_on(x.node, {end_for(interval.low, -1), end_for(interval.high, 1)}));
-    return true;
+    interval = {end_for(interval.low, -1), end_for(interval.high, 1)};
+    const double growth = 1.001 * std::exchange(proviso.growth, 0) / std::abs(x.factor);
+    const double offset = std::exchange(proviso.offset, 0) / x.weight;
+    auto draft = std::ranges::find_if(drafts_, [&](const Draft& other) {
+      return other.node == x.node && other.proviso.kind == proviso.kind && other.proviso.node == proviso.node;
+    });
+    if (draft == drafts_.end()) draft = drafts_.insert(draft, {std::string(x.node), {}, std::move(proviso)});
+    draft->interval = {std::max(draft->interval.low, interval.low), std::min(draft->interval.high, interval.high)};
+    draft->proviso.growth = std::max(draft->proviso.growth, growth);
+    draft->proviso.offset = std::max(draft->proviso.offset, offset);
   }
 
   /// The interval's ends are zero or infinite, so dividing by a positive reference leaves them as they are.
   void bound_ratio(const Summand& x, const Summand& reference, Interval interval) {
     const std::string ratio = Node::of(Opcode::ratio, x.node, reference.node);
-    if (solve({ratio, x.factor, x.weight}, reference, 0, interval)) except_unless_positive(reference);
+    solve({ratio, x.factor, x.weight}, reference, 0, interval, if_positive(reference));
   }
 
   /// Rounding grows with the variables while their difference does not, so very large ones are an exception.
   void bound_difference(const Sum& sum, double offset, Interval interval) {
     const auto [x, y] = std::ranges::minmax(sum.variables, {}, &Summand::node);
-    const double limit = limit_beside(offset / x.weight);
-    const double error = sum.truncation + 2 * rounding_ * (x.weight + y.weight) * limit;
     const std::string difference = Node::of(Opcode::subtract, x.node, y.node);
-    if (!solve({difference, x.factor, x.weight}, sum.constant, error, interval)) return;
     const Opcode opcode = sum.keeps_integers ? Opcode::real_magnitude : Opcode::magnitude;
-    loosening_.exceptions.push_back(constraint_on(Node::of(opcode, x.node, y.node), {.low = limit}));
+    solve({difference, x.factor, x.weight}, sum.constant, sum.truncation, interval,
+          {Proviso::Kind::small, Node::of(opcode, x.node, y.node), 2 * rounding_ * (x.weight + y.weight), offset});
   }
 
   /// `0.3 * a + 0.7 * b` lies between what it would be if all its variables were the least, and all the greatest. Even
@@ -263,28 +331,32 @@ class Loosener {
       }
       const bool is_above = (opcode == Opcode::greatest) == (all.factor > 0);
       const Interval side = is_above ? Interval{.low = interval.low} : Interval{.high = interval.high};
-      if (side != Interval{}) solve(all, sum.constant, sum.truncation, side);
+      if (side != Interval{}) solve(all, sum.constant, sum.truncation, side, {});
     }
   }
 
-  /// `price > mean + 2.5 * deviation` bounds a difference of two ratios, and has the exceptions of both kinds.
+  /// `price > mean + 2.5 * deviation` bounds a difference of two ratios, unless the deviation is negative or tiny.
   void bound_score(const Sum& sum, Interval interval) {
     for (const auto [first, second, third] : {std::array{0, 1, 2}, {0, 2, 1}, {1, 2, 0}}) {
-      const Summand &x = sum.variables[first], &y = sum.variables[second], &unit = sum.variables[third];
+      const auto [x, y] = std::minmax(sum.variables[first], sum.variables[second],
+                                      [](const Summand& a, const Summand& b) { return a.node < b.node; });
+      const Summand& unit = sum.variables[third];
       if (std::abs(x.factor) != std::abs(y.factor)) continue;
-      const double limit = limit_beside(unit.weight / x.weight);
       const std::string score =
           Node::of(x.factor == y.factor ? Opcode::add : Opcode::subtract, Node::of(Opcode::ratio, x.node, unit.node),
                    Node::of(Opcode::ratio, y.node, unit.node));
-      if (!solve({score, x.factor, x.weight}, unit, 2 * rounding_ * (x.weight + y.weight) * limit, interval)) return;
-      except_unless_positive(unit);
-      const std::string size = Node::of(Opcode::ratio, Node::of(Opcode::magnitude, x.node, y.node), unit.node);
-      return loosening_.exceptions.push_back(constraint_on(size, {.low = limit}));
+      const std::string divisor = Node::of(Opcode::greatest, unit.node, Node::of_constant(kLeastDivisor));
+      const std::string size = Node::of(Opcode::ratio, Node::of(Opcode::magnitude, x.node, y.node), divisor);
+      if (is_short(Node(size)))
+        solve({score, x.factor, std::max(x.weight, y.weight)}, unit, 0, interval,
+              {Proviso::Kind::small, size, 2 * rounding_ * (x.weight + y.weight), unit.weight});
+      return;
     }
   }
 
-  const double rounding_;  ///< The most by which rounding can move a result, as a share of its summands' weights.
-  Loosening loosening_;
+  /// The most by which rounding can move the result of the test being added, as a share of its summands' weights.
+  double rounding_ = 0;
+  boost::container::small_vector<Draft, 4> drafts_;
 };
 
 }  // namespace
@@ -300,26 +372,9 @@ bool is_exception(Bytes attribute, Interval interval) {
   return (root.opcode() == Opcode::ratio ? root.left() : root).opcode() >= Opcode::magnitude;
 }
 
-Loosening loosen(Bytes expression, Interval interval) {
-  const Node root = Node::root_of(expression);
-  interval.low = interval.low < -kMostBound ? -Interval::kInfinity : std::min(interval.low, kMostBound);
-  interval.high = interval.high > kMostBound ? Interval::kInfinity : std::max(interval.high, -kMostBound);
-  Loosener loosener(root);
-  if (root.opcode() == Opcode::order || root.opcode() == Opcode::equality) {
-    // Two attributes might be strings. Otherwise the result has the sign of the exact difference.
-    const Interval difference{interval.low >= 0 ? 0 : -Interval::kInfinity,
-                              interval.high <= 0 ? 0 : Interval::kInfinity};
-    const bool has_sign = root.opcode() == Opcode::order || interval.high <= 0;
-    if (has_sign && !(root.left().has_name() && root.right().has_name()))
-      loosener.bound(sum_of_two(root.left(), -1, root.right()), difference);
-  } else if (std::vector<Node> bases; interval.high < kMostBound && find_squares(root, bases)) {
-    const double reach = std::sqrt(std::max(interval.high, 0.0)) * (1 + 1e-9) + kUnderflow;
-    for (const Node base : bases) loosener.bound(sum_of(base), {-reach, reach});
-  } else if (const std::optional<Sum> sum = sum_of(root)) {
-    loosener.bound(sum, interval);
-  } else {
-    loosener.bound_product(root, interval);
-  }
+std::vector<LooseBound> loosen(std::span<const RangeTest> tests) {
+  Loosener loosener;
+  for (const auto& [expression, interval] : tests) loosener.add(Node::root_of(expression), interval);
   return loosener.take();
 }
 

@@ -49,9 +49,9 @@ TEST(Loosening, StillRulesOutWhatNarrowlyFails) {
   const Case cases[] = {{"a BETWEEN b * 0.99 AND b * 1.01", 101.0, 101.0001, 100},
                         {"0.99 * b < a", 99.0001, 98.9999, 100},
                         {"a - b * 1.5 > 0", 151, 149, 100},
-                        {"a BETWEEN b + 0.5 AND b + 0.6", 100.5, 100.499, 100.0},
+                        {"a BETWEEN b + 0.5 AND b + 0.6", 100.5, 100.496, 100.0},
                         {"a > b + 1000", kNow + 1001, kNow + 998, kNow},
-                        {"a BETWEEN b + 1.5 * c AND b + 1.75 * c", 103.0, 102.999, 100},
+                        {"a BETWEEN b + 1.5 * c AND b + 1.75 * c", 103.0, 102.984, 100},
                         {"a > b * 1.5 + 0.25", 150.5, 149.999, 100},
                         {"0.3 * a + 0.7 * b > 5", 20, 4.999, 4},
                         {"0.3 * a + 0.7 * b BETWEEN 5 AND 6", 4, 6.001, 6.5},
@@ -64,8 +64,20 @@ TEST(Loosening, StillRulesOutWhatNarrowlyFails) {
     const Filter filter = *Filter::parse(selector);
     EXPECT_TRUE(filter.accepts(Event().set("a", inside).set("b", b).set("c", 2).view())) << selector;
     EXPECT_FALSE(reaches(filter, outside, b)) << selector;
-    EXPECT_LE(filter.terms().size(), 3u) << selector;
+    EXPECT_LE(filter.terms().size(), 2u) << selector;
   }
+}
+
+TEST(Loosening, MakesNoExceptionOfLargeValuesForAnEndNearZero) {
+  EXPECT_FALSE(reaches(*Filter::parse("a BETWEEN b + 0.000005 AND b + 0.5"), 2e9 + 1, 2e9));
+  EXPECT_FALSE(reaches(*Filter::parse("a BETWEEN b + 0.001 * c AND b + 0.75 * c"), 2e7 + 0.01, 2e7, 0.01));
+}
+
+TEST(Loosening, AnExceptionKeepsTheOtherTestsOfItsAlternative) {
+  const Filter filter = *Filter::parse("a = 7 OR b < 5 AND a BETWEEN b + 1.5 * c AND b + 2.5 * c");
+  EXPECT_TRUE(reaches(filter, 4, 4, 0));
+  EXPECT_TRUE(reaches(filter, 0, 0, 0));
+  EXPECT_FALSE(reaches(filter, 6, 6, 0));
 }
 
 /// Integers and doubles of every size, with those at which arithmetic changes its ways among them.
@@ -129,11 +141,15 @@ TEST(Loosening, NeverMissesAtTheEdgeOfAFilter) {
                                "a * {0} / 7 >= b",
                                "a * {0} + b * {1} >= {2}",
                                "a * {0} + b * {1} + c / 3 <= {2}",
-                               "{0} - a * {1} >= b + c"};
+                               "{0} - a * {1} >= b + c",
+                               "a BETWEEN b + {0} AND b + {1}",
+                               "a BETWEEN b + {0} * c AND b + {1} * c",
+                               "a NOT BETWEEN b + {0} * c AND b + {1} * c",
+                               "c < {2} OR a >= b * {0} AND a <= c + {1} AND b <> 1"};
   const auto as_double = [](std::int64_t rank) { return std::bit_cast<double>(rank < 0 ? INT64_MIN - rank : rank); };
   AwkwardNumbers numbers;
   int edges = 0, bounded = 0;
-  for (int round = 0; round < 14'500; ++round) {
+  for (int round = 0; round < 16'500; ++round) {
     const std::string selector = fmt::format(fmt::runtime(forms[round % std::size(forms)]), numbers.constant(),
                                              numbers.constant(), numbers.constant());
     Buffer program;
