@@ -415,10 +415,7 @@ TEST_F(SmallDisks, DoNotKeepWritingTheSameSnapshotsWhileTheyAreFull) {
   pass(30s);
   const std::uint64_t before = written();
   pass(20s);
-  // Each has two holders, and may be written again every few seconds, but not in every heartbeat.
-  EXPECT_LT(written() - before, 2 * kSessions * kFilterBytes * 10);
-  // This shows a known issue. No filter has changed, so none need be written again at all.
-  EXPECTED_TO_FAIL(EXPECT_EQ(written(), before));
+  EXPECT_EQ(written(), before);
   expect_recovery_once_the_subscriber_is_back();
 }
 

@@ -84,6 +84,8 @@ class Journal {
   /// Within a segment that does no harm, because a restart knows which records follow a missing one.
   bool could_overtake(Mark mark) const;
   std::uint64_t unflushed_bytes() const { return bytes_written_ - bytes_flushed_; }
+  /// How many entries of any log this process has written.
+  std::uint64_t entries_written() const { return entries_written_; }
   std::uint64_t segments_since(Location location) const { return segment_ - location.segment; }
   bool is_in_use(std::uint64_t segment) const { return live_records_.contains(segment); }
   std::size_t segment_count() const { return live_records_.size(); }
@@ -144,7 +146,7 @@ class Journal {
   std::uint64_t segment_ = 0, byte_offset_ = 0;
   Buffer unsent_;
   Mark written_ = 0, requested_ = 0, flushed_ = 0;
-  std::uint64_t bytes_written_ = 0, bytes_requested_ = 0, bytes_flushed_ = 0;
+  std::uint64_t bytes_written_ = 0, bytes_requested_ = 0, bytes_flushed_ = 0, entries_written_ = 0;
   std::uint64_t snapshot_bytes_ = 0;  ///< Of all logs together.
   std::uint64_t claimed_bytes_ = 0;   ///< Likewise.
   Instant flush_began_;

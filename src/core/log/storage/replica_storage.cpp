@@ -157,9 +157,14 @@ bool ReplicaStorage::wants_snapshot() {
 }
 
 /// On a full broker, each group's snapshot makes those of the others look old, so they would all write theirs for ever,
-/// and as fast as they can. So a group that has little new to say waits between them, for longer each time.
+/// and as fast as they can. So a group that has little new to say waits between them, for longer each time. By the
+/// longest wait all have freed what they could, and only a new entry of some log, such as a trim, can change that.
 bool ReplicaStorage::is_backing_off() {
-  if (!services_.journal.is_nearly_full()) backoff_ = {};
+  if (!services_.journal.is_nearly_full()) {
+    backoff_ = {};
+    entries_at_final_snapshot_.reset();
+  }
+  if (entries_at_final_snapshot_ == services_.journal.entries_written()) return true;
   return services_.context.clock.now < snapshot_ended_at_ + backoff_ &&
          local_log_->bytes_since_snapshot() < local_log_->snapshot_bytes() / 8;
 }
@@ -232,10 +237,12 @@ void ReplicaStorage::compact() {
   local_log_->end_draft(local_log_->head());
   entry_bytes_in_snapshot_ = draft_->entry_bytes;
   snapshot_ended_at_ = context.clock.now;
-  if (services_.journal.is_session_group(id_))
-    backoff_ = std::clamp<Duration>(
-        2 * backoff_, context.settings[setting::heartbeat],
-        kMostIntervalsOfBackoff * context.settings[setting::watermark_interval] + context.settings[setting::heartbeat]);
+  if (services_.journal.is_session_group(id_)) {
+    const Duration shortest = context.settings[setting::heartbeat];
+    const Duration longest = kMostIntervalsOfBackoff * context.settings[setting::watermark_interval] + shortest;
+    if (backoff_ == longest) entries_at_final_snapshot_ = services_.journal.entries_written();
+    backoff_ = std::clamp<Duration>(2 * backoff_, shortest, longest);
+  }
   draft_.reset();
 }
 

@@ -103,6 +103,8 @@ class ReplicaStorage {
   std::uint64_t entry_bytes_in_snapshot_ = 0;  ///< The `entry_bytes` of the last draft that ended.
   Instant snapshot_ended_at_;
   Duration backoff_{};  ///< How long after that a snapshot of much the same state is put off, while the broker is full.
+  /// Journal::entries_written() when the last snapshot ended, if that had been put off for the longest time.
+  std::optional<std::uint64_t> entries_at_final_snapshot_;
   Offset flushed_;
   std::optional<Journal::Mark> complete_at_;
   std::deque<std::pair<Offset, Journal::Mark>> unflushed_;
