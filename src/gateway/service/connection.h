@@ -58,6 +58,9 @@ class Connection final : public client::Reactor::Actor,
   bool has_unread_input() const override;
   Error check_room_to_keep(std::size_t bytes) override { return check_room(0, bytes); }
   bool are_buffers_full() const override { return tenant_ && tenant_->are_buffers_full(); }
+  bool has_ample_buffers() const override {
+    return tenant_ && shared_.tenants.has_buffers_to_spare(*tenant_, tenant_->usage.buffered_bytes);
+  }
   void shed(const Error& why) override;
   std::string borrow_name() override;
   void return_name(std::string name) override { tenant_->spare_names.push_back(std::move(name)); }

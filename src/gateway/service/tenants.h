@@ -69,6 +69,7 @@ class Tenants {
 
   /// Returns an error if the tenant may not use this much more.
   Error check_room(const TenantState& tenant, std::size_t descriptors, std::size_t kept_bytes) const;
+  bool has_buffers_to_spare(const TenantState& tenant, std::size_t spare) const;
   /// Records the current usage of one of the tenant's connections.
   void charge(TenantState& tenant, ChargedConnection& connection, const Usage& usage, Instant now);
   /// Resumes tenants whose buffers have drained, and sheds connections if it must. Returns when it is next due.
@@ -78,7 +79,6 @@ class Tenants {
   std::size_t bytes() const { return kept_.used() + buffered_.used(); }
 
  private:
-  bool has_buffers_to_spare(const TenantState& tenant, std::size_t spare) const;
   void slow(TenantState& tenant, Instant now);
   void shed_from(TenantState& tenant);
 

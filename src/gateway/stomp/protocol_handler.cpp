@@ -120,8 +120,10 @@ void ProtocolHandler::read_frames() {
 
 /// Behind a frame that waits it looks for ACKs, and for a SEND that later connections of the client-id must wait for.
 bool ProtocolHandler::is_looking_ahead() const {
-  if (!waiting_ || stage_ != Stage::connected || client_.failure() || !read_ahead_.has_room()) return false;
-  return subscriptions_.expect_acks() || (place_ && !holds_back_a_send());
+  if (!waiting_ || stage_ != Stage::connected || client_.failure()) return false;
+  if (read_ahead_.has_room(kSmallFrameBytes)) return subscriptions_.expect_acks() || (place_ && !holds_back_a_send());
+  return read_ahead_.has_room(kMostQueuedInput) && client_.environment.has_ample_buffers() &&
+         subscriptions_.expect_acks();
 }
 
 /// The frame that waits may depend on the ACKs behind it, as when it follows a SEND for which a disk has no room. So

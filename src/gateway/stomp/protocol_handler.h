@@ -30,7 +30,7 @@ class ProtocolHandler {
   /// Ends the connection as refuse() does, and frees its buffers at once.
   void shed(const Error& why);
 
-  /// False while a frame waits for the cluster or for memory, which is how a fast publisher is held back. But a little
+  /// False while a frame waits for the cluster or for memory, which is how a fast publisher is held back. But
   /// more is read if ACKs are expected, or to find out whether a SEND follows.
   bool wants_input() const;
   /// The memory that its subscriptions take.

@@ -28,7 +28,7 @@ struct Gateway {
   Lines returned_names;
   std::size_t sends_given_up = 0;
   std::size_t arriving_bytes = 0;  ///< The size of the frame that each native client has begun to read.
-  bool is_etcd_slow = false;
+  bool is_etcd_slow = false, has_ample_buffers = true;
   bool has_unread_input = false;  ///< In every connection's socket.
   Environment::OnRank on_rank;    ///< Kept here while etcd is slow.
 };
@@ -146,6 +146,7 @@ class Caller final : private Environment {
   }
   void wake() override {}
   bool has_unread_input() const override { return gateway_.has_unread_input; }
+  bool has_ample_buffers() const override { return gateway_.has_ample_buffers; }
   void count(Counter counter) override { events_taken += counter == Counter::event_taken; }
   void on_sends_given_up(std::size_t count) override { gateway_.sends_given_up += count; }
   std::string make_connection_id() override { return "1"; }
@@ -349,10 +350,11 @@ TEST_F(Stomp, ASendDoesNotWaitForTheClientToReadASubscriptionThatItHasLeft) {
   EXPECT_EQ(caller.bookmark_left(1), "p:1\n");
 }
 
-TEST_F(Stomp, ASendStillWaitsForTheClientToReadABacklogThatWasAllSent) {
+TEST_F(Stomp, ASendWaitsForTheClientToReadTheBacklogOfAnotherSelector) {
   Caller caller(gateway);
   caller.send("SUBSCRIBE\nid:1\ndestination:*\nactivemq.subscriptionName:s");
   caller.say(1, wire::Welcome{"a1", 0, 100'000'000}, wire::Opened{.channel = 1, .log = kLog, .takes_bookmark = true});
+  caller.say(1, wire::Listed{1, {1}, {"price > 1"}});
   caller.deliver(1, 1);
   caller.say(1, wire::Checkpoint{7});  // The SUBSCRIBE takes effect once this is confirmed.
   caller.send("UNSUBSCRIBE\nid:1");
@@ -360,13 +362,26 @@ TEST_F(Stomp, ASendStillWaitsForTheClientToReadABacklogThatWasAllSent) {
   caller.say(0, wire::Opened{1, kLog});
   caller.pass(50ms);
   Lines heard = caller.heard(0);
-  EXPECTED_TO_FAIL(EXPECT_THAT(heard, Contains(StartsWith("publish"))));
+  EXPECT_THAT(heard, Not(Contains(StartsWith("publish"))));  // The old selector would decide whether it is delivered.
 
   caller.read();
   EXPECT_THAT(caller.heard(1), Contains("confirm 7"));
   caller.say(1, wire::Answered{1, 1});
   std::ranges::copy(caller.heard(0), std::back_inserter(heard));
   EXPECT_THAT(heard, Contains(StartsWith("publish")));
+}
+
+TEST_F(Stomp, ASendDoesNotWaitForTheBacklogOfASubscriptionThatIsResumedAsItWas) {
+  Caller caller(gateway);
+  caller.send("SUBSCRIBE\nid:1\ndestination:*\nselector:price > 1\nactivemq.subscriptionName:s");
+  caller.say(1, wire::Welcome{"a1", 0, 100'000'000}, wire::Opened{1, kLog});
+  caller.say(1, wire::Listed{1, {1}, {"price > 1"}});
+  caller.deliver(1, 1);
+  caller.say(1, wire::Checkpoint{7});
+  caller.send("SEND\ndestination:d");
+  caller.say(0, wire::Opened{1, kLog});
+  caller.pass(50ms);
+  EXPECT_THAT(caller.heard(0), Contains(StartsWith("publish")));
 }
 
 TEST_F(Stomp, AnEventWithoutADestinationIsNeverGivenOneThatItDoesNotMatch) {
@@ -579,7 +594,7 @@ TEST_F(Stomp, TheSearchForAcksKeepsLittleAndRefusesNoFrameOutOfTurn) {
   }
 }
 
-TEST_F(Stomp, AnAckFarBehindAWaitingFrameIsNotYetRead) {
+TEST_F(Stomp, AnAckFarBehindAWaitingFrameIsReadIfTheTenantHasAmpleBuffers) {
   Caller caller(gateway);
   const auto session = caller.subscribe("1", "s", "client");
   caller.deliver(session, 1);
@@ -588,7 +603,12 @@ TEST_F(Stomp, AnAckFarBehindAWaitingFrameIsNotYetRead) {
   caller.send("SEND\ndestination:d\nreceipt:1");
   caller.send("SUBSCRIBE\nid:2\ndestination:*\nreceipt:2");
   for (int count = 0; count < 5000 && caller.protocol.wants_input(); ++count) caller.send("SEND\ndestination:d");
-  EXPECTED_TO_FAIL(EXPECT_TRUE(caller.protocol.wants_input()));
+  gateway.has_ample_buffers = false;
+  EXPECT_FALSE(caller.protocol.wants_input());
+  gateway.has_ample_buffers = true;
+  ASSERT_TRUE(caller.protocol.wants_input());
+  caller.send("ACK\nid:p:1 1");
+  EXPECT_THAT(caller.heard(session), Contains("confirm 7"));
 }
 
 TEST_F(Stomp, AnAckOfVersionOneCoversOnlyTheSubscriptionThatGotTheMessage) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <list>
 
 #include "gateway/stomp/limits.h"
@@ -17,29 +16,30 @@ class ReadAhead {
   bool empty() const { return queue_.empty(); }
   std::size_t bytes() const { return bytes_; }
   /// Nothing is read past a NACK, since a later cumulative ACK would cover the message that it rejects.
-  bool has_room() const {
-    return empty() || (queue_.back() && (*queue_.back())->command != "NACK" && bytes_ < kSmallFrameBytes);
+  bool has_room(std::size_t most_bytes) const {
+    return empty() || (queue_.back() && (*queue_.back())->command != "NACK" && bytes_ < most_bytes);
   }
-  bool has_a_send() const {
-    return std::ranges::any_of(queue_, [](const Decoded& next) { return next && (*next)->command == "SEND"; });
-  }
+  bool has_a_send() const { return sends_ > 0; }
 
   void push(Decoded next) {
     bytes_ += bytes_of(next);
+    sends_ += is_send(next);
     queue_.push_back(std::move(next));
   }
   Decoded pop() {
     bytes_ -= bytes_of(queue_.front());
+    sends_ -= is_send(queue_.front());
     Decoded next = std::move(queue_.front());
     queue_.pop_front();
     return next;
   }
 
  private:
+  static bool is_send(const Decoded& next) { return next && (*next)->command == "SEND"; }
   static std::size_t bytes_of(const Decoded& next) { return sizeof next + (next ? (*next)->bytes() : 0); }
 
   std::list<Decoded> queue_;
-  std::size_t bytes_ = 0;
+  std::size_t bytes_ = 0, sends_ = 0;
 };
 
 }  // namespace weir::stomp

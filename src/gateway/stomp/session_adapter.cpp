@@ -82,6 +82,11 @@ SubscriptionId SessionAdapter::subscribe(Subscription subscription, Bytes filter
                                          ChangeOptions options) {
   const SubscriptionId number = ++last_number_;
   keep(number, std::move(subscription));
+  if (is_durable())
+    session().list([this, wanted = HeldFilters{{number, std::string(filter)}}](const Result<HeldFilters>& held) {
+      had_first_filter_ = held && *held == wanted;
+      client_.environment.wake();
+    });
   // A durable subscription may or may not exist. Afterwards it does, with this filter, and there was no gap.
   change(is_durable() ? ChangeOp::ensure : ChangeOp::subscribe, number, filter, std::move(receipt), options);
   return number;
@@ -105,6 +110,7 @@ void SessionAdapter::change(ChangeOp op, SubscriptionId number, Bytes filter, Re
   // The op is also the tag, since the answer to an `ensure` has the op that it became.
   const Queued queued = session().change(op, number, filter, raw(op), options);
   WEIR_CHECK(queued == Queued::yes);
+  ++changes_made_;
   if (receipt) {
     ++receipts_due_;
     ++subscriptions_.at(number).receipts_due;
@@ -155,6 +161,7 @@ bool SessionAdapter::is_stuck() const {
 }
 
 bool SessionAdapter::is_changing() const {
+  if (had_first_filter_ && changes_made_ == 1) return false;
   // One that is stuck will make no more changes. If it is detaching it normally ends at once, but not while it waits
   // for a reader, who may never read again.
   return !changes_.empty() && (is_detaching_ ? !awaits_reader_for_bookmark() : !is_stuck());

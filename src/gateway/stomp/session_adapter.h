@@ -130,7 +130,7 @@ class SessionAdapter {
   client::SessionChannel* session_ = nullptr;
   std::map<SubscriptionId, Kept> subscriptions_;
   SubscriptionId last_number_ = 0;
-  std::uint64_t notices_sent_ = 0;
+  std::uint64_t notices_sent_ = 0, changes_made_ = 0;
   std::deque<PendingReceipt> changes_;   ///< Unanswered, in order.
   MemoryReservation dedup_reservation_;  ///< For what it and its native client remember of each publisher.
   DeliveryQueue queue_;
@@ -147,6 +147,8 @@ class SessionAdapter {
   bool is_forwarding_ = true, is_paused_ = false, is_detaching_ = false, is_erasing_ = false, is_over_ = false;
   bool has_left_bookmark_ = false, is_bookmark_partial_ = false;
   bool is_resumed_ = false;
+  /// The session had its first change's filter when it was resumed, so no SEND need wait for that change.
+  bool had_first_filter_ = false;
   Instant abandon_at_ = kNever;
 };
 

@@ -54,6 +54,8 @@ class Environment {
   virtual Error check_room_to_keep(std::size_t /*bytes*/) { return {}; }
   /// While the tenant's buffers are full, its connections finish what they have begun, and take in little else.
   virtual bool are_buffers_full() const { return false; }
+  /// Whether they could hold twice as much without being full.
+  virtual bool has_ample_buffers() const { return true; }
 
   virtual void count(Counter) {}
   /// The connection has ended with this many SENDs unanswered. Its client may have gone, and so never hear of that.
