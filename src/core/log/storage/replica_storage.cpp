@@ -160,12 +160,13 @@ bool ReplicaStorage::wants_snapshot() {
 /// and as fast as they can. So a group that has little new to say waits between them, for longer each time. By the
 /// longest wait all have freed what they could, and only a new entry of some log, such as a trim, can change that.
 bool ReplicaStorage::is_backing_off() {
-  if (!services_.journal.is_nearly_full()) {
-    backoff_ = {};
-    entries_at_final_snapshot_.reset();
-  }
-  if (entries_at_final_snapshot_ == services_.journal.entries_written()) return true;
-  return services_.context.clock.now < snapshot_ended_at_ + backoff_ &&
+  const Context& context = services_.context;
+  const Duration waited = context.clock.now - snapshot_ended_at_;
+  const bool is_full = services_.journal.is_nearly_full();
+  // A broker that is just full has room for a moment after some snapshots, and that must not begin the waits afresh.
+  if (!is_full && waited > 2 * kMostIntervalsOfBackoff * context.settings[setting::watermark_interval]) backoff_ = {};
+  const bool has_no_news = entries_at_final_snapshot_ == services_.journal.entries_written();
+  return is_full && (waited < backoff_ || has_no_news) &&
          local_log_->bytes_since_snapshot() < local_log_->snapshot_bytes() / 8;
 }
 
