@@ -16,3 +16,5 @@ The length of the wait is now forgotten only after sixteen intervals without a s
 **Cost.** The snapshot that frees a full broker's last segments may come eight seconds later. The needless snapshots are slowed, not ended. Ending them would take knowing what each would free, which the journal does not record.
 
 **Found by** a reviewer of the fixes for crowded disks.
+
+**Later.** [They were ended](../one-fault-delays.md).

@@ -86,7 +86,7 @@ class Harness final : public Network {
     turn([&] { core.on_closed(id); });
   }
 
-  /// Returns what the client has sent since the last call, as one line for each frame but Hello, Forward and their
+  /// Returns what the client has sent since the last call, as one line for each frame but Hello, Forward, List and
   /// padding.
   Lines heard(Bytes address) {
     turn();
@@ -99,7 +99,7 @@ class Harness final : public Network {
           wire::dispatch<wire::Open, wire::Publish, wire::Change, wire::Confirm, wire::Close, wire::AdminRequest,
                          wire::Ping>(frame, [&](const auto& message) { lines.push_back(describe(message)); });
       wire::dispatch<wire::Close>(frame, [this](const wire::Close& close) { bookmark = close.bookmark; });
-      const bool is_opening = wire::dispatch<wire::Hello, wire::Forward>(frame, [](const auto&) {});
+      const bool is_opening = wire::dispatch<wire::Hello, wire::Forward, wire::List>(frame, [](const auto&) {});
       WEIR_CHECK(known || is_opening);
       wire::dispatch<wire::Publish>(frame, [&](const auto& publish) {
         if (publish.channel == 0) lines.pop_back();

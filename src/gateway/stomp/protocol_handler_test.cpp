@@ -575,6 +575,7 @@ TEST_F(Stomp, NoAckPassesANack) {
 }
 
 TEST_F(Stomp, TheSearchForAcksKeepsLittleAndRefusesNoFrameOutOfTurn) {
+  gateway.has_ample_buffers = false;
   for (const Bytes later : {"SEND\nno colon", "ACK", "ACK\nid:p\\c1 1\ntransaction:t", "NONSENSE"}) {
     Caller caller(gateway);
     const auto session = caller.subscribe("1", "s", "client");

@@ -102,8 +102,7 @@ Location Journal::write(Record record) {
     events_written_ = written_;
   add_to_extents(at);
   bytes_written_ += at.length;
-  entries_written_ +=
-      record.kind <= Record::Kind::older_entry && raw(record.log) < context_.cluster.membership.log_count();
+  entries_written_ += record.kind == Record::Kind::entry && raw(record.log) < context_.cluster.membership.log_count();
   ++live_records_[segment_];
   const bool is_growth = record.kind != Record::Kind::older_entry;
   budget_.add_record(segment_, at.length, is_growth);

@@ -84,7 +84,7 @@ class Journal {
   /// Within a segment that does no harm, because a restart knows which records follow a missing one.
   bool could_overtake(Mark mark) const;
   std::uint64_t unflushed_bytes() const { return bytes_written_ - bytes_flushed_; }
-  /// How many entries of any log this process has written.
+  /// How many new entries of any log this process has written.
   std::uint64_t entries_written() const { return entries_written_; }
   std::uint64_t segments_since(Location location) const { return segment_ - location.segment; }
   bool is_in_use(std::uint64_t segment) const { return live_records_.contains(segment); }
