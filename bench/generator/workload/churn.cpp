@@ -5,6 +5,9 @@
 namespace weir::bench {
 namespace {
 
+constexpr double kShareOfALargeSession = 0.05;
+constexpr int kFirmsRemadeTogether = 4;
+
 /// An action is a modify, or a replacement, which is two changes.
 double actions_per_change(const Habits& habits) { return (1 + habits.modify_share) / 2; }
 double share_of_replacements(const Habits& habits) { return (1 - habits.modify_share) / (1 + habits.modify_share); }
@@ -15,6 +18,8 @@ std::vector<int> deal_filters(const Recipe& recipe, double skew) {
   std::vector<double> weights(count);
   Random random(recipe.seed, 'd');
   for (double& weight : weights) weight = std::pow(random.uniform(3e-4, 1), -skew);
+  if (recipe.scenario == "large-session")
+    weights[0] += kShareOfALargeSession * std::reduce(weights.begin(), weights.end());
   const double for_each_weight = (filters - count) / std::reduce(weights.begin(), weights.end());
   std::vector<int> dealt;
   for (const double weight : weights) dealt.push_back(1 + static_cast<int>(weight * for_each_weight));
@@ -84,15 +89,18 @@ std::vector<SubscriberPlan> churning_subscribers(const Recipe& recipe, FilterWri
   const double extra = habits.extra_share_of_busy;
   std::vector<SubscriberPlan> plans;
   for (int s = 0; s < count; ++s) {
-    const int firm = s / kSubscribersPerFirm;
+    const int firm = recipe.scenario == "large-firm" && s < count / 4 ? 0 : s / kSubscribersPerFirm;
+    const double own_share = recipe.scenario == "large-session" && s == 0 ? kShareOfALargeSession : 0;
     const bool remakes = recipe.scenario == "firm-remake" && firm == 0;
-    const Churn::Behaviour behaviour{
-        .filters = filters[s],
-        .changes_per_second = recipe.change_rate() * ((1 - extra) / count + (s % 5 == 0 ? extra / busy : 0)),
-        .bursts = recipe.bursts != 0,
-        .remake_at = remakes ? recipe.scenario_time() : kEndOfTime,
-        .fixed_selector = fixed_selector(s),
-        .habits = habits};
+    const Churn::Behaviour behaviour{.filters = filters[s],
+                                     .changes_per_second = recipe.change_rate() * (own_share + (1 - extra) / count +
+                                                                                   (s % 5 == 0 ? extra / busy : 0)),
+                                     .bursts = recipe.bursts != 0,
+                                     .remake_at = remakes || recipe.scenario == "remakes"
+                                                      ? recipe.scenario_time() + firm / kFirmsRemadeTogether * kSecond
+                                                      : kEndOfTime,
+                                     .fixed_selector = fixed_selector(s),
+                                     .habits = habits};
     const std::uint64_t seed = Random(recipe.seed, 's', s)();
     plans.push_back({.site = firm % kSites,
                      .firm = firm,

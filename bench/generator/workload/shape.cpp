@@ -12,6 +12,19 @@ struct Named {
 constexpr Named kShapes[] = {{"telemetry", telemetry}, {"rides", rides},   {"adverts", adverts},  {"logs", logs},
                              {"payments", payments},   {"gauges", gauges}, {"listings", listings}};
 
+struct NamedMarket {
+  std::string_view name;
+  Shape (*make)(Micros hot_from);
+};
+constexpr NamedMarket kMarkets[] = {{"spreads", spreads}, {"screens", screens}, {"options", option_chains}};
+
+Result<Shape> shape_of(const Recipe& recipe) {
+  if (recipe.shape == kRandomShape) return random_shape(recipe.seed, recipe.fanout);
+  if (!has_hot_symbol(recipe.shape)) return std::ranges::find(kShapes, recipe.shape, &Named::name)->make();
+  const Micros hot_from = recipe.scenario == "hot-symbol" ? recipe.scenario_time() : kEndOfTime;
+  return std::ranges::find(kMarkets, recipe.shape, &NamedMarket::name)->make(hot_from);
+}
+
 class ShapeFeed : public CopyableEventSource<ShapeFeed> {
  public:
   ShapeFeed(const Recipe& recipe, const Shape& shape, int publisher)
@@ -39,14 +52,21 @@ class ShapeFeed : public CopyableEventSource<ShapeFeed> {
 std::vector<std::string> shape_names() {
   std::vector<std::string> names{"tidewater"};
   for (const Named& shape : kShapes) names.emplace_back(shape.name);
+  for (const NamedMarket& market : kMarkets) names.emplace_back(market.name);
   names.emplace_back(kRandomShape);
   return names;
 }
 
+bool has_hot_symbol(std::string_view shape) { return std::ranges::count(kMarkets, shape, &NamedMarket::name) > 0; }
+
 Result<Workload> shaped(const Recipe& recipe) {
-  Result<Shape> made = recipe.shape == kRandomShape ? random_shape(recipe.seed, recipe.fanout)
-                                                    : std::ranges::find(kShapes, recipe.shape, &Named::name)->make();
+  Result<Shape> made = shape_of(recipe);
   if (!made) return made.error();
+  if (recipe.scenario == "large-publisher") {
+    constexpr double kItsShare = 0.9;
+    for (double& share : made->clients.publisher_shares) share *= 1 - kItsShare;
+    made->clients.publisher_shares[0] += kItsShare;
+  }
   const auto shape = std::make_shared<const Shape>(std::move(*made));
   Workload workload{.columns = shape->columns, .description = shape->description};
   for (int publisher = 0; publisher < std::ssize(shape->clients.publisher_shares); ++publisher)

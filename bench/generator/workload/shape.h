@@ -35,6 +35,13 @@ Shape payments();
 Shape gauges();
 /// Homes to let. Each filter tests a few of ten measures that are often absent, so hardly two have the same form.
 Shape listings();
+/// Quotes, and filters on a few symbols that do arithmetic with bids, asks and prices. In this shape and the next two,
+/// a quiet symbol takes a third of the feed from `hot_from` on.
+Shape spreads(Micros hot_from);
+/// The same quotes, and filters that screen a sector or the whole market, with NOT IN.
+Shape screens(Micros hot_from);
+/// Quotes of 768,000 option contracts, which filters name by patterns.
+Shape option_chains(Micros hot_from);
 /// A whole load drawn from the seed, whose mean fan-out at two million filters is within half of `fanout`.
 Result<Shape> random_shape(std::uint64_t seed, double fanout);
 
@@ -42,6 +49,8 @@ inline constexpr std::string_view kRandomShape = "random";
 
 /// Tidewater first, and the random shape last.
 std::vector<std::string> shape_names();
+/// Whether the scenario hot-symbol is built into it.
+bool has_hot_symbol(std::string_view shape);
 /// For any of those names but Tidewater's. It ignores `recorders`, and only the random shape heeds `fanout`.
 Result<Workload> shaped(const Recipe& recipe);
 

@@ -134,7 +134,8 @@ void declare_load(Command& command, bench::Recipe& recipe) {
       .range(0, 10'000);
   command.option("--bursts", recipe.bursts, "0 for a steady rate").range(0, 1);
   command.option("--scenario", recipe.scenario, "A disturbance to add to the load")
-      .one_of({"uncover", "race", "hot-symbol", "firm-remake", "slow"});
+      .one_of({"uncover", "race", "hot-symbol", "firm-remake", "remakes", "slow", "large-publisher", "large-firm",
+               "large-session"});
   command.option("--scenario-at", recipe.scenario_at, "Seconds into the run; -1 is a third of the way");
   command.option("--uncover", recipe.uncover, "What happens to the broad filter").one_of({"remove", "narrow", "flap"});
   command.flag("--keyless", recipe.keyless, "The broad filter names no symbol");
