@@ -34,7 +34,7 @@ Result<Workload> make_workload(const Recipe& recipe) {
   if (scenario == "slow") add_slow_readers(*workload, recipe);
   if (scenario == "uncover") add_uncovering(*workload, recipe, market);
   if (scenario == "race") add_races(*workload, recipe);
-  if (scenario == "hot-symbol") add_hot_symbol(*workload, recipe, market);
+  if (scenario == "hot-symbol" && market) add_hot_symbol(*workload, recipe, market);
   return workload;
 }
 

@@ -85,6 +85,8 @@ TEST(Workloads, MakeOnlyValidChangesAndKeepToTheirAdvertisements) {
   for (const std::string& shape : shape_names()) recipes.push_back({.shape = shape});
   for (const char* scenario : {"uncover", "race", "hot-symbol", "firm-remake", "slow"})
     recipes.push_back({.scenario = scenario});
+  for (const char* scenario : {"hot-symbol", "remakes", "large-publisher", "large-firm", "large-session"})
+    recipes.push_back({.shape = "spreads", .scenario = scenario});
   for (Recipe& recipe : recipes) {
     SCOPED_TRACE(recipe.shape + " " + recipe.scenario);
     recipe.scale = 0.002;
