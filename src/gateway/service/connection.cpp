@@ -32,12 +32,14 @@ constexpr std::size_t kTlsRecordBytes = 4 << 10;
 
 bool should_retry() { return errno == EAGAIN || errno == EINTR; }
 
-class DriverClient final : public stomp::NativeClient {
+class DriverClient final : public stomp::NativeClient, private client::Reactor::Supervisor {
  public:
   /// It is counted in `count`, and takes part in `check`, for as long as it lives.
-  DriverClient(std::shared_ptr<client::Driver> driver, TimeShare& time, ConnectionCheck& check, std::uint64_t& count)
-      : driver_(std::move(driver)), time_(time), check_(check), reservation_(count, 1) {
+  DriverClient(std::shared_ptr<client::Driver> driver, Supervisor& connection, TimeShare& time, ConnectionCheck& check,
+               std::uint64_t& count)
+      : driver_(std::move(driver)), connection_(connection), time_(time), check_(check), reservation_(count, 1) {
     check_.add(*driver_);
+    driver_->set_supervisor(*this);
   }
   ~DriverClient() override {
     check_.remove(*driver_);
@@ -50,9 +52,18 @@ class DriverClient final : public stomp::NativeClient {
   std::size_t arriving_bytes() const override { return driver_->arriving_bytes(); }
   std::size_t dedup_table_bytes() const override { return driver_->dedup_table_bytes(); }
   void ask_before_reading(std::function<bool()> may_read) override { driver_->ask_before_reading(std::move(may_read)); }
+  void after_each_turn(std::function<void()> callback) override { after_turn_ = std::move(callback); }
 
  private:
+  bool may_run(client::Reactor::Actor& actor) override { return connection_.may_run(actor); }
+  void on_ran(Duration taken) override {
+    if (after_turn_) after_turn_();
+    connection_.on_ran(taken);
+  }
+
   std::shared_ptr<client::Driver> driver_;
+  Supervisor& connection_;
+  std::function<void()> after_turn_;
   TimeShare& time_;
   ConnectionCheck& check_;
   MemoryReservation reservation_;
@@ -304,9 +315,9 @@ Result<std::unique_ptr<stomp::NativeClient>> Connection::dial(ClientOptions want
   options.on_checkpoint = std::move(wanted.on_checkpoint);
   std::shared_ptr<client::Driver> driver = client::Driver::make(shared_.reactor, std::move(options));
   driver->set_idle_buffer_limit(stomp::kSpareBytes);
-  driver->set_supervisor(*this);
-  return std::unique_ptr<stomp::NativeClient>(
-      std::make_unique<DriverClient>(std::move(driver), tenant_->time, shared_.connection_check, native_clients_));
+  Supervisor& supervisor = *this;
+  return std::unique_ptr<stomp::NativeClient>(std::make_unique<DriverClient>(
+      std::move(driver), supervisor, tenant_->time, shared_.connection_check, native_clients_));
 }
 
 /// It is random, since a count would repeat after a restart, and would tell a tenant of the others' connections.

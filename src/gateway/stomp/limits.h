@@ -16,6 +16,8 @@ inline constexpr FrameLimits kFrameLimits{kMaxAttributes + 8, kMaxSelectorBytes 
 /// The limit on each header that is stored: receipts, ids and destinations.
 inline constexpr std::size_t kMostKeptHeaderBytes = 512;
 inline constexpr std::size_t kMostSubscriptions = 65'536, kMostDurables = 1024;
+/// So many durable subscriptions may be opening while the receipts of earlier frames are still due.
+inline constexpr std::size_t kMostOpeningEarly = 64;
 
 // Beyond these the connection is not read until the cluster has answered.
 inline constexpr std::size_t kMostUnanswered = 16'384, kMostUnansweredBytes = 4 << 20;

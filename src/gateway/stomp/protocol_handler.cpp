@@ -81,7 +81,7 @@ bool ProtocolHandler::wants_input() const {
 }
 
 std::size_t ProtocolHandler::buffered_bytes() const {
-  std::size_t bytes = client_.transport.buffered_bytes() + client_.receipt_bytes + subscriptions_.buffered_bytes();
+  std::size_t bytes = client_.transport.buffered_bytes() + client_.receipt_bytes + client_.session_buffer_bytes;
   bytes += decoder_.partial_bytes() + (waiting_ ? waiting_->bytes() : 0) + read_ahead_.bytes();
   if (has_room_for_large_frame_) bytes += kLargeFrameBytes - std::min(kLargeFrameBytes, partial_frame_bytes());
   if (native_client_) bytes += native_client_->buffered_bytes();
@@ -147,7 +147,11 @@ Result<Step> ProtocolHandler::handle(const Frame& frame, const Receipt& receipt)
     return Error{Code::invalid_request, "transactions are not supported"};
   const bool is_change = command == "SUBSCRIBE" || command == "UNSUBSCRIBE";
   if (client_.failure() && (is_change || command == "ACK")) return Step::done;
-  if (receipt && (is_change || command == "SEND") && !is_in_turn(frame)) return Step::wait;
+  if (receipt && (is_change || command == "SEND") && !is_in_turn(frame)) {
+    const bool may_overlap = command == "SUBSCRIBE" && unanswered_.empty() && ack_receipts_.empty();
+    return may_overlap && subscriptions_.open_early(frame, receipt) ? Step::done : Step::wait;
+  }
+  if (subscriptions_.is_any_early()) return Step::wait;
   if (command == "SEND") return send(frame, receipt);
   if (command == "SUBSCRIBE") return subscriptions_.subscribe(frame, receipt);
   if (command == "UNSUBSCRIBE") return subscriptions_.unsubscribe(frame, receipt);

@@ -221,8 +221,10 @@ TEST_F(Stomp, AFrameThatWaitsBehindUnreadMessagesIsNotChargedForTheirMemoryAgain
   for (const std::uint64_t number : {1, 2}) caller.deliver(session, number, kLarge);
   const std::size_t held = caller.protocol.buffered_bytes();
   gateway.arriving_bytes = kLarge;
+  caller.turn();
   EXPECT_EQ(caller.protocol.buffered_bytes(), held);
   gateway.arriving_bytes = 10 * kLarge;
+  caller.turn();
   EXPECT_GE(caller.protocol.buffered_bytes(), 3 * gateway.arriving_bytes);
 }
 
@@ -486,6 +488,27 @@ TEST_F(Stomp, ReceiptsOfEveryKindComeInTheOrderOfTheirFrames) {
   caller.say(durable, wire::Ended{1, Code::closed});
   caller.say(0, wire::Answered{1, 3});
   EXPECT_EQ(caller.read(), (Lines{"RECEIPT 5", "RECEIPT 6", "RECEIPT 7"}));
+}
+
+TEST_F(Stomp, DurableSubscriptionsOpenTogetherButAnswerInOrderUpToARefusal) {
+  Caller caller(gateway);
+  caller.read();
+  for (const int number : {1, 2, 3, 4}) {
+    caller.send(fmt::format("SUBSCRIBE\nid:{0}\ndestination:*\ndurable:true\nreceipt:{0}", number));
+    caller.say(number, wire::Welcome{"a1", 0, 100'000'000});
+  }
+  for (const int number : {4, 2}) {
+    caller.say(number, wire::Opened{1, kLog});
+    caller.say(number, wire::Answered{1, 1});
+    caller.deliver(number, number);
+  }
+  caller.say(3, wire::Ended{1, Code::quota_exceeded});
+  caller.say(1, wire::Opened{1, kLog});
+  EXPECT_THAT(caller.read(), IsEmpty());
+  caller.say(1, wire::Answered{1, 1});
+  EXPECT_EQ(caller.read(), (Lines{"RECEIPT 1", "RECEIPT 2", "MESSAGE p:2"}));
+  caller.pass(1min);
+  EXPECT_EQ(caller.read(), Lines{"ERROR quota_exceeded"});
 }
 
 TEST_F(Stomp, TheErrorIsForTheEarliestFrameThatIsRefusedAndNoLaterOneGetsAReceipt) {

@@ -22,7 +22,9 @@ Result<std::unique_ptr<SessionAdapter>> SessionAdapter::open(StompClient& client
                                                              Opening opening) {
   std::unique_ptr<SessionAdapter> adapter(new SessionAdapter(client, std::move(name), ack));
   SessionAdapter* const self = adapter.get();
-  const auto on_checkpoint = [self](Checkpoint checkpoint) { self->defer([=] { self->on_checkpoint(checkpoint); }); };
+  const auto on_checkpoint = [self](Checkpoint checkpoint) {
+    self->defer([=] { self->on_checkpoint(checkpoint); }, /*makes_output=*/false);
+  };
   const auto on_answer = [self](const ChangeAnswer& answer) {
     self->defer([self, op = static_cast<ChangeOp>(answer.tag), number = answer.id,
                  outcome = Error{answer.code, std::string(answer.message)}] { self->on_answer(op, number, outcome); });
@@ -40,6 +42,7 @@ Result<std::unique_ptr<SessionAdapter>> SessionAdapter::open(StompClient& client
     self->update_pause();
     return !self->is_paused_;
   });
+  adapter->native_client_->after_each_turn([self] { self->count_buffers(); });
   std::function<void(const Delivery&)> on_left;
   if (!adapter->is_durable()) on_left = std::bind_front(&SessionAdapter::on_event, self, Kind::left);
   std::function<void(Bytes)> on_waiting;
@@ -189,6 +192,7 @@ Instant SessionAdapter::advance(Instant now) {
       !awaits_reader_for_bookmark())
     abandon_at_ = std::min(abandon_at_, now + kConfirmationGrace);
   if (now >= abandon_at_) close_unconfirmed();
+  count_buffers();
   return std::min(abandon_at_, check_skipped_ack(now));
 }
 
@@ -260,8 +264,8 @@ void SessionAdapter::pause(bool is_paused) {
   native_client_->core().pause_reading(is_paused);
 }
 
-void SessionAdapter::defer(std::function<void()> callback) {
-  deferred_.push_back({queue_.pushed(), std::move(callback)});
+void SessionAdapter::defer(std::function<void()> callback, bool makes_output) {
+  deferred_.push_back({queue_.pushed(), std::move(callback), makes_output});
   client_.environment.wake();
 }
 
@@ -273,15 +277,17 @@ void SessionAdapter::drain_queue() {
   // Copies for subscriptions that have gone make no frames, so the backlog alone would not end a long turn.
   constexpr int kMostCopiesInATurn = 4096;
   for (int copies = 0;; ++copies) {
-    for (; !deferred_.empty() && deferred_.front().after_copies <= queue_.popped(); deferred_.pop_front())
+    for (; !deferred_.empty() && deferred_.front().after_copies <= queue_.popped(); deferred_.pop_front()) {
+      if (is_output_held_ && deferred_.front().makes_output) break;
       deferred_.front().callback();
+    }
     if (queue_.empty()) break;
     if (!can_forward()) {
       has_dropped_ = true;
       acks_.on_dropped();
       client_.environment.wake();  // A frame may be waiting for a change, which now cannot finish.
       queue_.clear();
-    } else if (is_client_behind()) {
+    } else if (is_output_held_ || is_client_behind()) {
       return;
     } else if (copies >= kMostCopiesInATurn) {
       return client_.environment.wake();
@@ -357,8 +363,9 @@ void SessionAdapter::on_answer(ChangeOp op, SubscriptionId number, const Error& 
     session_->take_earlier_bookmark();
     consumed_earlier_ = {};
   }
-  if (has_dropped_ && outcome.code == Code::ok) return client_.environment.wake();
-  client_.answer(change.receipt, outcome.code, outcome.message);
+  if (!has_dropped_ || outcome.code != Code::ok) return client_.answer(change.receipt, outcome.code, outcome.message);
+  if (change.receipt && client_.failure()) client_.stop_receipts_at(change.receipt.frame);
+  client_.environment.wake();
 }
 
 void SessionAdapter::on_ended(const Ending& ending) {

@@ -64,8 +64,8 @@ class SessionAdapter {
   /// Returns when it is next due.
   Instant advance(Instant now);
 
-  /// The memory that will be free again once the client has caught up and the cluster has answered.
-  std::size_t buffered_bytes() const;
+  /// While its output is held, the client is sent none of its messages, receipts or errors.
+  void hold_output(bool is_held) { is_output_held_ = is_held; }
 
   const std::string& name() const { return name_; }
   bool is_durable() const { return !name_.empty(); }
@@ -92,6 +92,7 @@ class SessionAdapter {
   struct Deferred {
     std::uint64_t after_copies;
     std::function<void()> callback;
+    bool makes_output;
   };
 
   SessionAdapter(StompClient& client, std::string name, AckMode ack)
@@ -112,7 +113,10 @@ class SessionAdapter {
   bool is_large_frame_arriving() const;
   void update_pause();
   void pause(bool is_paused);
-  void defer(std::function<void()> callback);
+  /// The memory that will be free again once the client has caught up and the cluster has answered.
+  std::size_t buffered_bytes() const;
+  void count_buffers() { buffer_reservation_ = MemoryReservation(client_.session_buffer_bytes, buffered_bytes()); }
+  void defer(std::function<void()> callback, bool makes_output = true);
   void drain_queue();
   bool is_client_behind() const;
   void on_checkpoint(Checkpoint checkpoint);
@@ -133,6 +137,7 @@ class SessionAdapter {
   std::uint64_t notices_sent_ = 0;
   std::deque<PendingReceipt> changes_;   ///< Unanswered, in order.
   MemoryReservation dedup_reservation_;  ///< For what it and its native client remember of each publisher.
+  MemoryReservation buffer_reservation_;
   DeliveryQueue queue_;
   std::deque<Deferred> deferred_;
   std::string message_id_, attributes_;  ///< Of the event whose copies are being forwarded.
@@ -146,7 +151,7 @@ class SessionAdapter {
   bool has_dropped_ = false;      ///< A message was thrown away, so no receipt may vouch for the messages before it.
   bool is_forwarding_ = true, is_paused_ = false, is_detaching_ = false, is_erasing_ = false, is_over_ = false;
   bool has_left_bookmark_ = false, is_bookmark_partial_ = false;
-  bool is_resumed_ = false;
+  bool is_resumed_ = false, is_output_held_ = false;
   Instant abandon_at_ = kNever;
 };
 

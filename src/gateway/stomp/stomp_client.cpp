@@ -43,7 +43,7 @@ void StompClient::note_failure(const Error& error, const Receipt& receipt) {
     failure_ = error_frame(error, version, receipt);
     is_failure_of_a_frame_ = receipt.frame != kNoFrame;
   }
-  first_refused_ = std::min(first_refused_, receipt.frame);
+  stop_receipts_at(receipt.frame);
 }
 
 Frame error_frame(const Error& error, Version version, const Receipt& receipt) {

@@ -24,6 +24,7 @@ class NativeClient {
   virtual std::size_t arriving_bytes() const { return 0; }
   virtual std::size_t dedup_table_bytes() const { return 0; }
   virtual void ask_before_reading(std::function<bool()> /*may_read*/) {}
+  virtual void after_each_turn(std::function<void()> /*callback*/) {}
 };
 
 /// The metrics that a ProtocolHandler increments.
@@ -105,6 +106,7 @@ class StompClient {
   void fail(const Error& error, const Receipt& receipt = {});
   /// As fail(), but `frame` was not at fault. It only goes unanswered, and so no later one gets a RECEIPT.
   void interrupt(const Error& error, FrameNumber frame);
+  void stop_receipts_at(FrameNumber frame) { first_refused_ = std::min(first_refused_, frame); }
   const std::optional<Frame>& failure() const { return failure_; }
   bool has_refused_a_frame() const { return has_refused_a_frame_; }
 
@@ -119,6 +121,7 @@ class StompClient {
   wire::Rank rank = wire::kNoRank;  ///< Its place among the connections of its client-id, if it has one.
   /// The memory reserved for subscriptions, and for pending receipts.
   std::uint64_t kept_bytes = 0, receipt_bytes = 0;
+  std::uint64_t session_buffer_bytes = 0;  ///< What its SessionAdapters have buffered.
   /// Where in the transport's output the last frame ends. Only heartbeats follow it.
   std::uint64_t end_of_frames = 0;
 

@@ -94,6 +94,16 @@ Result<Step> Subscriptions::subscribe(const Frame& frame, const Receipt& receipt
   return Step::done;
 }
 
+bool Subscriptions::open_early(const Frame& frame, const Receipt& receipt) {
+  if (early_.size() == kMostOpeningEarly || std::exchange(tried_early_, receipt.frame) == receipt.frame) return false;
+  const auto name = durable_name(frame);
+  if (!name || name->empty() || find(*name)) return false;
+  // A refusal is made again in its turn.
+  if (const Result<Step> step = subscribe(frame, receipt); !step || *step == Step::wait) return false;
+  early_.emplace(receipt.frame, adapters_.back().get()).first->second->hold_output(true);
+  return true;
+}
+
 /// Makes sure that an ACK for any other subscription, even an earlier one with the same id, cannot be taken for one of
 /// this. Clients use `message-id` to drop repeats too, so that is changed only where nothing else would do.
 void Subscriptions::mark_acks(Subscription& subscription, bool is_durable) {
@@ -227,6 +237,7 @@ void Subscriptions::detach_all(bool is_listening) {
 
 void Subscriptions::abandon_all() {
   live_.clear();
+  early_.clear();
   adapters_.clear();
 }
 
@@ -245,13 +256,15 @@ Instant Subscriptions::advance(Instant now) {
   // The adapters share the room in the connection's output, so they take turns to go first.
   if (client_.transport.written() != written && !adapters_.empty())
     adapters_.splice(adapters_.end(), adapters_, adapters_.begin());
+  release_early_ones();
   return due;
 }
 
-std::size_t Subscriptions::buffered_bytes() const {
-  std::size_t bytes = 0;
-  for (const auto& adapter : adapters_) bytes += adapter->buffered_bytes();
-  return bytes;
+void Subscriptions::release_early_ones() {
+  while (!early_.empty() && early_.begin()->first <= first_unanswered()) {
+    early_.extract(early_.begin()).mapped()->hold_output(false);
+    client_.environment.wake();
+  }
 }
 
 bool Subscriptions::are_changing() const { return std::ranges::any_of(adapters_, &SessionAdapter::is_changing); }

@@ -16,6 +16,10 @@ class Subscriptions {
   explicit Subscriptions(StompClient& client) : client_(client) {}
 
   Result<Step> subscribe(const Frame& frame, const Receipt& receipt);
+  /// Takes a SUBSCRIBE that opens a durable subscription, though earlier ones are unanswered. Each takes several round
+  /// trips to etcd, so they overlap. Its output is held until its turn. Returns false if the frame must wait after all.
+  bool open_early(const Frame& frame, const Receipt& receipt);
+  bool is_any_early() const { return !early_.empty(); }
   Result<Step> unsubscribe(const Frame& frame, const Receipt& receipt);
   Result<Step> acknowledge(const Frame& frame);
   /// See SessionAdapter::detach().
@@ -24,7 +28,6 @@ class Subscriptions {
   /// Returns when it is next due.
   Instant advance(Instant now);
 
-  std::size_t buffered_bytes() const;
   bool are_changing() const;
   bool expect_acks() const;
   /// The first frame that has yet to be answered, leaving out those that have to wait for ACKs. If `next` is given, so
@@ -57,10 +60,13 @@ class Subscriptions {
   SessionAdapter* find(const std::string& name) const;
   SessionAdapter* adapter_for(const Frame& frame) const;
   void mark_acks(Subscription& subscription, bool is_durable);
+  void release_early_ones();
   void forget(const SessionAdapter& adapter);
 
   StompClient& client_;
   std::list<std::unique_ptr<SessionAdapter>> adapters_;
+  std::map<FrameNumber, SessionAdapter*> early_;  ///< Those whose output is held. None of them is over.
+  FrameNumber tried_early_ = kNoFrame;            ///< The last frame that open_early() has tried.
   std::map<std::string, SubscriptionRef, std::less<>> live_;
   /// The id of the first subscription that asked for ACKs, and whether another has since. An ACK that names no
   /// subscription can only be for the first.
