@@ -4,6 +4,7 @@
 
 #include "core/cluster/settings.h"
 #include "core/log/settings.h"
+#include "core/transit/stream/settings.h"
 #include "fuzz.h"
 #include "tests/sim/nodes/cluster.h"
 
@@ -28,7 +29,7 @@ std::vector<Edit> read_edits(Bytes input) {
   return edits;
 }
 
-/// Makes every kind of frame flow: a replay, a takeover, a backfill, and a copy that is released.
+/// Makes every kind of frame flow: a replay, a snapshot, a takeover, a backfill, and a copy that is released.
 void play(Cluster& cluster) {
   World& world = cluster.world();
   Machine &first = cluster.machine("a1"), &second = cluster.machine("a2");
@@ -37,9 +38,18 @@ void play(Cluster& cluster) {
   Subscriber &sub = app.subscriber(cluster.new_session("desk")), &away = app.subscriber(cluster.new_session("away"));
   sub.subscribe(1, topic_is("red"));
   away.subscribe(1, everything());
+  Publisher& keyed = app.publisher("quotes", {}, Sequencing::none, {.key = "topic"});
+  SessionLife& life = cluster.new_session("screen");
+  life.uses_keys = true;
+  life.conflate = 10ms;
+  Subscriber& screen = app.subscriber(life, SessionOptions{.from = ReplayStart{Time(1'800'000'000s)}});
+  screen.subscribe(1, everything());
   const auto work = [&](Duration time) {
     for (int events = 0; events < 3 && pub.active(); ++events) pub.publish({events ? "red" : "blue"});
     if (sub.active()) sub.modify(1, {{Clause{.topics = {"red"}, .below = 1 + seconds(world.now())}}});
+    for (int level = 0; level < 3 && keyed.active(); ++level)
+      keyed.publish({.topic = "red", .level = 1.0 * level, .deletes = level == 0});
+    if (screen.active()) screen.send({{}, ChangeOp::modify, 1, {{Clause{.at_least = 2}}}, false, {true, true}});
     world.run_for(time);
   };
   work(300ms);
@@ -49,6 +59,9 @@ void play(Cluster& cluster) {
   work(100ms);
   first.start();
   app.subscriber(away.life());
+  app.subscriber(cluster.new_session("back-test"),
+                 SessionOptions{.from = ReplayStart{.publisher = "feed", .number = 2}})
+      .subscribe(1, everything());
   app.core().ask(R"({"op":"drain","broker":"a3","state":"active"})", 1s, [](Result<std::string>) {});
   work(500ms);
 }
@@ -61,6 +74,7 @@ void fuzz(Bytes input) {
   plan.settings[setting::heartbeat] = plan.settings[setting::watermark_interval] = 50ms;
   plan.settings[setting::failback_delay] = 100ms;
   plan.settings[setting::chunk_bytes] = 128;
+  plan.settings[setting::keep] = 1h;
   Cluster cluster(world, plan);
 
   std::map<char, int> seen;

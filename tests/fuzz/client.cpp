@@ -3,6 +3,7 @@
 #include <array>
 
 #include "fuzz.h"
+#include "protocol/source.h"
 #include "tests/support/client_harness.h"
 
 namespace weir::client {
@@ -41,7 +42,8 @@ class Player {
     if (choice % 8 == 4) return harness_.say(broker, wire::Welcome{broker, 0, 700, {"c"}});
     if (choice % 8 < 7) return say_something_plausible(broker);
     Buffer frame;
-    const std::size_t start = wire::begin_frame(frame, wire::ClientType(raw(wire::ClientType::welcome) + byte() % 11));
+    constexpr int kFirst = raw(wire::ClientType::welcome), kTypes = raw(wire::ClientType::caught_up) + 1 - kFirst;
+    const std::size_t start = wire::begin_frame(frame, wire::ClientType(kFirst + byte() % kTypes));
     frame.append(script_.bytes(byte() % 32));
     wire::end_frame(frame, start);
     harness_.feed(broker, frame.view());
@@ -53,12 +55,16 @@ class Player {
     const wire::Channel channel = choice / 8 % 4 + 1;
     const std::uint64_t number = choice / 32;
     Buffer frames;
+    std::string source;
+    wire::Source::write(source, "p", 1, wire::Source::Kind::value, Bytes("\0", 1));
     if (choice % 8 < 2) wire::write(frames, wire::Opened{channel, LogId{1}, number / 4});
+    if (choice % 8 == 1) wire::write(frames, wire::SnapshotRow{channel, 1, source, number, event_.bytes()});
     if (choice % 8 == 2) wire::write(frames, wire::Answered{channel, number});
     if (choice % 8 == 3) wire::write(frames, wire::Refused{channel, 1, number, Code::disk_full});
     if (choice % 8 == 4) wire::write(frames, wire::Redirect{channel, LogId{1}, Bytes("abc").substr(number % 4, 1)});
     if (choice % 8 == 5) wire::write(frames, wire::Ended{channel, number % 2 ? Code::closed : Code::session_deleted});
-    if (choice % 8 >= 6) write_deliveries(frames, {"p", number, event_.bytes()}, {{channel, {1}}});
+    if (choice % 8 >= 6) write_deliveries(frames, {source, number, event_.bytes()}, {{channel, {1}}});
+    if (choice % 8 == 6) wire::write(frames, wire::Left{channel, source, number, event_.bytes(), {2}});
     if (choice % 8 == 7) wire::write(frames, wire::Checkpoint{number});
     harness_.feed(broker, frames.view());
   }
@@ -82,8 +88,9 @@ class Player {
       case 4:
         return count(slot, slot.channel->refuse({Code::invalid_request}, slot.made));
       default:
-        return count(slot, session ? session->change(ChangeOp::subscribe, 1, "x > 1", slot.made)
-                                   : static_cast<PublisherChannel*>(slot.channel)->publish(event_.bytes(), slot.made));
+        return count(
+            slot, session ? session->change(ChangeOp::subscribe, 1, "x > 1", slot.made, {choice >= 128, choice >= 192})
+                          : static_cast<PublisherChannel*>(slot.channel)->publish(event_.bytes(), slot.made));
     }
   }
 
@@ -119,6 +126,11 @@ class Player {
       WEIR_CHECK(delivery.event.payload().size() <= delivery.event.bytes().size());
       act();
     };
+    options.on_snapshot = options.on_left = [this, &slot](const Delivery& delivery) {
+      WEIR_CHECK(slot.channel && !slot.ended && delivery.event.payload().size() <= delivery.event.bytes().size());
+      act();
+    };
+    options.on_snapshot_end = [this](SubscriptionId, const Error&) { act(); };
     slot.channel = &harness_.core.open_session(checked(std::move(options), slot));
   }
 

@@ -108,7 +108,12 @@ void finish(Run& run, bool has_broken_link) {
     return entries == 0 ? "" : fmt::format("{} remain", entries);
   });
   run.await_copies_apart();
-  if (run.cluster.plan().settings[setting::keep] == 0s) run.await("logs_trimmed", [&] { return untrimmed(run); });
+  if (const Duration keep = run.cluster.plan().settings[setting::keep]; keep > 0s) {
+    constexpr Duration kMostThatAClockWasAhead = 24h;
+    for (Machine* machine : run.cluster.machines()) machine->time_of_day_error = kMostThatAClockWasAhead + keep;
+    run.world.run_for(keep / 64);  // Streams look that often for what `keep` no longer covers.
+  }
+  run.await("logs_trimmed", [&] { return untrimmed(run); });
   if (has_broken_link) {
     run.nemesis.heal();
     run.world.run_for(3s);  // Until the link is back, an alarm about it is true.
