@@ -58,3 +58,8 @@ Leaves are therefore now made by the worker that encodes the connection, unless 
 ## Checks
 
 `snapshot.pml` holds in 1.4 million states, and each of its 7 shortcuts breaks it. `weir_sim --keys` is a mode of its own, so that the other seeds keep their workloads.
+
+## A deleted tenant's values
+
+Nobody could delete them, since the name's next owner has other pseudonyms. A stream's primary now logs that they are dropped, 4,096 at a time. Going by the tenant's `is_deleted` would have been wrong both ways: a name that is
+given out again at once would keep the old values, and a primary with an old copy of the record would drop the new owner's. So the record counts its deletions, and each publisher has the count at which it was opened.

@@ -4,7 +4,7 @@ import json
 import unittest
 from datetime import UTC, datetime
 
-from harness import PATIENCE, Subscriber, WeirTest, stop, weir
+from harness import PATIENCE, Subscriber, WeirTest, stop, wait_until, weir
 from secure_harness import SecureTest
 from stomp_socket import StompSocket
 
@@ -75,6 +75,7 @@ class Keys(WeirTest):
         ids = [answer["id"] for answer in self.quote(*({"n": n} for n in range(1, 101)), key="")]
         self.kill("a1")
         self.assertEqual(self.resume("a3", "by-id", "--from", "feed:99999999999", "n >= 0").next()["code"], "data_lost")
+        self.assertEqual(self.resume("a3", "by-id", "--resume").next()["code"], "no_such_session")
         by_time = self.resume("a2", "by-time", "--from", start.isoformat(), "n < 50", "n >= 50")
         by_id = self.resume("a3", "by-id", "--from", ids[89], "n >= 0")
         self.assertEqual([subscriber.next()["type"] for subscriber in (by_time, by_time, by_id)], ["ack"] * 3)
@@ -118,6 +119,24 @@ class OverStomp(SecureTest):
         self.assertEqual([row["weir-type"], row["symbol"], row["price"]], ["snapshot", "007", "101"])
         self.assertEqual([end["weir-type"], end.get("incomplete")], ["snapshot-end", None])
         self.assertEqual([left["weir-type"], left["symbol"], left.get("price"), left.get("secret")], ["left", "007", None, None])
+
+    def test_only_a_deleted_tenants_values_are_dropped(self) -> None:
+        def symbols() -> list[str]:
+            screen = self.call(self.operator, {})
+            screen.request("SUBSCRIBE", {"id": 1, "destination": "/topic/quotes", "snapshot": "true"})
+            return sorted(iter(lambda: screen.next().get("symbol"), None))
+
+        def publish_as_new_firm(symbol: str) -> None:
+            self.feed = self.call(self.tenant("add", "firm", "--rights", "publish"), {"client-id": symbol, "key": "symbol"})
+            self.quote(symbol, 1)
+
+        self.quote("OTHER", 1)
+        publish_as_new_firm("OLD")
+        self.assertEqual(symbols(), ["OLD", "OTHER"])
+        self.tenant("delete", "firm")
+        publish_as_new_firm("NEW")
+        wait_until(lambda: "OLD" not in symbols(), "the old values to be dropped")
+        self.assertEqual(symbols(), ["NEW", "OTHER"])
 
     def test_a_new_durable_subscription_replays_the_past(self) -> None:
         start = int(datetime.now(UTC).timestamp() * 1000)

@@ -97,7 +97,8 @@ Error add_credential(Tenant& tenant, const std::string& hash) {
 Error add(Tenant& tenant, const json::object& request) {
   const std::string key = text_field(request, "pseudonym_key");
   if (!is_hash(key)) return invalid("pseudonym_key must be 64 random hexadecimal digits");
-  if (tenant.is_deleted) tenant = {.entitlement_version = tenant.entitlement_version + 1};
+  if (tenant.is_deleted)
+    tenant = {.entitlement_version = tenant.entitlement_version + 1, .deletions = tenant.deletions};
   // The key is random, so finding it there means that this very request has been carried out before.
   if (!tenant.pseudonym_key.empty())
     return tenant.pseudonym_key == key ? Error{} : invalid("that tenant exists already");
@@ -126,6 +127,7 @@ Error revoke(Tenant& tenant, const json::object& request) {
 Error mark_deleted(Tenant& tenant) {
   if (!tenant.hashes.empty())
     return {Code::conflict, "the tenant has just been given a credential, so it is not deleted"};
+  if (!tenant.is_deleted) ++tenant.deletions;
   tenant.is_deleted = true;
   return {};
 }

@@ -66,7 +66,7 @@ bool StreamQueries::begin(Session& session, const OffsetVector& at, std::vector<
   snapshot_filters.erase(snapshot_filters.begin(), snapshot_filters.begin() + snapshots.size());
   if (!is_replay && snapshots.empty()) return false;
   if (is_replay && (session.batch_size() < session.options.replayed_changes || !snapshots.empty())) {
-    sessions_.end(session, {Code::invalid_request, snapshots.empty() ? "the filters of a replay are too large"
+    refuse_replay(session, {Code::invalid_request, snapshots.empty() ? "the filters of a replay are too large"
                                                                      : "a replay cannot begin with a snapshot"});
     return true;
   }
@@ -83,6 +83,14 @@ bool StreamQueries::begin(Session& session, const OffsetVector& at, std::vector<
   task.had_room_at = flows_.context.clock.now;
   ask_every_stream(task);
   return true;
+}
+
+/// The session has no filters yet. It is deleted, so that nobody resumes it in the belief that the replay had begun.
+void StreamQueries::refuse_replay(Session& session, const Error& why) {
+  SessionGroup& group = *session.group;
+  const SessionTable::Session& record = session.record();
+  sessions_.end(session, why);
+  sessions_.erase(group, &record, record.name, record.binding);
 }
 
 void StreamQueries::ask_every_stream(Task& task) {
@@ -120,7 +128,7 @@ bool StreamQueries::advance(Task& task, std::int64_t& budget) {
       Query::Page* page = query->front();
       if (query->has_failed() || (page && page->answer.is_too_old)) {
         if (task.snapshots.empty()) {
-          sessions_.end(session, kStartIsGone);
+          refuse_replay(session, kStartIsGone);
         } else {
           flows_.context.telemetry.notice("snapshot_restarted", session.name);
           sessions_.redirect(session);
@@ -198,7 +206,7 @@ void StreamQueries::mark_incomplete(const Task& task, Snapshot& snapshot, const 
 void StreamQueries::finish(Task& task) {
   Session& session = *task.session;
   if (task.is_seeking_id)
-    return sessions_.end(session, {Code::data_lost, "no event with that ID is kept; see the setting `keep`"});
+    return refuse_replay(session, {Code::data_lost, "no event with that ID is kept; see the setting `keep`"});
   checkpoints_.add(session, CheckpointItem::Kind::change_batch,
                    task.snapshots.empty() ? offset_vector_at(std::move(task.start)) : task.at);
   checkpoints_.insist(*session.connection);

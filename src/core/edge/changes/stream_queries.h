@@ -58,6 +58,7 @@ class StreamQueries {
   };
 
   bool has_place_for(const Account* account) const;
+  void refuse_replay(Session& session, const Error& why);
   void ask_every_stream(Task& task);
   /// Returns false once the task is over.
   bool advance(Task& task, std::int64_t& budget);

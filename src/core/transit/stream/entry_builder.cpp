@@ -53,7 +53,15 @@ void EntryBuilder::append(std::function<void()> saved) {
   if (append_queue_.waiting_bytes() == 0) keys_.on_applied();
 }
 
+void EntryBuilder::drop_values_of_deleted_tenants() {
+  if (!replica_.can_append() || replica_.is_disk_exhausted() || !keys_.next_to_drop()) return;
+  append();  // Another tenant may just have opened the name.
+  if (const auto note = keys_.next_to_drop()) wire::write(notes_, *note);
+  append();
+}
+
 void EntryBuilder::work() {
+  if (context_.clock.housekeeping && context_.tenants.is_secure()) drop_values_of_deleted_tenants();
   if (replica_.can_append() && (notes_.empty() || context_.clock.due(linger_.next()))) {
     if (!notes_.empty()) linger_.on_batch(context_.clock.now, kWritesForAnEntry, context_.clock.is_in_burst);
     append();

@@ -41,6 +41,8 @@ class EntryBuilder {
   void work();
 
  private:
+  void drop_values_of_deleted_tenants();
+
   Context& context_;
   Replica& replica_;
   PublisherChannels& channels_;

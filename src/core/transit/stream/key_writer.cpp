@@ -78,6 +78,19 @@ std::span<const wire::Publication> KeyWriter::take(wire::EventTime time) {
   return taken_;
 }
 
+std::optional<PublisherTable::ValuesDropped> KeyWriter::next_to_drop() const {
+  constexpr std::size_t kMostAtOnce = 4096;  // Each holder frees them in one turn.
+  const Accounts& accounts = context_.tenants.accounts;
+  for (const auto& [name, table] : table_.last_values().tables()) {
+    const PublisherTable::Publisher* known = table_.find(name);
+    const auto account = known ? accounts.find(known->last_tenant) : accounts.end();
+    if (account == accounts.end() || account->second.tenant.deletions <= known->last_tenant_deletions) continue;
+    if (table.values.size() <= kMostAtOnce) return PublisherTable::ValuesDropped{name};
+    return PublisherTable::ValuesDropped{name, std::next(table.values.begin(), kMostAtOnce)->first};
+  }
+  return std::nullopt;
+}
+
 void KeyWriter::on_applied() {
   applied_bytes_.clear();
   if (unapplied_.empty()) return;

@@ -35,6 +35,9 @@ class KeyWriter {
   /// Everything that was taken has now been applied to the table.
   void on_applied();
 
+  /// A note that drops the next few values of a deleted tenant, if there are any. Its bytes are the table's.
+  std::optional<PublisherTable::ValuesDropped> next_to_drop() const;
+
  private:
   std::int64_t growth() const;
   std::uint64_t bytes_of_tenant(Bytes tenant) const;

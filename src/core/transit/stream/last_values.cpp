@@ -98,11 +98,17 @@ void LastValues::erase_if_deleted_at(Offset offset, Bytes publisher, Bytes key) 
   if (values.empty()) tables_.erase(table);
 }
 
-void LastValues::drop(Bytes publisher) {
+void LastValues::drop(Bytes publisher, Bytes before_key) {
   const auto table = tables_.find(publisher);
   if (table == tables_.end()) return;
-  bytes_ -= table->second.bytes;
-  tables_.erase(table);
+  auto& values = table->second.values;
+  const auto end = before_key.empty() ? values.end() : values.lower_bound(before_key);
+  for (auto next = values.begin(); next != end; next = values.erase(next)) {
+    const std::uint64_t bytes = bytes_of(next->first, next->second.stored.size());
+    table->second.bytes -= bytes;
+    bytes_ -= bytes;
+  }
+  if (values.empty()) tables_.erase(table);
 }
 
 }  // namespace weir

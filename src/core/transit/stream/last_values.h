@@ -57,7 +57,8 @@ class LastValues {
   void restore_changed_at(Offset offset) { forgotten_ = changed_at_ = offset; }
   /// Lets go of old history. The time is that of the entry which is about to be applied.
   void advance_to(wire::EventTime time);
-  void drop(Bytes publisher);
+  /// Forgets the publisher's values whose keys sort before that one, or all of them if it is empty.
+  void drop(Bytes publisher, Bytes before_key = {});
 
  private:
   struct Replaced {

@@ -146,7 +146,8 @@ void PublisherOpener::note_holder(const wire::Open& open, const NameHolder& hold
               PublisherTable::PublisherOpened{name, holder.instance, least_id, account ? Bytes(account->name) : Bytes(),
                                               holder.stored_claim, holder.rank,
                                               /*edition=*/1 + replica_.record_resets(), is_sequence_lost(open),
-                                              open.resume_after.is_known, open.resume_after.number, open.key});
+                                              open.resume_after.is_known, open.resume_after.number, open.key,
+                                              account ? account->tenant.deletions : 0});
 }
 
 /// Until when the process that has the name open counts as still publishing.
