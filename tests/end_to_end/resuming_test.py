@@ -60,7 +60,7 @@ class OverStomp(SecureTest):
         self.assertEqual(desk.next()[""], "RECEIPT")
 
     def test_one_connection_has_a_thousand_durable_subscriptions(self) -> None:
-        # Opening them takes time in the square of their number, which is ten minutes under ThreadSanitizer.
+        # Each turn of the connection visits them all, which is slow under ThreadSanitizer.
         count = 200 if b"libtsan" in subprocess.check_output(["ldd", WEIR]) else 1000
         desk, feed = self.call({"client-id": "desk"}), self.call({})
         for n in range(count):

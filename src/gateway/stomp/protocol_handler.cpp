@@ -151,7 +151,7 @@ Result<Step> ProtocolHandler::handle(const Frame& frame, const Receipt& receipt)
     const bool may_overlap = command == "SUBSCRIBE" && unanswered_.empty() && ack_receipts_.empty();
     return may_overlap && subscriptions_.open_early(frame, receipt) ? Step::done : Step::wait;
   }
-  if (subscriptions_.is_any_early()) return Step::wait;
+  if (subscriptions_.is_any_early() && !client_.failure()) return Step::wait;
   if (command == "SEND") return send(frame, receipt);
   if (command == "SUBSCRIBE") return subscriptions_.subscribe(frame, receipt);
   if (command == "UNSUBSCRIBE") return subscriptions_.unsubscribe(frame, receipt);
