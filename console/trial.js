@@ -58,6 +58,7 @@ export class Trial {
   take(line, session) {
     if (line.type === "event" || line.type === "last_value") return this.list.prepend(this.drawEvent(line, session));
     if (line.type === "refusal") return this.showState(line.message);
+    if (line.type === "waiting") return this.showState(`Waiting for ${line.message}`);
     const verb = line.type === "modify" ? "modified" : "subscribed";
     this.list.prepend(html("li", { class: "change" }, `↑ ${verb} in ${millis(line.took_ms)}: ${line.filter}`));
     this.isSubscribed = true;

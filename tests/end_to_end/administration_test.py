@@ -80,7 +80,7 @@ class Administration(SecureTest):
         self.assertEqual(self.names(monitor), ["acme/one", "acme/two"])
 
         for order in ("drain", "a1"), ("tenant", "set", "acme", "--max-lag", 1), ("tenant", "list"), ("session", "clear-names-lost"):
-            self.assertIn("the right to administer", self.run_as(monitor, *order).stderr, order)
+            self.assertRegex(self.run_as(monitor, *order).stderr, "the right to administer$", order)
         for question in ("session", "delete", "acme/one"), ("session", "show", "acme/one"), ("explain", "--session", "acme/one", "{}"):
             self.assertEqual(self.run_as(monitor, *question).returncode, 1, question)
 

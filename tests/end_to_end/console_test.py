@@ -82,6 +82,14 @@ class Console(WeirTest):
         page.await_text("#lost a", "a4")
         self.assertEqual(page.texts("#health b"), ["Unknown"])
 
+    def test_a_subscribe_that_is_held_up_says_why(self):
+        self.up("--brokers", 9)
+        page = self.visit("a1")
+        for name in "c1", "c2", "c3":
+            self.kill(name)
+        page.enter(FILTER, "n < 2")
+        page.await_text("#trial .error", "Waiting for stream-")
+
 
 class SecureConsole(SecureTest):
     def post(self, credential, path, **body):

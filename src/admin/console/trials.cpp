@@ -33,6 +33,7 @@ class Trials::Trial {
         session_(client_.session({.on_event = std::bind_front(&Trial::on_event, this),
                                   .on_answer = std::bind_front(&Trial::on_answer, this),
                                   .on_ended = [this](const Ending& ending) { ended_ = ending.error; },
+                                  .on_waiting = std::bind_front(&Trial::on_waiting, this),
                                   .on_snapshot = std::bind_front(&Trial::on_last_value, this),
                                   .snapshot_bytes = kMostSnapshotBytes})) {}
   ~Trial() { session_.erase(kEraseTimeout); }
@@ -81,6 +82,10 @@ class Trials::Trial {
     sampled_ = values_ = 0;
     asked_.reset();
     if (wanted_) send_change();
+  }
+
+  void on_waiting(std::string_view reason) {
+    if (asked_ && lines_.size() < kMaxLines) lines_.push_back({{"type", "waiting"}, {"message", reason}});
   }
 
   void on_event(const Delivery& delivery) {

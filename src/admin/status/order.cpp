@@ -40,8 +40,9 @@ Result<std::uint64_t> settle(ClientOptions cluster, std::string_view log, std::u
 
 }  // namespace
 
-Reply give_order(ClientOptions cluster, const json::value& question, const MakeOrder& make_order, Timeout timeout,
+Reply give_order(ClientOptions cluster, json::object question, const MakeOrder& make_order, Timeout timeout,
                  const OnDoubt& on_doubt) {
+  question["before_order"] = true;  // A caller without the right is then refused before any order is in doubt.
   std::string told;
   for (bool was_sent = false;; was_sent = true) {
     // Only the broker that gave the moment accepts it. A conflict may mean that two connections reached two brokers, so

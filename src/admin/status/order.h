@@ -19,8 +19,8 @@ using OnDoubt = std::function<void(const Error& reason)>;
 /// Changes something in the directory by compare-and-swap. It asks `question`, whose reply has a "revision", and gives
 /// an order that holds for that revision only. It starts again until that succeeds, which voids every copy of the order
 /// that is held up. The order also quotes the reply's "moment", so that it expires if the caller is interrupted.
-Reply give_order(ClientOptions cluster, const boost::json::value& question, const MakeOrder& make_order,
-                 Timeout timeout, const OnDoubt& on_doubt);
+Reply give_order(ClientOptions cluster, boost::json::object question, const MakeOrder& make_order, Timeout timeout,
+                 const OnDoubt& on_doubt);
 
 /// Orders the broker at `address` to recover a log. `placement` is the reply to the request of that name, and must have
 /// been read before the log's copies were examined. What justified the order may not last, so it is not given again:

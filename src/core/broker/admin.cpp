@@ -263,10 +263,12 @@ std::string sessions(const Caller& caller, const json::object& request, Roles& r
   return json::serialize(page);
 }
 
-Error check_right(const Caller& caller, std::string_view op) {
+Error check_right(const Caller& caller, const json::object& request) {
+  const std::string op = text(request, "op");
   // These confine themselves to the caller's own sessions.
   if (caller.may_administer() || op == "brokers" || op == "sessions" || op == "session" || op == "explain") return {};
-  if (op != "report" && op != "membership") return {Code::forbidden, "that takes the right to administer"};
+  if ((op != "report" && op != "membership") || request.contains("before_order"))
+    return {Code::forbidden, "that takes the right to administer"};
   return caller.may_monitor() ? Error{} : Error{Code::forbidden, "that takes the right to administer or to monitor"};
 }
 
@@ -316,7 +318,7 @@ void answer_question(const Caller& caller, std::string_view question, directory:
   const json::object& request = parsed.get_object();
   const std::string op = text(request, "op");
 
-  if (Error error = check_right(caller, op); error.code != Code::ok) return reply(outcome(error));
+  if (Error error = check_right(caller, request); error.code != Code::ok) return reply(outcome(error));
   if (roles && is_order(request)) reply = audit(caller, request, roles->services.context.telemetry, std::move(reply));
 
   if (op == "report") {

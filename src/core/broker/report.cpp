@@ -151,12 +151,14 @@ json::object notices_of(const Notices& notices) {
   return counts;
 }
 
+/// The last few of each kind are given however old they are, for an operator who comes late to an outage.
 json::array recent_notices_of(const Context& context) {
   constexpr Duration kFresh = 60s;
+  constexpr std::size_t kLastFew = 3;
   json::array recent;
   for (const auto& [what, kind] : context.telemetry.notices.kinds())
-    for (const auto& [number, when, detail] : kind.latest)
-      if (const Duration age = context.clock.now - when; age < kFresh)
+    for (std::size_t later = kind.latest.size(); const auto& [number, when, detail] : kind.latest)
+      if (const Duration age = context.clock.now - when; --later < kLastFew || age < kFresh)
         recent.push_back({{"number", number}, {"age_ms", age / 1ms}, {"what", what}, {"detail", detail}});
   return recent;
 }

@@ -182,6 +182,15 @@ TEST_F(Status, ShowsAStallToThoseWhoDoNotWaitOnceItIsOverdue) {
   EXPECT_EQ(problems_scraped_from(edge()), 0);
 }
 
+TEST_F(Status, StillTellsOfALostPeerAfterMinutes) {
+  begin_healthy();
+  kill_for_good(primary());
+  pass(3min);
+  const boost::json::value report = boost::json::parse(cluster->ask(backup(), R"({"op":"report"})"));
+  EXPECT_THAT(boost::json::serialize(report.at("recent_notices")),
+              AllOf(HasSubstr("peer_down"), HasSubstr("took_over")));
+}
+
 TEST_F(Status, LeavesNothingInTheJournalThatARestartWouldTakeForALog) {
   begin_healthy();
   for (Machine* machine : cluster->machines()) machine->crash();
