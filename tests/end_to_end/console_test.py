@@ -88,7 +88,7 @@ class Console(WeirTest):
         for name in "c1", "c2", "c3":
             self.kill(name)
         page.enter(FILTER, "n < 2")
-        page.await_text("#trial .error", "Waiting for stream-")
+        page.await_text("#trial .error", "Waiting for streams that are out of reach")
 
 
 class SecureConsole(SecureTest):

@@ -3,6 +3,7 @@
 #include "tests/sim/nodes/status.h"
 
 #include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
 
 #include "admin/status/fields.h"
 #include "core/cluster/settings.h"
