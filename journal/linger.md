@@ -73,3 +73,17 @@ One run of 8 s for each row, on 32 quiet virtual cores. The costs are in writes.
 
 The p50 of events was 1.2 to 1.4 in all. The higher costs were meant to spare 80 brokers on one machine. Those
 [collapse in some runs](summary-precision.md) with either, and the runs are too few to say with which more often.
+
+## Following the wait for a processor
+
+The third wrong guess above was itself wrong. A machine full of brokers should batch more exactly when it runs short of processors, and no fixed factor knows when that is.
+So the loop reads its own time in the run queue every 20 ms. If it ran for r and queued for q, each batch counts as 1 + q/r times as dear, up to 6, and waits by the root of that.
+
+| One quiet run of 6 s each | p50, p99, worst second | Cores; cores' worth of queueing |
+|---|---|---|
+| 80 brokers, before | 26, 88, 115 | 19.4; 12.4 |
+| After | 27, 54, 72 | 17.6; 6.6 |
+| Nine brokers, before | 9.0, 29, 42 | 13.6 |
+| After | 9.7, 31, 42 | 13.9 |
+
+The loops of nine brokers hardly queue, so the rule leaves them alone. The factor is `weir_loop_slowdown_ratio`. The simulator leaves it at 1, and varies `linger` instead.

@@ -30,3 +30,12 @@ change every bit of a record, and run the record layer against OpenSSL's through
 | OpenSSL 3.0's EVP, without its record layer | 201 | 230 | 770 | 3,369 |
 | Ours, to seal | 73 | 86 | 337 | 1,653 |
 | Ours, to open | 68 | 78 | 324 | 1,617 |
+
+On 32 quiet virtual cores, with one build and one seed. Each is one run of 6 s, in ms. The host withheld about 0.3 processors during those on nine brokers.
+
+| p50, p99, worst second; cores of brokers + generator | `WEIR_OPENSSL_ONLY` | Ours |
+|---|---|---|
+| Tidewater on nine brokers | 10.8, 44, 58; 15.9 + 5.9 | 9.0, 29, 42; 13.6 + 4.6 |
+| `payments` on six | 10.0, 49, 59; 12.6 + 5.2 | 9.2, 34, 42; 10.9 + 4.0 |
+
+The layer and the cipher were not measured apart there.

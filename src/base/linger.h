@@ -25,9 +25,9 @@ class Linger {
 
   /// Call it when a batch begins, with its fixed cost as a number of small writes to sockets. In a burst processors
   /// are scarce, so a short wait is doubled.
-  void on_batch(Instant now, std::size_t writes = 1, bool is_in_burst = false) {
+  void on_batch(Instant now, double writes = 1, bool is_in_burst = false) {
     constexpr Duration kShort = 6ms;
-    auto wait = std::chrono::duration_cast<Duration>(linger_ * std::sqrt(static_cast<double>(writes)));
+    auto wait = std::chrono::duration_cast<Duration>(linger_ * std::sqrt(writes));
     if (is_in_burst && wait < kShort) wait = std::min(2 * wait, kShort);
     next_ = std::clamp(next_, now - saved_up_ * linger_, now) + std::min(wait, kLongest);
   }

@@ -78,6 +78,7 @@ void add_runtime_metrics(const loop::EventLoop& loop, const accept::Metrics& acc
                    {"allocated_bytes", os::allocated_bytes()},
                    {"loop_page_faults", os::page_faults_of_this_thread()},
                    {"turns", turns.count},
+                   {"slowdown_percent", std::lround(100 * loop.slowdown())},
                    {"busy_us", std::llround(turns.total / 1us)},
                    {"input_us", loop.time_on_input() / 1us},
                    {"output_us", loop.time_on_output() / 1us},

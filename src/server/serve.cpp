@@ -278,7 +278,7 @@ class BrokerProcess final : public loop::Protocol {
     if (has_had_sighup && has_had_sighup.exchange(false)) reload_ = std::async(std::launch::async, &Tls::reload, &tls_);
     pool_.wait_for_stuck_parts(now);
     thread_loads_.on_turn(now, pool_);
-    broker_.begin_turn(now);
+    broker_.begin_turn(now, loop_.slowdown());
   }
   Instant end_turn() override {
     // Asked for after the input has been read, since a flush often ends meanwhile and only the work needs to know.

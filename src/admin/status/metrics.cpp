@@ -56,6 +56,7 @@ constexpr Scalar kScalars[] = {
     {"runtime", "loop_page_faults", "loop_page_faults_total", "Page faults on the event loop, each of which stalls it."},
     {"runtime", "busy_us", "loop_busy_seconds_total", "Time that the event loop spent working.", 1e6},
     {"runtime", "turns", "loop_turns_total", "Turns of the event loop."},
+    {"runtime", "slowdown_percent", "loop_slowdown_ratio", "How many times as long the event loop takes for want of a core. Batches linger by its square root.", 100},
     {"runtime", "bytes_read", "read_bytes_total", "Bytes read from clients and brokers."},
     {"runtime", "bytes_written", "written_bytes_total", "Bytes written to clients and brokers."},
     {"runtime", "reads", "reads_total", "Reads from clients and brokers."},

@@ -166,9 +166,10 @@ Broker::Broker(BrokerOptions options, Network& network, Disk& disk, Store& store
 
 Broker::~Broker() = default;
 
-void Broker::begin_turn(Instant now) {
+void Broker::begin_turn(Instant now, double slowdown) {
   Context& context = parts_->context;
   context.clock.now = now;
+  context.clock.slowdown = slowdown;
   if (now > parts_->next_housekeeping) parts_->peers.detector().discount_own_delay(now - parts_->next_housekeeping);
   context.clock.next_turn = kNever;
   if (parts_->roles) parts_->roles->flows.replay_allowance.begin_turn();

@@ -66,7 +66,8 @@ class Broker {
   Broker(BrokerOptions options, Network& network, Disk& disk, Store& store, Instant now);
   ~Broker();
 
-  void begin_turn(Instant now);
+  /// See TurnClock::slowdown.
+  void begin_turn(Instant now, double slowdown = 1);
   /// Returns when the next turn is due even if nothing happens. That may be at once, for work done in slices.
   Instant end_turn();
 

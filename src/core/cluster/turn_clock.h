@@ -15,6 +15,9 @@ struct TurnClock {
   bool housekeeping = false;
   /// Events are reaching the edge much faster than usual. The Edge sets it. See base/bursts.h.
   bool is_in_burst = false;
+  /// How many times as long work takes because the machine is short of processors. A batch's cost for its Linger is
+  /// multiplied by this.
+  double slowdown = 1;
 
   /// Asks for a turn no later than `when`. The request lasts only until the next turn, so it must be made in each.
   void wake_at(Instant when) { next_turn = std::min(next_turn, when); }

@@ -162,7 +162,8 @@ void Upstream::work(std::uint64_t pulled, std::uint64_t wanted) {
     note_membership_size(context.cluster.membership.members.size());
     uplinks_.for_each([&](Uplink& uplink) { uplink.fence(requested_, membership_size_); });
     sent_ = requested_;
-    fence_linger_.on_batch(context.clock.now, is_edge() ? kWritesForAnEdgesFence : kWritesForARelaysFence);
+    fence_linger_.on_batch(context.clock.now,
+                           context.clock.slowdown * (is_edge() ? kWritesForAnEdgesFence : kWritesForARelaysFence));
     context.telemetry.counters[metric::fences] += is_edge();
     if (is_edge() && fences_in_flight_.size() < kMostTimedFences)
       fences_in_flight_.emplace_back(sent_, context.clock.now);

@@ -39,6 +39,8 @@ Instant EventLoop::turn(Protocol& protocol, Instant due) {
   const bool has_tasks = network_.wait(due);
   if (has_tasks) inbox_.clear_notification();
   const Instant start = Instant::clock::now();
+  if (contention_.wants_sample(start)) contention_.on_sample(start, thread_times_.read());
+  network_.set_slowdown(slowdown());
   Stopwatch stopwatch(&work_clock_);
   const std::uint64_t calls_before = network_.calls_for_peers();
   protocol.begin_turn(start);
@@ -52,8 +54,8 @@ Instant EventLoop::turn(Protocol& protocol, Instant due) {
   const Duration taken = end - start;
   network_.balance(end, taken, stopwatch.lap() * 1ns);
   last_turn_ended_ = end;
-  linger_.on_batch(
-      start, std::clamp<std::size_t>((network_.calls_for_peers() - calls_before) * 2 / 3, 1, most_cost_of_a_turn_));
+  linger_.on_batch(start, slowdown() * std::clamp<std::size_t>((network_.calls_for_peers() - calls_before) * 2 / 3, 1,
+                                                               most_cost_of_a_turn_));
   turns_.record(taken);
   turns_by_time_.record(taken, taken / 1us);
   time_on_input_ += read - start;

@@ -4,6 +4,7 @@
 
 #include "base/duration_histogram.h"
 #include "base/linger.h"
+#include "runtime/loop/contention.h"
 #include "runtime/loop/thread_work_clock.h"
 #include "runtime/net/tcp_network.h"
 
@@ -27,6 +28,8 @@ class EventLoop {
   const net::TcpNetwork& network() const { return network_; }
   /// Only the loop's thread may read it.
   WorkClock& work_clock() { return work_clock_; }
+  /// See Contention.
+  double slowdown() const { return contention_.slowdown(); }
   const DurationHistogram& turns() const { return turns_; }
   /// The value of metric::turn.
   const DurationHistogram& turns_by_time() const { return turns_by_time_; }
@@ -51,6 +54,8 @@ class EventLoop {
   Linger linger_;
   const std::size_t most_cost_of_a_turn_;
   ThreadWorkClock work_clock_;
+  os::OwnThreadTimes thread_times_;
+  Contention contention_;
   Instant last_turn_ended_ = Instant::clock::now();
   DurationHistogram turns_, turns_by_time_;
   Duration time_on_input_{}, time_on_output_{};

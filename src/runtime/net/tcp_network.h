@@ -78,6 +78,9 @@ class TcpNetwork final : public Network {
   /// Moves I/O to threads or back, given the length of the turn that has just ended and its processor time.
   void balance(Instant now, Duration turn, Duration worked);
 
+  /// Writes count as so many times dearer from now on. See loop::Contention.
+  void set_slowdown(double slowdown) { slowdown_ = slowdown; }
+
   /// Returns when a turn is needed even if nothing arrives. That is in the past if input or output is left over.
   Instant due() const;
 
@@ -185,6 +188,7 @@ class TcpNetwork final : public Network {
   Counters counters_;
   std::uint64_t calls_for_peers_ = 0;
   metric::Values<DurationHistogram> timings_;
+  double slowdown_ = 1;
   Instant turn_began_;
   std::array<PortState, 2> ports_;  ///< Last, so that the agents' threads end first.
 };

@@ -117,7 +117,7 @@ void TcpNetwork::send_output(Port which, Instant now) {
 
   if (is_due && !port.lingering.empty()) {
     const std::size_t writes = hand_over_lingering(port, now);
-    port.linger.on_batch(now, cost_of(which, writes));
+    port.linger.on_batch(now, slowdown_ * cost_of(which, writes));
     // Whoever ended this batch will end the next at about the same time, and should not be forestalled.
     port.deadline = port.linger.next() + (was_ended ? (port.linger.next() - now) / 2 : Duration{});
     (has_lingered ? counters_.sent_at_deadline : counters_.sent_at_once) += writes;

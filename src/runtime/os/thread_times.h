@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/time.h"
+#include "runtime/os/descriptor.h"
 
 namespace weir::os {
 
@@ -15,5 +16,16 @@ struct ThreadTimes {
 
 /// The totals of each of this process's threads, by its number. It is empty if the kernel does not keep them.
 std::map<int, ThreadTimes> read_thread_times();
+
+/// Reads the totals of the thread that made it, with one system call and without the name. They are zero if the kernel
+/// does not keep them.
+class OwnThreadTimes {
+ public:
+  OwnThreadTimes();
+  ThreadTimes read() const;
+
+ private:
+  Descriptor file_;
+};
 
 }  // namespace weir::os

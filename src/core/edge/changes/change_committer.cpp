@@ -143,7 +143,8 @@ void ChangeCommitter::open_batches() {
   advance_queued();
   const std::size_t clients = std::min(opened_, sessions_.connections().size());
   if (has_just_opened_)
-    linger_.on_batch(context_.clock.now, writes_of_an_opening(clients, context_.settings[setting::linger]));
+    linger_.on_batch(context_.clock.now,
+                     context_.clock.slowdown * writes_of_an_opening(clients, context_.settings[setting::linger]));
 }
 
 bool ChangeCommitter::take_fenced() {

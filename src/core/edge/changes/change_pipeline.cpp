@@ -58,7 +58,7 @@ void ChangePipeline::admit(int& budget) {
   // This is the cost of a fence, so that the one which an admission asks for need not linger again.
   constexpr std::size_t kWritesOfAnAdmission = 100;
   if ((intake_.has_arrivals() || checkpoints_.has_confirmations()) && clock_.due(linger_.next())) {
-    linger_.on_batch(clock_.now, kWritesOfAnAdmission);
+    linger_.on_batch(clock_.now, clock_.slowdown * kWritesOfAnAdmission);
     take_requests();
     sessions_.flush_groups();
   }

@@ -220,8 +220,8 @@ void Journal::work() {
 void Journal::begin_flush() {
   constexpr std::size_t kWritesForEvents = 1, kWritesForOthers = 64;
   if (!context_.clock.due((events_written_ > requested_ ? events_linger_ : linger_).next())) return;
-  events_linger_.on_batch(context_.clock.now, kWritesForEvents);
-  linger_.on_batch(context_.clock.now, kWritesForOthers);
+  events_linger_.on_batch(context_.clock.now, context_.clock.slowdown * kWritesForEvents);
+  linger_.on_batch(context_.clock.now, context_.clock.slowdown * kWritesForOthers);
   pass_to_disk();
   requested_ = written_;
   disk_.flush(requested_);

@@ -166,7 +166,7 @@ void Relay::forward_pending() {
   pending_.clear();
   context_.telemetry.timings[metric::relay_wait].record(context_.clock.now - pending_since_, pending_bytes_);
   pending_bytes_ = 0;
-  linger_.on_batch(context_.clock.now, recipients_.size());
+  linger_.on_batch(context_.clock.now, context_.clock.slowdown * recipients_.size());
 }
 
 void Relay::forward(std::span<const flow::Batch> batches) {

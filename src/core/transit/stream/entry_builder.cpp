@@ -53,7 +53,8 @@ void EntryBuilder::append(std::function<void()> saved) {
 
 void EntryBuilder::work() {
   if (replica_.can_append() && (notes_.empty() || context_.clock.due(linger_.next()))) {
-    if (!notes_.empty()) linger_.on_batch(context_.clock.now, kWritesForAnEntry, context_.clock.is_in_burst);
+    if (!notes_.empty())
+      linger_.on_batch(context_.clock.now, context_.clock.slowdown * kWritesForAnEntry, context_.clock.is_in_burst);
     append();
   }
 }
