@@ -229,6 +229,7 @@ TEST_P(EventLoopTest, AnIdleLinkSendsAtOnceAndABusyOneWhenItIsFullOrAtItsDeadlin
   start({.linger = 1ms});
   const ConnectionId peer = connect().first;
   const net::TcpNetwork::Counters& counters = network().counters();
+  network().set_slowdown(1);
   const Instant now = Instant::clock::now() + 1h;
   const auto send = [&](std::size_t bytes) {
     network().output(peer).append(framed(std::string(bytes, 'x')));

@@ -44,6 +44,8 @@ void HandshakeObserver::on_key_log(Bytes line) {
   if (!is_servers && !line.starts_with("CLIENT_TRAFFIC_SECRET_0 ")) return;
   Secret& secret = (is_servers == (SSL_is_server(connection_) == 1) ? sent_ : received_).secret;
   const char* const digits = line.data() + line.rfind(' ') + 1;
+  // Another suite's secret is longer, and an error left in OpenSSL's queue would fail its handshake.
+  if (std::strlen(digits) != 2 * secret.bytes.size()) return;
   if (OPENSSL_hexstr2buf_ex(secret.bytes.data(), secret.bytes.size(), &secret.size, digits, '\0') != 1) secret.size = 0;
 }
 
