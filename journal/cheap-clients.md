@@ -91,7 +91,7 @@ Of Tidewater's 3.5 cores, 1.5 are the kernel's, for 86,000 sends and 140,000 rea
 
 ## What gained little, or was not adopted
 
-- **A TLS record layer of our own** ([adopted later](tls-records.md)). OpenSSL did the handshake and the cipher, and 300 lines did the rest of TLS 1.3. It agreed with
+- **A TLS record layer of our own** (`experiments/own-tls-records.patch`). OpenSSL did the handshake and the cipher, and 300 lines did the rest of TLS 1.3. It agreed with
   OpenSSL in tests, and took the generator from 6.5 cores to 5.8 on the busy machine. Brokers pay the same cost for each record. It was not adopted, because it is security code
   that would have to be kept for ever beside OpenSSL's. Only building records in a buffer of the thread's was kept.
 - **Two passes in the `Inbox` instead of three.** The guess was a third of its time. It went from 0.61 core to 0.56, and a micro-benchmark could not tell the two apart. It was kept for being simpler.

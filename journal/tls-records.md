@@ -1,6 +1,6 @@
 # TLS records without OpenSSL's connection object
 
-**Status: stands.** It reverses a choice in [cheap-clients.md](cheap-clients.md).
+**Status: not adopted.** The code is `experiments/own-tls-records.patch`. It extends a trial in [cheap-clients.md](cheap-clients.md).
 
 ## The problem
 
@@ -15,9 +15,9 @@ OpenSSL also copies each byte twice in each direction, and version 3.0 encrypts 
 | The kernel's TLS | Not in the kernel that we measure on |
 | A newer OpenSSL | Debian 12 has 3.0. It would help only the cipher |
 | Our own records, with OpenSSL's cipher | It saved 0.7 core of the generator's 6.5. To avoid the look-ups it had to call the provider's table directly, which was half as much code as the cipher |
-| **Our own records and AES-GCM** | Chosen |
+| Our own records and AES-GCM | Built and measured below. It is a second TLS beside the library's, which nobody has audited |
 
-OpenSSL still does the handshake, the certificates and the derivation of keys. It keeps the whole connection for TLS 1.2, for other suites, without VAES, in FIPS mode,
+In the patch, OpenSSL still does the handshake, the certificates and the derivation of keys. It keeps the whole connection for TLS 1.2, for other suites, without VAES, in FIPS mode,
 and with `WEIR_OPENSSL_ONLY`. Nothing changes on the wire.
 
 The price is security code to keep. The cipher is the processor's instructions with no table and no branch on a secret. Tests compare it with OpenSSL for every length of a record,
@@ -39,3 +39,7 @@ On 32 quiet virtual cores, with one build and one seed. Each is one run of 6 s, 
 | `payments` on six | 10.0, 49, 59; 12.6 + 5.2 | 9.2, 34, 42; 10.9 + 4.0 |
 
 The layer and the cipher were not measured apart there.
+
+## The decision
+
+Weir stays with OpenSSL alone. A sixth of the processor time is the price of having no cryptography of our own, and it bounds what a newer OpenSSL or the kernel's TLS could give.

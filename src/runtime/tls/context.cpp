@@ -9,7 +9,6 @@
 #include "base/check.h"
 #include "base/time.h"
 #include "runtime/tls/handshake_limit.h"
-#include "runtime/tls/handshake_observer.h"
 #include "runtime/tls/session_cache.h"
 
 namespace weir::tls {
@@ -56,7 +55,6 @@ Result<Native> load_native(Context::Side side, const Files& files) {
   SSL_CTX* native = context.get();
   if (!native) return Error{Code::invalid_config, "cannot start OpenSSL: " + take_error()};
   choose_protocols(native);
-  HandshakeObserver::prepare(native);
   if (side == Side::server) give_tickets(native);
   // In TLS 1.3 a caller's certificates are encrypted, so the HandshakeLimit cannot see their length.
   if (side != Side::client) SSL_CTX_set_max_cert_list(native, HandshakeLimit::kMostMessageBytes);

@@ -6,12 +6,12 @@
 
 #include <cerrno>
 
-#include "base/check.h"
 #include "runtime/tls/session_cache.h"
 
 namespace weir::tls {
 namespace {
 
+constexpr std::size_t kRecordBytes = 16 << 10;
 /// This much is encrypted at a time. It fills a socket in few calls, and is still in the cache when it is sent.
 constexpr std::size_t kBatchBytes = 256 << 10;
 /// What padding and the tag may add to the use of a key by a short record.
@@ -59,8 +59,7 @@ int Stream::read_incoming(char* into, int most) {
   return static_cast<int>(bytes.copy(into, most));
 }
 
-Stream::Stream(const Context& context, const std::string& host, const std::string& port)
-    : ssl_(context.begin(host)), observer_(std::make_unique<HandshakeObserver>(ssl_)) {
+Stream::Stream(const Context& context, const std::string& host, const std::string& port) : ssl_(context.begin(host)) {
   if (!port.empty()) sessions_ = context.sessions();
   if (sessions_) {
     server_ = host + ' ' + port;
@@ -71,21 +70,14 @@ Stream::Stream(const Context& context, const std::string& host, const std::strin
   if (!SSL_is_server(ssl_)) on_ssl_error(SSL_do_handshake(ssl_));
 }
 
-Stream::~Stream() {
-  observer_.reset();
-  SSL_free(ssl_);
-}
+Stream::~Stream() { SSL_free(ssl_); }
 
-SSL* Stream::release() {
-  WEIR_CHECK(!records_);
-  observer_.reset();
-  return std::exchange(ssl_, nullptr);
-}
+bool Stream::was_resumed() const { return SSL_session_reused(ssl_); }
 
-bool Stream::distrusts_peer() const { return ssl_ && SSL_get_verify_result(ssl_) != X509_V_OK; }
+bool Stream::distrusts_peer() const { return SSL_get_verify_result(ssl_) != X509_V_OK; }
 
 bool Stream::is_peer_out_of_date() const {
-  const long result = ssl_ ? SSL_get_verify_result(ssl_) : X509_V_OK;
+  const long result = SSL_get_verify_result(ssl_);
   return result == X509_V_ERR_CERT_HAS_EXPIRED || result == X509_V_ERR_CERT_NOT_YET_VALID;
 }
 
@@ -97,28 +89,7 @@ void Stream::on_ssl_error(int result) {
   if (distrusts_peer()) failure_ = X509_verify_cert_error_string(SSL_get_verify_result(ssl_));
 }
 
-/// OpenSSL holds no part of a record if it has read nothing since its last plaintext.
-void Stream::take_over_if_ready() {
-  if (!observer_ || !has_plaintext_ || !wants_to_send_ || is_closed_ || unfinished_bytes_ != incoming_.size()) return;
-  std::optional<RecordLayer> made = std::exchange(observer_, nullptr)->make_record_layer();
-  if (!made) return;
-  records_.emplace(std::move(*made));
-  SSL_free(std::exchange(ssl_, nullptr));
-}
-
 bool Stream::decrypt(Bytes encrypted, Buffer& plain) {
-  if (!records_) encrypted = decrypt_with_openssl(encrypted, plain);
-  if (!records_ || over_) return !over_;
-  if (!records_->open(encrypted, plain, outgoing_)) {
-    over_ = true;
-    established_ = false;
-    failure_ = records_->failure();
-  }
-  unfinished_bytes_ = records_->unfinished_bytes();
-  return !over_;
-}
-
-Bytes Stream::decrypt_with_openssl(Bytes encrypted, Buffer& plain) {
   const bool is_first_input = !encrypted.empty() && !has_received_;
   if (is_first_input) has_received_ = true;
   if (is_first_input && !could_be_tls(encrypted)) {
@@ -129,61 +100,39 @@ Bytes Stream::decrypt_with_openssl(Bytes encrypted, Buffer& plain) {
   if (ERR_peek_error()) ERR_clear_error();
   unfinished_bytes_ += encrypted.size();
   // OpenSSL reads one record at a time, and there is room for a whole one, so it never keeps plaintext back.
-  for (incoming_ = encrypted; !over_ && !records_ && !incoming_.empty();) {
+  for (incoming_ = encrypted; !over_ && !incoming_.empty();) {
     const int count = SSL_read(ssl_, plain.room(kRecordBytes), kRecordBytes);
     if (count > 0) {
       plain.commit(count);
       unfinished_bytes_ = incoming_.size();
       if (sessions_) std::exchange(sessions_, nullptr)->keep(server_, ssl_);  // The ticket precedes any plaintext.
-      has_plaintext_ = true;
-      take_over_if_ready();
     } else {
       on_ssl_error(count);
     }
   }
-  if (!established_ && SSL_is_init_finished(ssl_)) {
-    established_ = true;
-    was_resumed_ = SSL_session_reused(ssl_);
-  }
-  established_ &= !over_;
-  return std::exchange(incoming_, {});
+  incoming_ = {};
+  established_ = !over_ && (established_ || SSL_is_init_finished(ssl_));
+  return !over_;
 }
 
 void Stream::encrypt(Buffer& plain, std::size_t most) {
   if (!established_ || plain.empty()) return;
-  wants_to_send_ = true;
-  if (!records_) take_over_if_ready();
-  const Bytes bytes = plain.view().substr(0, most);
-  const bool is_key_worn_out = bytes_under_key_ >= bytes_per_key_;
-  bytes_under_key_ = (is_key_worn_out ? 0 : bytes_under_key_) + bytes.size() + kBlocksAddedBytes;
-  outgoing_.room(bytes.size() + 64 * (1 + bytes.size() / kRecordBytes));
-  if (records_ && !is_closed_) {
-    records_->prefetch_to_seal();
-    if (is_key_worn_out) records_->update_key();
-    records_->seal(bytes, record_bytes_, outgoing_);
-  } else if (is_closed_ || !encrypt_with_openssl(bytes, is_key_worn_out)) {
-    over_ = true;
-    established_ = false;
-    failure_ = is_closed_ ? "the stream is closed" : take_error();
-    return;
-  }
-  plain.consume(bytes.size());
+  const std::size_t bytes = std::min(plain.size(), most);
+  if (bytes_under_key_ >= bytes_per_key_ && SSL_version(ssl_) == TLS1_3_VERSION &&
+      SSL_key_update(ssl_, SSL_KEY_UPDATE_NOT_REQUESTED) == 1)
+    bytes_under_key_ = 0;
+  bytes_under_key_ += bytes + kBlocksAddedBytes;
+  outgoing_.room(bytes + 64 * (1 + bytes / kRecordBytes));
+  if (const int count = SSL_write(ssl_, plain.data(), bytes); count > 0) return plain.consume(count);
+  over_ = true;
+  established_ = false;
+  failure_ = take_error();
 }
 
-bool Stream::encrypt_with_openssl(Bytes plain, bool is_key_worn_out) {
-  if (is_key_worn_out && SSL_version(ssl_) == TLS1_3_VERSION && SSL_key_update(ssl_, SSL_KEY_UPDATE_NOT_REQUESTED) != 1)
-    bytes_under_key_ = bytes_per_key_;  // Try again next time.
-  return SSL_write(ssl_, plain.data(), static_cast<int>(plain.size())) > 0;
-}
-
-void Stream::limit_records(std::size_t bytes) {
-  record_bytes_ = bytes;
-  if (ssl_) SSL_set_max_send_fragment(ssl_, bytes);
-}
+void Stream::limit_records(std::size_t bytes) { SSL_set_max_send_fragment(ssl_, bytes); }
 
 void Stream::close() {
-  if (!failure_.empty() || (ssl_ && !SSL_is_init_finished(ssl_)) || std::exchange(is_closed_, true)) return;
-  if (records_) return records_->close(outgoing_);
+  if (!failure_.empty() || !SSL_is_init_finished(ssl_) || (SSL_get_shutdown(ssl_) & SSL_SENT_SHUTDOWN)) return;
   if (SSL_shutdown(ssl_) < 0) ERR_clear_error();
 }
 
@@ -191,7 +140,6 @@ ssize_t Stream::receive(int socket, Buffer& plain, std::size_t most) {
   if (over_) return 0;
   thread_local Buffer encrypted;
   char* const into = encrypted.room(most);
-  if (records_) records_->prefetch_to_open();
   const ssize_t count = recv(socket, into, most, 0);
   if (count <= 0) return count;
   const std::size_t before = plain.size();

@@ -5,7 +5,6 @@
 #include "base/buffer.h"
 #include "runtime/tls/context.h"
 #include "runtime/tls/handshake_limit.h"
-#include "runtime/tls/handshake_observer.h"
 
 struct bio_st;
 
@@ -13,9 +12,6 @@ namespace weir::tls {
 
 /// One end of a TLS connection, owned together with its socket. It never holds back plaintext that could be delivered,
 /// so an event loop needs to watch only the socket. The handshake happens within the ordinary calls.
-///
-/// OpenSSL runs the connection until plaintext has come and there is some to send. Then a RecordLayer takes over, if
-/// it can.
 class Stream {
  public:
   /// A client names the `host` that it expects. If it names the `port` too, it may resume an earlier session there.
@@ -50,13 +46,11 @@ class Stream {
   /// Whether send() would have anything to do.
   bool has_to_send(const Buffer& plain) const { return !outgoing_.empty() || (established_ && !plain.empty()); }
   bool is_established() const { return established_; }
-  bool was_resumed() const { return was_resumed_; }
-  bool has_own_record_layer() const { return records_.has_value(); }
+  bool was_resumed() const;
   /// How much has arrived since the last plaintext, and cannot be decrypted until its record is whole.
   std::size_t unfinished_bytes() const { return unfinished_bytes_; }
-  /// Hands OpenSSL's state to the caller, which must free it. Nothing may have been encrypted, and the stream cannot be
-  /// used afterwards.
-  ssl_st* release();
+  /// Hands OpenSSL's state to the caller, which must free it. The stream cannot be used afterwards.
+  ssl_st* release() { return std::exchange(ssl_, nullptr); }
   /// Why the stream failed. It is empty if the stream is still open or was closed cleanly.
   const std::string& failure() const { return failure_; }
   /// The other side's certificate is not from our authority, or not for the host that we meant.
@@ -70,25 +64,18 @@ class Stream {
   static bio_st* make_bio(Stream& stream);
   int read_incoming(char* into, int most);
   void on_ssl_error(int result);
-  /// Returns the bytes that it has left to the RecordLayer.
-  Bytes decrypt_with_openssl(Bytes encrypted, Buffer& plain);
-  bool encrypt_with_openssl(Bytes plain, bool is_key_worn_out);
-  void take_over_if_ready();
   ssize_t send_all(int socket, Buffer& plain);
 
-  bool has_received_ = false, established_ = false, over_ = false, peer_is_plain_ = false;
-  bool has_plaintext_ = false, wants_to_send_ = false, was_resumed_ = false, is_closed_ = false;
-  std::size_t unfinished_bytes_ = 0, record_bytes_ = kRecordBytes;
-  /// RFC 8446, section 5.5, allows AES-GCM about 2^38.5 bytes.
-  std::uint64_t bytes_per_key_ = std::uint64_t{1} << 36, bytes_under_key_ = 0;
-  Buffer outgoing_;
-  std::optional<RecordLayer> records_;
-  ssl_st* ssl_;                                  ///< Null once there is a RecordLayer.
-  std::unique_ptr<HandshakeObserver> observer_;  ///< Null once it is known whether there will be one.
-  std::shared_ptr<SessionCache> sessions_;       ///< Null unless it is waiting for a session to keep.
+  ssl_st* ssl_;
+  std::shared_ptr<SessionCache> sessions_;  ///< Null unless it is waiting for a session to keep.
   std::string server_;
   Bytes incoming_;
+  std::size_t unfinished_bytes_ = 0;
+  /// RFC 8446, section 5.5, allows AES-GCM about 2^38.5 bytes.
+  std::uint64_t bytes_per_key_ = std::uint64_t{1} << 36, bytes_under_key_ = 0;
   HandshakeLimit handshake_limit_;
+  Buffer outgoing_;
+  bool has_received_ = false, established_ = false, over_ = false, peer_is_plain_ = false;
   std::string failure_;
 };
 

@@ -1,7 +1,6 @@
 #include "runtime/tls/stream.h"
 
 #include <gmock/gmock.h>
-#include <openssl/ssl.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -61,104 +60,6 @@ TEST_F(TlsTest, CarriesEveryByteHoweverTheRecordsAreSplit) {
     Stream client(context(Side::client, nullptr), "10.0.0.1"), server(context(Side::server, &ours_));
     EXPECT_EQ(transfer(client, server, message, piece), message);
   }
-}
-
-/// The other end of a Stream, run by OpenSSL alone.
-class OpenSslPeer {
- public:
-  OpenSslPeer(const Context& context, Stream& stream) : ssl_(context.begin("10.0.0.1"), SSL_free), stream_(stream) {
-    SSL_set_bio(ssl(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
-  }
-  SSL* ssl() { return ssl_.get(); }
-
-  /// Sends `text` to the stream, which sends back what it understood. Returns what arrived.
-  std::string echo(const std::string& text, std::size_t piece = 1 << 20) {
-    Buffer plain;
-    for (int flight = 0; flight < 3; ++flight) {
-      read();
-      carry(plain, piece);
-    }
-    SSL_write(ssl(), text.data(), static_cast<int>(text.size()));
-    carry(plain, piece);
-    stream_.encrypt(plain, plain.size());
-    return read();
-  }
-
-  std::string read() {
-    BIO_write(SSL_get_rbio(ssl()), stream_.outgoing().data(), static_cast<int>(stream_.outgoing().size()));
-    stream_.outgoing().clear();
-    std::string all, part(kRecordBytes, ' ');
-    for (int count; (count = SSL_read(ssl(), part.data(), kRecordBytes)) > 0;) all.append(part, 0, count);
-    return all;
-  }
-
-  bool carry(Buffer& plain, std::size_t piece) {
-    std::string part(piece, ' ');
-    for (int count; (count = BIO_read(SSL_get_wbio(ssl()), part.data(), static_cast<int>(piece))) > 0;)
-      if (!stream_.decrypt(Bytes(part.data(), count), plain)) return false;
-    return true;
-  }
-
- private:
-  std::unique_ptr<SSL, decltype(&SSL_free)> ssl_;
-  Stream& stream_;
-};
-
-TEST_F(TlsTest, TheRecordLayerAgreesWithOpenSslThroughPaddingKeyUpdatesTicketsAndClosing) {
-  if (!is_own_record_layer_allowed()) GTEST_SKIP();
-  const Context clients = context(Side::client, nullptr), servers = context(Side::server, &ours_);
-  for (const bool is_server : {false, true}) {
-    Stream stream(is_server ? servers : clients, "10.0.0.1");
-    OpenSslPeer peer(is_server ? clients : servers, stream);
-    ASSERT_EQ(peer.echo("hello"), "hello");
-    ASSERT_TRUE(stream.has_own_record_layer());
-    stream.limit_key_use(50'000);
-    for (std::size_t round = 0; round < 40; ++round) {
-      SSL_set_block_padding(peer.ssl(), round % 2 * 100);
-      if (round % 3 == 0) SSL_key_update(peer.ssl(), static_cast<int>(round % 2));
-      if (round % 3 == 1 && !is_server) SSL_new_session_ticket(peer.ssl());
-      const std::string text(1 + round * round * round, static_cast<char>(round));
-      ASSERT_TRUE(peer.echo(text, 1 + round % 5 * round * 99) == text) << "round " << round;
-    }
-    stream.close();
-    peer.read();
-    EXPECT_EQ(SSL_shutdown(peer.ssl()), 1);
-    Buffer plain;
-    EXPECT_FALSE(peer.carry(plain, 100));
-    EXPECT_EQ(stream.failure(), "");
-  }
-}
-
-TEST_F(TlsTest, OpenSslKeepsTheConnectionsThatTheRecordLayerCannotRun) {
-  const std::function<void(SSL*)> oddities[] = {
-      [](SSL* ssl) { SSL_set_max_proto_version(ssl, TLS1_2_VERSION); },
-      [](SSL* ssl) { SSL_set_ciphersuites(ssl, "TLS_CHACHA20_POLY1305_SHA256"); },
-      [](SSL* ssl) { SSL_set_ciphersuites(ssl, "TLS_AES_256_GCM_SHA384"); },
-      [](SSL* ssl) { SSL_set_tlsext_max_fragment_length(ssl, TLSEXT_max_fragment_length_512); }};
-  for (const auto& configure : oddities) {
-    Stream server(context(Side::server, &ours_));
-    OpenSslPeer client(context(Side::client, nullptr), server);
-    configure(client.ssl());
-    for (const std::string& text : {std::string("hello"), std::string(5000, 'x')}) EXPECT_EQ(client.echo(text), text);
-    EXPECT_FALSE(server.has_own_record_layer());
-  }
-}
-
-TEST_F(TlsTest, TheRecordLayerWaitsForTheEndOfARecordThatOpenSslHasBegun) {
-  if (!is_own_record_layer_allowed()) GTEST_SKIP();
-  Stream client(context(Side::client, nullptr), "10.0.0.1"), server(context(Side::server, &ours_));
-  ASSERT_EQ(transfer(client, server, "hello"), "hello");
-  Buffer plain;
-  plain.append("one, ");
-  client.encrypt(plain, 100);
-  ASSERT_TRUE(server.decrypt(client.outgoing().view().substr(0, 9), plain));
-  client.outgoing().consume(9);
-  plain.append("welcome");
-  server.encrypt(plain, 100);
-  EXPECT_FALSE(server.has_own_record_layer());
-  EXPECT_EQ(transfer(client, server, "two"), "one, two");
-  EXPECT_TRUE(server.has_own_record_layer() && client.has_own_record_layer());
-  EXPECT_EQ(transfer(server, client, "three"), "three");
 }
 
 TEST_F(TlsTest, ASessionIsResumedOnlyWithTheServerAndUnderTheNameThatItWasCheckedFor) {
