@@ -102,6 +102,7 @@ Location Journal::write(Record record) {
     events_written_ = written_;
   add_to_extents(at);
   bytes_written_ += at.length;
+  entries_written_ += record.kind == Record::Kind::entry && raw(record.log) < context_.cluster.membership.log_count();
   ++live_records_[segment_];
   const bool is_growth = record.kind != Record::Kind::older_entry;
   budget_.add_record(segment_, at.length, is_growth);
@@ -220,8 +221,8 @@ void Journal::work() {
 void Journal::begin_flush() {
   constexpr std::size_t kWritesForEvents = 1, kWritesForOthers = 64;
   if (!context_.clock.due((events_written_ > requested_ ? events_linger_ : linger_).next())) return;
-  events_linger_.on_batch(context_.clock.now, kWritesForEvents);
-  linger_.on_batch(context_.clock.now, kWritesForOthers);
+  events_linger_.on_batch(context_.clock.now, context_.clock.slowdown * kWritesForEvents);
+  linger_.on_batch(context_.clock.now, context_.clock.slowdown * kWritesForOthers);
   pass_to_disk();
   requested_ = written_;
   disk_.flush(requested_);

@@ -63,7 +63,8 @@ void EntryBuilder::drop_values_of_deleted_tenants() {
 void EntryBuilder::work() {
   if (context_.clock.housekeeping && context_.tenants.is_secure()) drop_values_of_deleted_tenants();
   if (replica_.can_append() && (notes_.empty() || context_.clock.due(linger_.next()))) {
-    if (!notes_.empty()) linger_.on_batch(context_.clock.now, kWritesForAnEntry, context_.clock.is_in_burst);
+    if (!notes_.empty())
+      linger_.on_batch(context_.clock.now, context_.clock.slowdown * kWritesForAnEntry, context_.clock.is_in_burst);
     append();
   }
 }
