@@ -85,9 +85,9 @@ void RecipientEncoder::sort_by_channel(std::span<Match> matches) {
 
 /// Puts each event's matches for one connection in order, with those of a session side by side. Matches for different
 /// connections need no order, so most are not moved. It also lists the connections that are new to the slice.
-void RecipientEncoder::put_in_order(std::span<Match> matches, DeliveryList& list) {
+void RecipientEncoder::put_in_order(std::span<Match> matches) {
   constexpr std::size_t kMostStepsForAMatch = 32;
-  DeliveryList::Total* totals = list.totals.room(matches.size() + 1);
+  DeliveryList::Total* totals = totals_.room(matches.size() + 1);
   std::span<Tally> tallies = tallies_;
   std::size_t steps = 0;
   std::bitset<Matches::kMaxEvents> is_unsorted;
@@ -110,7 +110,7 @@ void RecipientEncoder::put_in_order(std::span<Match> matches, DeliveryList& list
     else
       is_unsorted[match.event] = true;
   }
-  list.totals.commit_to(totals);
+  totals_.commit_to(totals);
   if (is_unsorted.none()) return;
   for (std::size_t at = 0; at < events_.size(); ++at)
     if (is_unsorted[at])
@@ -163,12 +163,12 @@ void RecipientEncoder::add(std::span<Match> matches, std::span<const wire::Split
     if (counts[at] >= kManyMatches) sort_by_channel(matches.subspan(first_match, counts[at]));
     first_match += counts[at];
   }
-  put_in_order(matches, list);
+  put_in_order(matches);
   add_items(matches, list);
 }
 
 void RecipientEncoder::add_items(std::span<const Match> matches, DeliveryList& list) {
-  Item* item = list.items.room(matches.size());
+  const std::uint32_t last_shard = list.shards - 1;
   Tally* const tallies = tallies_.data();
   for (const Match *next = matches.data(), *const end = next + matches.size(); next < end;) {
     const Match& match = *next++;
@@ -189,14 +189,16 @@ void RecipientEncoder::add_items(std::span<const Match> matches, DeliveryList& l
       if (match.is_holding)
         tally.most_bytes += 2 * (DeliveryList::kFrameHeadBytes + event.most_bytes + event.shape_bytes);
     }
-    *item++ = {match.connection, event.place, word};
+    list.by_shard[match.connection & last_shard].items.push({match.connection, event.place, word});
   }
-  list.items.commit_to(item);
 }
 
 void RecipientEncoder::finish(DeliveryList& list) {
-  for (DeliveryList::Total& total : list.totals)
+  for (DeliveryList::Total total : totals_) {
     total.most_bytes = std::exchange(tallies_[total.connection], {}).most_bytes;
+    list.by_shard[total.connection & (list.shards - 1)].totals.push(total);
+  }
+  totals_.clear();
   if (ids_.capacity() * sizeof ids_[0] > kMostBytesKeptBetweenRounds) ids_ = decltype(ids_)();
 }
 

@@ -60,12 +60,19 @@ struct DeliveryList {
   static constexpr std::size_t kShortShapeBytes = 256;
   static constexpr std::size_t kFrameHeadBytes = wire::kLengthBytes + 1;
 
+  static constexpr std::size_t kMostShards = 8;
+  /// What one shard reads by itself. Its connections are those whose slots have its index as their remainder.
+  struct OfAShard {
+    WorkList<Item> items;  ///< In the order of their events.
+    WorkList<Total> totals;
+  };
+
   WorkList<Bytes> sources;
   WorkList<Event> events;
-  WorkList<Item> items;  ///< In the order of their events.
   WorkList<Unusual> unusual;
   WorkList<char> recipients;
-  WorkList<Total> totals;
+  std::array<OfAShard, kMostShards> by_shard;
+  std::uint32_t shards = 1;  ///< A power of two.
 
   void add(const wire::SplitPublication& event);
   wire::SplitPublication publication_of(const Item& item) const {
@@ -79,10 +86,12 @@ struct DeliveryList {
   void clear() {
     clear_for_next_round(sources);
     clear_for_next_round(events);
-    clear_for_next_round(items);
     clear_for_next_round(unusual);
     clear_for_next_round(recipients);
-    clear_for_next_round(totals);
+    for (auto& [items, totals] : std::span(by_shard).first(shards)) {
+      clear_for_next_round(items);
+      clear_for_next_round(totals);
+    }
   }
 };
 
@@ -130,13 +139,14 @@ class RecipientEncoder {
   };
 
   void sort_by_channel(std::span<Match> matches);
-  void put_in_order(std::span<Match> matches, DeliveryList& list);
+  void put_in_order(std::span<Match> matches);
   void add_items(std::span<const Match> matches, DeliveryList& list);
   std::uint64_t encode(std::span<const Match> of_a_session, DeliveryList& list);
 
   const FilterTable& filters_;
   std::array<Event, Matches::kMaxEvents> events_;
   std::vector<Tally> tallies_;  ///< By slot. All are empty between slices.
+  WorkList<DeliveryList::Total> totals_;
   WorkList<Match> sorted_;
   std::vector<std::pair<wire::SubscriptionId, VersionPhase>> ids_;
 };

@@ -1,23 +1,23 @@
 #include "core/edge/delivery/round.h"
 
+#include <cmath>
+
 namespace weir {
 namespace {
 /// Slices differ in cost, and threads in when they get a core. With several for each, the threads still end together.
 constexpr std::size_t kSlicesForAThread = 6;
-/// Each shard looks at every delivery's connection, so more would gain little.
-constexpr std::size_t kMostShards = 8;
 }  // namespace
 
 /// Each part gets twice the least that is worth a thread, so that most of its time is not the waking.
 RoundSizer::Size RoundSizer::size_of(std::size_t events, std::size_t threads, Duration least_part) const {
   const double least = least_part / 1ns;
   if (threads == 0 || events * (matching_ + encoding_) < least) return {};
-  const auto parts = [&](double for_each_event, std::size_t most) {
-    return static_cast<std::size_t>(std::clamp<double>(events * for_each_event / (2 * least), 1, most));
-  };
-  return {std::min(parts(matching_, threads == 1 ? 1 : kSlicesForAThread * threads), events),
-          parts(encoding_, std::min(threads, kMostShards)),
-          /*is_inline=*/false};
+  const auto slices =
+      std::clamp<double>(events * matching_ / (2 * least), 1, threads == 1 ? 1 : kSlicesForAThread * threads);
+  // Every shard reads most of the events, so shards are added more slowly.
+  const auto shards =
+      std::clamp<double>(std::sqrt(events * encoding_ / (2 * least)), 1, std::min(threads, DeliveryList::kMostShards));
+  return {std::min<std::size_t>(slices, events), std::bit_floor<std::size_t>(shards), /*is_inline=*/false};
 }
 
 /// A round counts by its events, so that the fixed costs of tiny ones do not make the next look large.
@@ -47,6 +47,7 @@ void Round::start(const Slice::Plan& plan, std::size_t first, std::size_t end, R
   has_part_for_update_ = after_matching_ && size.shards > 1;
   shards_left_ = size.shards;
   plan_ = plan;
+  plan_.shards = size.shards;
   first_ = first;
   events_ = end - first;
   size_ = size;

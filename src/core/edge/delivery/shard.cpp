@@ -1,7 +1,5 @@
 #include "core/edge/delivery/shard.h"
 
-#include <boost/container/static_vector.hpp>
-
 #include "base/check.h"
 #include "protocol/client_messages.h"
 #include "protocol/source.h"
@@ -23,36 +21,21 @@ std::size_t with_framing(std::size_t bytes) {
 
 void prefetch_line_to_write(const void* address) { asm volatile("prefetchw (%0)" : : "r"(address)); }
 
+template <class T>
+void prefetch_start(const WorkList<T>& list) {
+  constexpr std::size_t kBytes = 1024;
+  prefetch(list.begin(), std::min(list.size() * sizeof(T), kBytes));
+}
+
 wire::Channel channel_of(const DeliveryList& list, const DeliveryList::Item& item) {
   return item.inline_bytes() ? Reader(list.recipient_of(item)).varint() : list.unusual[item.word].session->channel;
 }
 
 }  // namespace
 
-/// A shard is a range of slots. All shards find the same ranges, with about as many bytes in each, from one sample.
-double ShardEncoder::choose_slots(std::size_t index, std::size_t shards) {
-  constexpr std::size_t kSamples = 128;
-  first_slot_ = 0;
-  slots_ = UINT32_MAX;
-  if (shards == 1) return 1;
-  std::size_t all_bytes = 0, bytes = 0;
-  for (const Slice& slice : slices_)
-    for (const DeliveryList::Total& total : slice.deliveries().totals) all_bytes += total.most_bytes;
-  boost::container::static_vector<std::uint32_t, kSamples> sample;
-  for (const Slice& slice : slices_)
-    for (const DeliveryList::Total& total : slice.deliveries().totals)
-      for (bytes += total.most_bytes; sample.size() * all_bytes < kSamples * bytes;) sample.push_back(total.connection);
-  std::sort(sample.begin(), sample.end());
-  if (index > 0) first_slot_ = sample[kSamples * index / shards];
-  slots_ = (index + 1 < shards ? sample[kSamples * (index + 1) / shards] : UINT32_MAX) - first_slot_;
-  return std::ranges::count_if(sample, [this](std::uint32_t slot) { return slot - first_slot_ < slots_; }) /
-         double(kSamples);
-}
-
 void ShardEncoder::measure_outputs() {
   for (const Slice& slice : slices_) {
-    for (const auto& [session, most_bytes, slot] : slice.deliveries().totals) {
-      if (slot - first_slot_ >= slots_) continue;
+    for (const auto& [session, most_bytes, slot] : slice.deliveries().by_shard[index_].totals) {
       if (slot >= output_of_.size()) output_of_.resize(2 * slot + 1);
       if (output_of_[slot] == 0) {
         outputs_.push_back({.session = session, .slot = slot});
@@ -62,18 +45,6 @@ void ShardEncoder::measure_outputs() {
       outputs_[output_of_[slot] - 1].most_bytes += most_bytes;
     }
   }
-}
-
-/// The shard's own among those items. They last until the next call.
-std::span<const DeliveryList::Item> ShardEncoder::pick(std::span<const Item> items) {
-  const std::uint32_t first_slot = first_slot_, slots = slots_;
-  if (slots == UINT32_MAX) return items;
-  Item *const first = picked_.room(items.size()), *end = first;
-  for (const Item& item : items) {
-    *end = item;
-    end += item.connection - first_slot < slots;
-  }
-  return {first, end};
 }
 
 /// The largest share such that all connections fit if none gets more.
@@ -97,8 +68,7 @@ void ShardEncoder::cut_short(std::size_t most_bytes) {
   for (const Slice& slice : slices_) {
     const DeliveryList& list = slice.deliveries();
     std::vector<Item>& kept = kept_.emplace_back();
-    for (const Item& item : list.items) {
-      if (item.connection - first_slot_ >= slots_) continue;
+    for (const Item& item : list.by_shard[index_].items) {
       Output& output = outputs_[output_of_[item.connection] - 1];
       const DeliveryList::Event& event = list.events[item.event];
       const bool is_new = std::exchange(output.last_event, &event) != &event;
@@ -148,28 +118,36 @@ void ShardEncoder::withhold(Session& session, bool is_dropped) {
 
 void ShardEncoder::run(std::span<const Slice> slices, std::span<Shard> shards, std::size_t index,
                        std::size_t bytes_for_all) {
-  std::size_t unshared_bytes = 0, all_items = 0;
+  std::size_t unshared_bytes = 0, all_items = 0, own_items = 0;
   for (const Slice& slice : slices) {
     unshared_bytes += slice.bytes();
-    all_items += slice.deliveries().items.size();
+    const DeliveryList& list = slice.deliveries();
+    for (std::size_t shard = 0; shard < shards.size(); ++shard) all_items += list.by_shard[shard].items.size();
+    own_items += list.by_shard[index].items.size();
+    prefetch_start(list.by_shard[index].totals);
   }
-  if (all_items == 0) return;
+  if (own_items == 0) return;
   slices_ = slices;
   shard_ = &shards[index];
-  const double share = choose_slots(index, shards.size());
+  index_ = index;
   measure_outputs();
-  // This gives the shards twice the bytes at most, and a lone connection all of them.
-  if (unshared_bytes > bytes_for_all) cut_short(bytes_for_all * std::max(1.0 / shards.size(), share));
+  // No shard knows what the others need. This gives them twice the bytes at most, and a lone connection all of them.
+  if (unshared_bytes > bytes_for_all)
+    cut_short(bytes_for_all * std::max(1.0 / shards.size(), double(own_items) / all_items));
   place_outputs();
   for (const Slice& slice : slices)
     for (Session* session : slice.costs().dropped) withhold(*session, /*is_dropped=*/true);
   for (std::size_t slice = 0; slice < slices.size(); ++slice) {
-    constexpr std::size_t kPickedTogether = 2048;
+    if (slice + 1 < slices.size()) {
+      const DeliveryList& next = slices[slice + 1].deliveries();
+      prefetch_start(next.sources);
+      prefetch_start(next.events);
+      prefetch_start(next.by_shard[index].items);
+    }
     const DeliveryList& list = slices[slice].deliveries();
+    const WorkList<Item>& items = list.by_shard[index].items;
     number_publishers(list);
-    const auto items = kept_.empty() ? std::span(list.items.begin(), list.items.end()) : std::span(kept_[slice]);
-    for (std::size_t first = 0; first < items.size(); first += kPickedTogether)
-      write_items(list, pick(items.subspan(first, std::min(kPickedTogether, items.size() - first))));
+    write_items(list, kept_.empty() ? std::span(items.begin(), items.end()) : std::span(kept_[slice]));
   }
 
   for (const Output& output : outputs_) prefetch(output.session);

@@ -75,14 +75,11 @@ class alignas(64) ShardEncoder {
 
   using Item = DeliveryList::Item;
 
-  /// Returns the shard's share of the bytes of all.
-  double choose_slots(std::size_t index, std::size_t shards);
   void measure_outputs();
   std::size_t share_of_each_connection(std::size_t most_bytes) const;
   void cut_short(std::size_t most_bytes);
   void place_outputs();
   void withhold(Session& session, bool is_dropped);
-  std::span<const Item> pick(std::span<const Item> items);
   void write_items(const DeliveryList& list, std::span<const Item> items);
   void send_or_withhold(Output& output, const DeliveryList& list, const Item& item);
   void number_publishers(const DeliveryList& list);
@@ -95,8 +92,7 @@ class alignas(64) ShardEncoder {
 
   std::span<const Slice> slices_;
   Shard* shard_ = nullptr;
-  std::uint32_t first_slot_ = 0, slots_ = 0;
-  WorkList<Item> picked_;
+  std::size_t index_ = 0;
   std::vector<std::vector<Item>> kept_;  ///< By slice, if some connection is cut short.
   bool any_wants_sources_ = false;
   /// For each source of the slice that is being written, the numbers of its name and of all of it.

@@ -156,6 +156,7 @@ void Slice::run(const Plan& plan, std::size_t first, std::size_t end, bool is_fi
   }
   scratch.matcher.begin(job, clock);
   size_ = end - first;
+  deliveries_.shards = plan.shards;
   if (plan.live)
     run_live(plan, first, scratch);
   else

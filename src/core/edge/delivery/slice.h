@@ -35,6 +35,7 @@ class alignas(64) Slice {
     Matcher::Job job;  ///< Its `costs` are those of the turn so far, and are only read.
     /// It stops after the event that takes it beyond either of these.
     std::size_t most_matches = SIZE_MAX, most_bytes = SIZE_MAX;
+    std::size_t shards = 1;
   };
 
   /// The most that a match adds to an event on the wire.
