@@ -26,7 +26,12 @@ void Pool::wait_on_own_thread(Lock& lock, Condition condition) {
 class Pool::QueuedJob final : public Job {
  public:
   QueuedJob(Pool& pool, Priority priority, Stages stages, Task task)
-      : priority(priority), task(std::move(task)), parts(stages.parts()), ready(stages.first), pool_(pool) {}
+      : priority(priority),
+        task(std::move(task)),
+        parts(stages.parts()),
+        ready(stages.first),
+        is_open(stages.is_open),
+        pool_(pool) {}
 
   ~QueuedJob() override {
     if (is_done()) return;
@@ -54,6 +59,16 @@ class Pool::QueuedJob final : public Job {
     }
   }
 
+  void extend(Stages more) override {
+    Lock lock(pool_.mutex_);
+    WEIR_CHECK(is_open && more.first > 0);
+    if (begun == ready) pool_.queue_of(priority).push_back(this);
+    parts += more.parts();
+    ready += more.first;
+    is_open = more.is_open;
+    pool_.wake_and_unlock(lock, priority, 1);
+  }
+
   std::size_t take_part() {
     if (++begun == ready) std::erase(pool_.queue_of(priority), this);
     return begun - 1;
@@ -62,7 +77,7 @@ class Pool::QueuedJob final : public Job {
   const Priority priority;
   const Task task;
   std::size_t parts, ready, begun = 0, ended = 0;
-  bool is_awaited = false;
+  bool is_open, is_awaited = false;
   /// It is read without the lock, and the job may be destroyed as soon as it is set.
   std::atomic<bool> has_ended = false;
 
@@ -146,7 +161,9 @@ Pool::QueuedJob* Pool::next_job() {
 
 bool Pool::end_part(QueuedJob& job) {
   if (is_own_thread_waiting_) part_ended_.notify_one();
-  if (++job.ended == job.parts) {
+  ++job.ended;
+  if (job.is_open) return false;
+  if (job.ended == job.parts) {
     job.has_ended.store(true, std::memory_order_release);
     return true;
   }

@@ -6,8 +6,9 @@ namespace weir::sim {
 
 struct SimWorkers::PartsLeft {
   Task task;
-  std::size_t first_stage;
   Priority priority;
+  std::size_t first_stage = 0;
+  bool is_open = true;
   std::set<std::size_t> numbers;
 
   bool is_in_first_stage() const { return !numbers.empty() && *numbers.begin() < first_stage; }
@@ -15,28 +16,37 @@ struct SimWorkers::PartsLeft {
 
 /// It alone owns its parts, so that those that are scheduled come to nothing once it is gone.
 struct SimWorkers::SimJob final : Job {
-  bool is_done() const override { return left->numbers.empty(); }
+  explicit SimJob(SimWorkers& workers) : workers(workers) {}
+
+  bool is_done() const override { return left->numbers.empty() && !left->is_open; }
   void wait() override {
     for (const std::size_t part : std::exchange(left->numbers, {})) left->task(part, {});
   }
+  void extend(Stages more) override {
+    const std::size_t first = left->first_stage;
+    left->first_stage += more.first;
+    left->is_open = more.is_open;
+    for (std::size_t part = 0; part < more.parts(); ++part) left->numbers.insert(first + part);
+    // Real threads, too, may finish before the caller first asks.
+    if (workers.count() == 1 || (workers.random_.percent(5) && !workers.holds_background_jobs)) wait();
+    workers.schedule_stage(left, first);
+  }
 
+  SimWorkers& workers;
   std::shared_ptr<PartsLeft> left;
 };
 
 std::unique_ptr<Job> SimWorkers::start(Priority priority, Stages stages, Task task) {
-  auto job = std::make_unique<SimJob>();
-  job->left = std::make_shared<PartsLeft>(PartsLeft{std::move(task), stages.first, priority});
-  for (std::size_t part = 0; part < stages.parts(); ++part) job->left->numbers.insert(part);
-  // Real threads, too, may finish before the caller first asks.
-  if (count() == 1 || (random_.percent(5) && !holds_background_jobs)) job->wait();
-  schedule_stage(job->left);
+  auto job = std::make_unique<SimJob>(*this);
+  job->left = std::make_shared<PartsLeft>(PartsLeft{std::move(task), priority});
+  job->extend(stages);
   return job;
 }
 
-void SimWorkers::schedule_stage(const std::shared_ptr<PartsLeft>& parts) {
+void SimWorkers::schedule_stage(const std::shared_ptr<PartsLeft>& parts, std::size_t first) {
   for (const std::size_t part : parts->numbers) {
     if (part >= parts->first_stage && parts->is_in_first_stage()) break;
-    schedule(parts, part, random_.scaled(5us, conditions_.longest_delay));
+    if (part >= first) schedule(parts, part, random_.scaled(5us, conditions_.longest_delay));
   }
 }
 
@@ -46,8 +56,9 @@ void SimWorkers::schedule(const std::shared_ptr<PartsLeft>& parts, std::size_t p
     if (left && holds_background_jobs && left->priority == Priority::background) return schedule(left, part, 10ms);
     if (!left || !left->numbers.erase(part)) return;
     left->task(part, {1 + random_.below(count() - 1)});
+    if (left->is_open) return;
     if (left->numbers.empty()) return process_.wake();
-    if (part < left->first_stage && !left->is_in_first_stage()) schedule_stage(left);
+    if (part < left->first_stage && !left->is_in_first_stage()) schedule_stage(left, left->first_stage);
   });
 }
 

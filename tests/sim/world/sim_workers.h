@@ -30,7 +30,7 @@ class SimWorkers final : public Workers {
   struct PartsLeft;
   struct SimJob;
 
-  void schedule_stage(const std::shared_ptr<PartsLeft>& parts);
+  void schedule_stage(const std::shared_ptr<PartsLeft>& parts, std::size_t first);
   void schedule(const std::shared_ptr<PartsLeft>& parts, std::size_t part, Duration delay);
 
   Process& process_;

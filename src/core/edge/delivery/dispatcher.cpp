@@ -78,6 +78,47 @@ bool Dispatcher::is_full() const {
   return bytes_of_full_rounds_ > (context_.workers.count() > 1 ? kMostRoundsWaiting * bytes_of_any_round() : 0);
 }
 
+RoundSizer::Size Dispatcher::live_size_of(std::size_t events) const {
+  return live_sizer_.size_of(events, context_.workers.count() - 1, context_.workers.least_part());
+}
+
+void Dispatcher::open_live_round(RoundSizer::Size expected) {
+  const Workers& workers = context_.workers;
+  const Work per_turn = context_.settings[setting::matching_per_turn] / 1ns;
+  const Work limit = per_turn / (sweeper_.is_clearing_for_a_shed_tenant() ? 16 : 1);
+  const std::size_t slices_of_a_thread = (expected.slices - 1) / std::max<std::size_t>(workers.count() - 1, 1) + 1;
+  // Threads run side by side, so each has all the time. Matches take memory, so the slices share a limit on those.
+  matches_left_ = 2 * per_turn / kWorkOfAMatch;
+  const Slice::Plan plan{.job = {.costs = &charges_.live(),
+                                 .work_limit = left_of(limit, live_time_),
+                                 .long_search_share = per_turn / LongSearchShares::kShares,
+                                 .limited_tenants = charges_.limited_tenants(),
+                                 .most_work_of_a_tenant = std::max(per_turn / kPartsOfATurn / slices_of_a_thread,
+                                                                   MatchingWork::kLeastEvidence),
+                                 .has_costly_sessions_behind =
+                                     !charges_.left_behind().empty() || sweeper_.is_clearing_for_a_shed_tenant()},
+                         .matches_left = &matches_left_,
+                         .shards = expected.shards};
+  round_.open(plan, 0, bytes_per_round());
+}
+
+void Dispatcher::match_early() {
+  WEIR_CHECK(!is_in_round());
+  if (context_.workers.count() == 1 || has_discarded_ || filters_.is_updating_index()) return;
+  const std::size_t events = gathered().events() - round_.next_event();
+  const std::size_t slices = std::min(
+      {live_sizer_.early_slices_of(events, context_.workers.least_part()), events, round_.room_for_early_slices()});
+  if (slices == 0) return;
+  if (!round_.is_open()) open_live_round(live_size_of(std::max(events, events_of_last_round_)));
+  round_.add_slices(gathered(), slices);
+}
+
+void Dispatcher::discard_early_matches() {
+  if (!round_.is_open()) return;
+  has_discarded_ = true;
+  round_.abandon();
+}
+
 void Dispatcher::start_round() {
   WEIR_CHECK(state_ == State::between_rounds && in_round_.empty());
   std::swap(gathered_.front(), in_round_);
@@ -85,6 +126,8 @@ void Dispatcher::start_round() {
     gathered_.pop_front();
     bytes_of_full_rounds_ -= in_round_.bytes();
   }
+  has_discarded_ = false;
+  events_of_last_round_ = in_round_.events();
   if (in_round_.events() == 0) {
     was_on_workers_ = false;
     filters_.drop_update_for_round();
@@ -93,26 +136,15 @@ void Dispatcher::start_round() {
     return;
   }
   state_ = State::started;
-  const Workers& workers = context_.workers;
-  const RoundSizer::Size size = live_sizer_.size_of(in_round_.events(), workers.count() - 1, workers.least_part());
-  const Work per_turn = context_.settings[setting::matching_per_turn] / 1ns;
-  const Work limit = per_turn / (sweeper_.is_clearing_for_a_shed_tenant() ? 16 : 1);
-  const std::size_t slices_of_a_thread = (size.slices - 1) / std::max<std::size_t>(workers.count() - 1, 1) + 1;
-  // Threads run side by side, so each has all the time. Matches take memory, so the slices share a limit on those.
-  const Slice::Plan plan{.live = &in_round_,
-                         .job = {.costs = &charges_.live(),
-                                 .work_limit = left_of(limit, live_time_),
-                                 .long_search_share = per_turn / LongSearchShares::kShares,
-                                 .limited_tenants = charges_.limited_tenants(),
-                                 .most_work_of_a_tenant = std::max(per_turn / kPartsOfATurn / slices_of_a_thread,
-                                                                   MatchingWork::kLeastEvidence),
-                                 .has_costly_sessions_behind =
-                                     !charges_.left_behind().empty() || sweeper_.is_clearing_for_a_shed_tenant()},
-                         .most_matches = 2 * per_turn / kWorkOfAMatch / size.slices};
+  RoundSizer::Size size = live_size_of(in_round_.events() - round_.next_event());
+  if (round_.is_open())
+    size.is_inline = false;
+  else
+    open_live_round(size);
   was_on_workers_ = !size.is_inline;
   sweeper_.collect();
   if (size.is_inline) filters_.drop_update_for_round();
-  round_.start(plan, 0, in_round_.events(), size, bytes_per_round(), filters_.take_update_for_round());
+  round_.close(&in_round_, in_round_.events(), size, filters_.take_update_for_round());
 }
 
 void Dispatcher::write_round() {
@@ -183,9 +215,11 @@ std::size_t Dispatcher::deliver_replayed(const flow::EventList& events, std::siz
     const Slice::Plan plan{.replayed = &events,
                            .stream = stream,
                            .job = {&costs, work / size.slices, replay_limits_.long_search_share, replay},
-                           .most_bytes = left_of(replay_limits_.bytes, replay_bytes_) / size.slices};
+                           .most_bytes = left_of(replay_limits_.bytes, replay_bytes_) / size.slices,
+                           .shards = size.shards};
     const std::size_t last = size.is_inline ? end : first + count;
-    round_.start(plan, first, last, size, bytes_per_round());
+    round_.open(plan, first, bytes_per_round());
+    round_.close(nullptr, last, size);
     const Outcome outcome = collect(costs, replay_sizer_);
     context_.telemetry.counters[metric::events_replayed] += outcome.delivered;
     replay_bytes_ += outcome.bytes;

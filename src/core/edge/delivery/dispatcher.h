@@ -9,9 +9,10 @@ namespace weir {
 /// The edge's hot path. It gathers live events, has each Round match and encode them, gives the results to the
 /// DeliveryWriter, and shares the time between live events and replays. The Edge owns it.
 ///
-/// A live round goes through three steps, and the broker's thread is free for other work between the first two:
+/// A live round goes through these steps, and the broker's thread is free for other work until the third:
 ///
-///     start_round()    The workers begin.
+///     match_early()    The workers match what has arrived, while the round lingers. That may yet be discarded.
+///     start_round()    The round takes no more events. The workers match the rest, and encode all.
 ///     write_round()    They have ended, and their frames are in the connections' output. A session may stop now.
 ///     finish_round()   The caller learns who missed events. Filters, phases and sessions' states may change again.
 ///
@@ -37,6 +38,12 @@ class Dispatcher {
   bool is_next_round_full() const { return gathered_.size() > 1; }
   /// So much has been gathered that a round must start before any more is.
   bool is_full() const;
+
+  /// Call it any number of times between rounds. If it does anything, the FilterTable is frozen from then on.
+  void match_early();
+  bool is_matching_early() const { return round_.is_open(); }
+  /// Thaws the FilterTable again. Nothing more is matched early until the next round has been.
+  void discard_early_matches();
 
   void start_round();
   bool is_in_round() const { return state_ != State::between_rounds; }
@@ -89,6 +96,8 @@ class Dispatcher {
     Work longest = 0;
   };
 
+  RoundSizer::Size live_size_of(std::size_t events) const;
+  void open_live_round(RoundSizer::Size expected);
   /// Waits for the round, writes its frames, and adds to `costs`.
   Outcome collect(MatchingCosts& costs, RoundSizer& sizer);
   /// The most output of a round, and the input that one may always have.
@@ -108,7 +117,9 @@ class Dispatcher {
   std::size_t bytes_of_full_rounds_ = 0;
   GatheredBatches in_round_;
   State state_ = State::between_rounds;
-  bool was_complete_ = true, was_on_workers_ = false;
+  bool was_complete_ = true, was_on_workers_ = false, has_discarded_ = false;
+  std::size_t events_of_last_round_ = 0;
+  std::atomic<std::ptrdiff_t> matches_left_ = 0;
   RoundSizer live_sizer_, replay_sizer_;
   double output_for_a_byte_ = 8;  ///< Of input, in recent live rounds.
 

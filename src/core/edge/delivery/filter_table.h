@@ -129,6 +129,7 @@ class FilterTable {
   /// Between these two, other threads read the index and the entries of its versions, so none of that may change.
   void freeze();
   void thaw() { is_frozen_ = false; }
+  bool is_frozen() const { return is_frozen_; }
   /// Whether there is room for a turn's worth of add(). While it is frozen, no more can be made.
   bool can_add() const { return has_room_for(kVersionsOfATurn); }
 

@@ -10,12 +10,19 @@ void prefetch_start(Bytes events) { prefetch(events.data(), std::min(events.size
 
 }  // namespace
 
-GatheredBatches::Cursor::Cursor(const GatheredBatches& batches, std::size_t first, std::size_t end)
-    : batches_(batches), first_(first), end_(end) {
+void GatheredBatches::copy_range(std::size_t first, std::size_t end, Range& range) const {
+  range.batches.clear();
+  range.first = range.end = 0;
   if (first == end) return;
-  next_head_ = batches.head_of(first) - batches.heads_.begin();
-  next_ = batches.heads_[next_head_].events_before;
-  prefetch_start(batches.heads_[next_head_].batch.events);
+  auto head = head_of(first);
+  range.first = first - head->events_before;
+  range.end = end - head->events_before;
+  for (; head != heads_.end() && head->events_before < end; ++head)
+    if (!head->batch.events.empty()) range.batches.push_back({head->batch.events, head->batch.from});
+}
+
+GatheredBatches::Cursor::Cursor(const Range& range) : batches_(range.batches), first_(range.first), end_(range.end) {
+  if (!batches_.empty()) prefetch_start(batches_.front().events);
 }
 
 std::size_t GatheredBatches::Cursor::read(std::span<wire::SplitPublication> places) {
@@ -24,13 +31,13 @@ std::size_t GatheredBatches::Cursor::read(std::span<wire::SplitPublication> plac
   flow::EventDecoder decoder = decoder_;
   std::size_t kept = 0;
   for (; kept < places.size() && next_ < end_; ++next_) {
-    while (in.empty()) {
-      const Head& head = batches_.heads_[next_head_++];
-      in = Reader(head.batch.events);
-      if (next_head_ < batches_.heads_.size()) prefetch_start(batches_.heads_[next_head_].batch.events);
+    if (in.empty()) {
+      const Range::Batch& batch = batches_[next_batch_++];
+      in = Reader(batch.events);
+      if (next_batch_ < batches_.size()) prefetch_start(batches_[next_batch_].events);
       decoder.publisher = {};
       offset_ = 0;
-      from_ = head.batch.from;
+      from_ = batch.from;
     }
     prefetch_line(in.rest().data() + kBytesOfABatchAhead);
     prefetch_line(in.rest().data() + kBytesOfABatchAhead + 64);

@@ -44,19 +44,32 @@ class GatheredBatches {
     return index - of_its_batch <= slack ? of_its_batch : index;
   }
 
-  /// Reads the events from the index `first` and before `end`, counting through all the batches. It copies none.
+  /// Some of the events, for a worker. More batches may be added while it reads them.
+  struct Range {
+    struct Batch {
+      Bytes events;
+      Offset from;
+    };
+
+    std::vector<Batch> batches;
+    std::size_t first = 0, end = 0;  ///< Indexes of events, counting through those batches.
+  };
+  /// Takes the events from the index `first` and before `end`, counting through all the batches.
+  void copy_range(std::size_t first, std::size_t end, Range& range) const;
+
+  /// Reads the events of a Range. It copies none.
   class Cursor {
    public:
-    Cursor(const GatheredBatches& batches, std::size_t first, std::size_t end);
+    explicit Cursor(const Range& range);
 
     /// Reads as many as there are places for, leaves out duplicates, and returns how many it has kept.
     std::size_t read(std::span<wire::SplitPublication> places);
     std::size_t left() const { return end_ - std::max(next_, first_); }
 
    private:
-    const GatheredBatches& batches_;
+    const std::span<const Range::Batch> batches_;
     const std::size_t first_, end_;
-    std::size_t next_ = 0, next_head_ = 0;
+    std::size_t next_ = 0, next_batch_ = 0;
     Bytes rest_;  ///< Of the batch that is being read.
     Offset offset_ = 0, from_ = 0;
     flow::EventDecoder decoder_;

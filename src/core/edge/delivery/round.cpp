@@ -20,6 +20,10 @@ RoundSizer::Size RoundSizer::size_of(std::size_t events, std::size_t threads, Du
   return {std::min<std::size_t>(slices, events), std::bit_floor<std::size_t>(shards), /*is_inline=*/false};
 }
 
+std::size_t RoundSizer::early_slices_of(std::size_t events, Duration least_part) const {
+  return events * matching_ / (3 * least_part / 1ns);
+}
+
 /// A round counts by its events, so that the fixed costs of tiny ones do not make the next look large.
 void RoundSizer::learn(std::size_t events, Work matching, Work encoding) {
   static constexpr double kEventsRemembered = 256, kLeastWorkOfAnEvent = 20;
@@ -34,72 +38,95 @@ Round::Round(Context& context, FilterTable& filters)
     : context_(context),
       filters_(filters),
       encoders_(context.workers.count()),
-      slices_(kSlicesForAThread * context.workers.count()),
-      shards_(context.workers.count()) {
+      slices_(2 * kSlicesForAThread * context.workers.count()),
+      shards_(context.workers.count()),
+      parts_(slices_.size() + shards_.size()) {
   while (scratches_.size() < context.workers.count()) scratches_.push_back(std::make_unique<SliceScratch>(filters));
 }
 
-void Round::start(const Slice::Plan& plan, std::size_t first, std::size_t end, RoundSizer::Size size,
-                  std::size_t most_bytes, std::function<void(Worker)> after_matching) {
-  WEIR_CHECK(!job_ && !(size.is_inline && after_matching));
+void Round::open(const Slice::Plan& plan, std::size_t first_event, std::size_t most_bytes) {
+  WEIR_CHECK(!job_ && slice_count_ == 0);
   filters_.freeze();  // This waits for the last round's update, which reads this object.
-  after_matching_ = std::move(after_matching);
-  has_part_for_update_ = after_matching_ && size.shards > 1;
-  shards_left_ = size.shards;
+  is_open_ = true;
   plan_ = plan;
-  plan_.shards = size.shards;
-  first_ = first;
-  events_ = end - first;
-  size_ = size;
+  shards_left_ = plan.shards;
+  next_event_ = first_event;
   most_bytes_ = most_bytes;
   work_of_workers_.assign(scratches_.size(), 0);
-  parts_.resize(size.slices + size.shards);
-  if (size.is_inline) {
-    for (std::size_t part = 0; part < parts_.size(); ++part) run(part, {0, context_.work_clock});
-  } else {
-    job_ = context_.workers.start(Workers::Priority::live, {size.slices, size.shards + has_part_for_update_},
-                                  std::bind_front(&Round::run, this));
+}
+
+void Round::add_slices(const GatheredBatches& live, std::size_t count) {
+  cut_slices(&live, live.events(), count);
+  start(Workers::Stages::open(count));
+}
+
+void Round::close(const GatheredBatches* live, std::size_t end, RoundSizer::Size size,
+                  std::function<void(Worker)> after_matching) {
+  WEIR_CHECK(is_open_ && !(size.is_inline && (after_matching || job_)));
+  is_open_ = false;
+  after_matching_ = std::move(after_matching);
+  has_part_for_update_ = after_matching_ && plan_.shards > 1;
+  cut_slices(live, end, size.slices);
+  if (!size.is_inline) return start({size.slices, plan_.shards + has_part_for_update_});
+  for (std::size_t part = 0; part < size.slices + plan_.shards; ++part) run(part, {0, context_.work_clock});
+}
+
+void Round::cut_slices(const GatheredBatches* live, std::size_t end, std::size_t count) {
+  const std::size_t first = next_event_, events = end - first;
+  for (std::size_t slice = 0; slice < count; ++slice) {
+    std::size_t cut = first + events * (slice + 1) / count;
+    if (live) cut = live->start_near(cut, events / count / 2);
+    slices_[slice_count_ + slice].assign(live, std::exchange(next_event_, cut), cut);
   }
+  slice_count_ += count;
+  first_stage_ = slice_count_;
+}
+
+void Round::start(Workers::Stages stages) {
+  if (job_) return job_->extend(stages);
+  job_ = context_.workers.start(Workers::Priority::live, stages, std::bind_front(&Round::run, this));
 }
 
 void Round::run(std::size_t part, Worker worker) {
-  if (part < size_.slices) return match(part, worker);
-  part -= size_.slices;
+  if (part < first_stage_) return match(part, worker);
+  part -= first_stage_;
   if (!has_part_for_update_ || part > 0) encode(part - has_part_for_update_, worker);
   // It cannot be divided, so it is in the part that begins first.
   if (part == 0) update_index(worker);
 }
 
 void Round::match(std::size_t slice, Worker worker) {
-  const auto cut = [this](std::size_t before) {
-    const std::size_t even = first_ + events_ * before / size_.slices;
-    return plan_.live ? plan_.live->start_near(even, events_ / size_.slices / 2) : even;
-  };
   Stopwatch stopwatch(worker.clock);
   Slice::Plan plan = plan_;
   Work& work = work_of_workers_[worker.index];
-  if (plan.live) plan.job.work_limit -= std::min(plan.job.work_limit, work);
-  slices_[slice].run(plan, cut(slice), cut(slice + 1), slice == 0, *scratches_[worker.index], worker.clock);
+  if (!plan.replayed) plan.job.work_limit -= std::min(plan.job.work_limit, work);
+  slices_[slice].run(plan, slice == 0, *scratches_[worker.index], worker.clock);
   work += slices_[slice].costs().work.total();
   parts_[slice] = {worker.index, stopwatch.lap()};
 }
 
 void Round::encode(std::size_t shard, Worker worker) {
   Stopwatch stopwatch(worker.clock);
-  encoders_[worker.index].run(delivered_slices(), std::span(shards_).first(size_.shards), shard, most_bytes_);
-  parts_[size_.slices + shard] = {worker.index, stopwatch.lap()};
+  encoders_[worker.index].run(delivered_slices(), std::span(shards_).first(plan_.shards), shard, most_bytes_);
+  parts_[slice_count_ + shard] = {worker.index, stopwatch.lap()};
   if (shards_left_.fetch_sub(1, std::memory_order_acq_rel) == 1 && after_matching_) context_.workers.wake_loop();
 }
 
 void Round::update_index(Worker worker) {
   if (after_matching_) after_matching_(worker);
-  for (const Part& slice : std::span(parts_).first(size_.slices))
+  for (const Part& slice : std::span(parts_).first(first_stage_))
     filters_.absorb(scratches_[slice.worker]->matcher.scratch());
 }
 
 void Round::wait() {
   if (!is_done()) job_->wait();
   if (job_) filters_.adopt_index_update(std::move(job_));
+}
+
+void Round::abandon() {
+  job_.reset();
+  is_open_ = false;
+  clear();
 }
 
 void Round::cancel() {
@@ -109,26 +136,27 @@ void Round::cancel() {
 
 std::span<const Slice> Round::delivered_slices() const {
   std::size_t count = 1;
-  while (count < size_.slices && !slices_[count - 1].has_stopped()) ++count;
+  while (count < slice_count_ && !slices_[count - 1].has_stopped()) ++count;
   return slices().first(count);
 }
 
 void Round::report_to(RoundSizer& sizer) const {
   std::size_t events = 0;
   Work matching = 0, encoding = 0;
-  for (std::size_t slice = 0; slice < size_.slices; ++slice) {
+  for (std::size_t slice = 0; slice < slice_count_; ++slice) {
     events += slices_[slice].matched();
     matching += std::max(parts_[slice].measured, slices_[slice].costs().work.total());
   }
-  for (std::size_t shard = 0; shard < size_.shards; ++shard) encoding += parts_[size_.slices + shard].measured;
+  for (std::size_t shard = 0; shard < plan_.shards; ++shard) encoding += parts_[slice_count_ + shard].measured;
   sizer.learn(events, matching, encoding);
 }
 
 void Round::clear() {
   WEIR_CHECK(!job_);
   filters_.thaw();
-  for (std::size_t slice = 0; slice < size_.slices; ++slice) slices_[slice].clear();
-  for (std::size_t shard = 0; shard < size_.shards; ++shard) shards_[shard].clear();
+  for (std::size_t slice = 0; slice < slice_count_; ++slice) slices_[slice].clear();
+  for (std::size_t shard = 0; shard < plan_.shards; ++shard) shards_[shard].clear();
+  slice_count_ = next_event_ = 0;
 }
 
 }  // namespace weir

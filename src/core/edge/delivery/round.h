@@ -15,6 +15,8 @@ class RoundSizer {
   };
 
   Size size_of(std::size_t events, std::size_t threads, Duration least_part) const;
+  /// How many slices to make of events whose round is not yet due. It is zero until they are worth waking a thread.
+  std::size_t early_slices_of(std::size_t events, Duration least_part) const;
   /// About how many events can be matched with that much work.
   std::size_t events_within(Work work) const { return work / matching_; }
   void learn(std::size_t events, Work matching, Work encoding);
@@ -28,7 +30,7 @@ class RoundSizer {
 ///     Slice   by events        decodes and matches, and lists the recipients of each event
 ///     Shard   by connections   its worker's ShardEncoder makes frames of those lists
 ///
-/// From start() until it is done, it reads the FilterTable and the sessions that have filters in the index. Nothing
+/// From open() until it is done, it reads the FilterTable and the sessions that have filters in the index. Nothing
 /// that it reads of those may change meanwhile. It writes only to itself, and to the index once matching has ended.
 /// Deliveries do not wait for that update, so the FilterTable takes over the job if it is still running.
 class Round {
@@ -36,21 +38,31 @@ class Round {
   Round(Context& context, FilterTable& filters);
   ~Round() { cancel(); }
 
-  /// Its events are those from the index `first` and before `end`, of what the plan names. The plan's limits are for
-  /// each slice, except that on the work of live events, which is for each thread. `most_bytes` is for all shards
-  /// together.
-  void start(const Slice::Plan& plan, std::size_t first, std::size_t end, RoundSizer::Size size, std::size_t most_bytes,
+  /// The plan's limit on work is for each thread if the events are live, and otherwise for each slice. `most_bytes` is
+  /// for all shards together.
+  void open(const Slice::Plan& plan, std::size_t first_event, std::size_t most_bytes);
+  bool is_open() const { return is_open_; }
+  /// The index of the first event that no slice has.
+  std::size_t next_event() const { return next_event_; }
+  std::size_t room_for_early_slices() const { return slices_.size() / 2 - slice_count_; }
+  /// Has the events that have been gathered so far matched.
+  void add_slices(const GatheredBatches& live, std::size_t count);
+  /// Adds the last slices, which have the events before the index `end`, and then the shards. `live` is null in a
+  /// replay.
+  void close(const GatheredBatches* live, std::size_t end, RoundSizer::Size size,
              std::function<void(Worker)> after_matching = {});
   bool is_done() const { return !job_ || shards_left_.load(std::memory_order_acquire) == 0; }
   /// Waits for it, and helps. The results may then be read until clear().
   void wait();
+  /// Stops and clears a round that is open.
+  void abandon();
   void clear();
   void cancel();
 
-  std::span<const Slice> slices() const { return std::span(slices_).first(size_.slices); }
+  std::span<const Slice> slices() const { return std::span(slices_).first(slice_count_); }
   /// The slices up to the first that stopped. The events of later ones cannot be delivered without a gap.
   std::span<const Slice> delivered_slices() const;
-  std::span<const Shard> shards() const { return std::span(shards_).first(size_.shards); }
+  std::span<const Shard> shards() const { return std::span(shards_).first(plan_.shards); }
   /// The most work of matching that one thread has done.
   Work longest() const { return std::ranges::max(work_of_workers_); }
   /// Tells the sizer what the round took.
@@ -60,6 +72,8 @@ class Round {
   const Matcher& matcher(std::size_t worker) const { return scratches_[worker]->matcher; }
 
  private:
+  void cut_slices(const GatheredBatches* live, std::size_t end, std::size_t count);
+  void start(Workers::Stages stages);
   void run(std::size_t part, Worker worker);
   void match(std::size_t slice, Worker worker);
   void encode(std::size_t shard, Worker worker);
@@ -73,8 +87,10 @@ class Round {
   std::vector<Shard> shards_;
 
   Slice::Plan plan_;
-  std::size_t first_ = 0, events_ = 0, most_bytes_ = 0;
-  RoundSizer::Size size_;
+  std::size_t next_event_ = 0, most_bytes_ = 0;
+  std::size_t slice_count_ = 0;
+  std::atomic<std::size_t> first_stage_ = 0;  ///< The same, for parts that begin before close() or after clear().
+  bool is_open_ = false;
   std::function<void(Worker)> after_matching_;
   bool has_part_for_update_ = false;  ///< If not, the update follows the first shard on that one's thread.
   std::atomic<std::size_t> shards_left_ = 0;

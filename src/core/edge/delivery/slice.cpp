@@ -64,15 +64,15 @@ std::span<Match> look_up_matches(SliceScratch& scratch, CountsOfAGroup& counts, 
 
 }  // namespace
 
-bool Slice::must_stop(const Plan& plan, const Matcher& matcher) const {
-  return !matcher.must_match_one() && (matcher.is_out_of_time() || kept_ > plan.most_matches || is_out_of_bytes_);
+bool Slice::must_stop(const Matcher& matcher) const {
+  return !matcher.must_match_one() && (matcher.is_out_of_time() || matches_left_ < 0 || is_out_of_bytes_);
 }
 
 template <bool kIsLive, class IsServed>
 bool Slice::deliver(const Plan& plan, std::size_t index_of_first, std::size_t count, SliceScratch& scratch,
                     IsServed is_served) {
   Matcher& matcher = scratch.matcher;
-  bool may_go_on = !must_stop(plan, matcher);
+  bool may_go_on = !must_stop(matcher);
   for (std::size_t first = 0, group = 0; first < count && may_go_on; first += group) {
     group = matcher.match(std::span(scratch.bodies).subspan(first, count - first), index_of_first + first);
     if (group == 0) return false;
@@ -87,35 +87,35 @@ bool Slice::deliver(const Plan& plan, std::size_t index_of_first, std::size_t co
                                          ? look_up_matches<kIsLive>(scratch, counts, gets_unless_replaced)
                                          : look_up_matches<kIsLive>(scratch, counts, gets);
 
-    const std::size_t kept_before = kept_;
-    std::size_t at = 0;
+    std::size_t at = 0, kept = 0;
     for (; at < group && may_go_on; ++at) {
       const Matches::Tags versions = matcher.found()[at];
       costs_.work.add_matches(versions.size(),
                               [&](std::size_t one) { return matcher.filters().account_of(versions[one]); });
       const wire::SplitPublication& event = scratch.events[first + at];
       wanted_ += !versions.empty();
-      kept_ += counts[at];
+      kept += counts[at];
+      matches_left_ -= counts[at];
       bytes_ += counts[at] * (event.size() + kBytesOfAMatch);
       is_out_of_bytes_ = bytes_ > plan.most_bytes;
       // An event that nobody wants has been dealt with already.
-      if (must_stop(plan, matcher)) may_go_on = versions.empty();
+      if (must_stop(matcher)) may_go_on = versions.empty();
     }
-    may_go_on = !must_stop(plan, matcher);
+    if (plan.matches_left) matches_left_ = plan.matches_left->fetch_sub(kept, std::memory_order_relaxed) - kept;
+    may_go_on = !must_stop(matcher);
     matched_ += at;
     costs_.work.count_undelivered(group - at);
-    scratch.encoder.add(matches.first(kept_ - kept_before), std::span(scratch.events).subspan(first, at), counts.data(),
-                        deliveries_);
+    scratch.encoder.add(matches.first(kept), std::span(scratch.events).subspan(first, at), counts.data(), deliveries_);
     if (matcher.found().all().size() * sizeof(Match) > kMostBytesKeptBetweenRounds) scratch.matches = {};
   }
   return may_go_on;
 }
 
-void Slice::run_live(const Plan& plan, std::size_t first, SliceScratch& scratch) {
+void Slice::run_live(const Plan& plan, SliceScratch& scratch) {
   const auto is_served = [](const Route& route, std::size_t) {
     return route.is_direct || route.session->state == Session::State::live;
   };
-  for (GatheredBatches::Cursor cursor(*plan.live, first, first + size_); cursor.left() > 0;) {
+  for (GatheredBatches::Cursor cursor(events_); cursor.left() > 0;) {
     const std::size_t count = cursor.read(scratch.events);
     size_ = matched_ + count + cursor.left();  // Duplicates do not count.
     join_bodies(count, scratch);
@@ -124,7 +124,7 @@ void Slice::run_live(const Plan& plan, std::size_t first, SliceScratch& scratch)
   if (scratch.joined.capacity() > kMostBytesKeptBetweenRounds) scratch.joined.release();
 }
 
-void Slice::run_replay(const Plan& plan, std::size_t first, SliceScratch& scratch) {
+void Slice::run_replay(const Plan& plan, SliceScratch& scratch) {
   std::array<Offset, SliceScratch::kGroup> offsets;
   const auto is_served = [&](const Route& route, std::size_t event) {
     const Session& session = *route.session;
@@ -136,17 +136,22 @@ void Slice::run_replay(const Plan& plan, std::size_t first, SliceScratch& scratc
   while (matched_ < size_) {
     const std::size_t count = std::min(size_ - matched_, SliceScratch::kGroup);
     for (std::size_t at = 0; at < count; ++at) {
-      const flow::Event event = (*plan.replayed)[first + matched_ + at];
+      const flow::Event event = (*plan.replayed)[events_.first + matched_ + at];
       offsets[at] = event.offset;
       scratch.events[at] = wire::SplitPublication::of(event.publication, event.dictionary_ids.shape_bytes);
       scratch.bodies[at] = event.publication.event;
     }
-    if (!deliver</*kIsLive=*/false>(plan, first + matched_, count, scratch, is_served)) break;
+    if (!deliver</*kIsLive=*/false>(plan, events_.first + matched_, count, scratch, is_served)) break;
   }
 }
 
-void Slice::run(const Plan& plan, std::size_t first, std::size_t end, bool is_first, SliceScratch& scratch,
-                WorkClock* clock) {
+void Slice::assign(const GatheredBatches* live, std::size_t first, std::size_t end) {
+  size_ = end - first;
+  events_.first = first;
+  if (live) live->copy_range(first, end, events_);
+}
+
+void Slice::run(const Plan& plan, bool is_first, SliceScratch& scratch, WorkClock* clock) {
   costs_.long_searches = plan.job.costs->long_searches;
   Matcher::Job job = plan.job;
   job.costs = &costs_;
@@ -155,12 +160,12 @@ void Slice::run(const Plan& plan, std::size_t first, std::size_t end, bool is_fi
     job.replay->must_match_one = false;
   }
   scratch.matcher.begin(job, clock);
-  size_ = end - first;
+  matches_left_ = plan.matches_left ? plan.matches_left->load(std::memory_order_relaxed) : PTRDIFF_MAX;
   deliveries_.shards = plan.shards;
-  if (plan.live)
-    run_live(plan, first, scratch);
+  if (plan.replayed)
+    run_replay(plan, scratch);
   else
-    run_replay(plan, first, scratch);
+    run_live(plan, scratch);
   scratch.encoder.finish(deliveries_);
 }
 
@@ -168,7 +173,7 @@ void Slice::clear() {
   deliveries_.clear();
   costs_.clear();
   long_searches_.clear();
-  size_ = matched_ = wanted_ = kept_ = bytes_ = 0;
+  size_ = matched_ = wanted_ = bytes_ = 0;
   is_out_of_bytes_ = false;
 }
 

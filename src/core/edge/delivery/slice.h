@@ -29,21 +29,23 @@ class alignas(64) Slice {
  public:
   /// What each slice of a round is to do.
   struct Plan {
-    const GatheredBatches* live = nullptr;      ///< Either this is set,
-    const flow::EventList* replayed = nullptr;  ///< or this, `stream` and `job.replay` are.
+    const flow::EventList* replayed =
+        nullptr;  ///< Unless the events are live, this, `stream` and `job.replay` are set.
     flow::Stream stream = 0;
     Matcher::Job job;  ///< Its `costs` are those of the turn so far, and are only read.
-    /// It stops after the event that takes it beyond either of these.
-    std::size_t most_matches = SIZE_MAX, most_bytes = SIZE_MAX;
+    /// It stops after the event that takes it beyond either of these. All the slices of a round draw on the first.
+    std::atomic<std::ptrdiff_t>* matches_left = nullptr;
+    std::size_t most_bytes = SIZE_MAX;
     std::size_t shards = 1;
   };
 
   /// The most that a match adds to an event on the wire.
   static constexpr std::size_t kBytesOfAMatch = 2 * kMaxVarintBytes;
 
+  /// Gives it the events from the index `first` and before `end`. They are those of `live`, or else of the plan.
+  void assign(const GatheredBatches* live, std::size_t first, std::size_t end);
   /// Only a replay's first slice is sure to match an event, and goes on with its unfinished long searches.
-  void run(const Plan& plan, std::size_t first, std::size_t end, bool is_first, SliceScratch& scratch,
-           WorkClock* clock);
+  void run(const Plan& plan, bool is_first, SliceScratch& scratch, WorkClock* clock);
   /// Call it when nothing more is needed of the round.
   void clear();
 
@@ -59,18 +61,20 @@ class alignas(64) Slice {
   const MatchingCosts& costs() const { return costs_; }
 
  private:
-  void run_live(const Plan& plan, std::size_t first, SliceScratch& scratch);
-  void run_replay(const Plan& plan, std::size_t first, SliceScratch& scratch);
-  bool must_stop(const Plan& plan, const Matcher& matcher) const;
+  void run_live(const Plan& plan, SliceScratch& scratch);
+  void run_replay(const Plan& plan, SliceScratch& scratch);
+  bool must_stop(const Matcher& matcher) const;
   /// Delivers the first `count` events of the scratch. Returns whether it may go on with more.
   template <bool kIsLive, class IsServed>
   bool deliver(const Plan& plan, std::size_t index_of_first, std::size_t count, SliceScratch& scratch,
                IsServed is_served);
 
+  GatheredBatches::Range events_;  ///< It has no batches in a replay.
   DeliveryList deliveries_;
   MatchingCosts costs_;
   LongSearchResults long_searches_;
-  std::size_t size_ = 0, matched_ = 0, wanted_ = 0, kept_ = 0, bytes_ = 0;
+  std::size_t size_ = 0, matched_ = 0, wanted_ = 0, bytes_ = 0;
+  std::ptrdiff_t matches_left_ = 0;
   bool is_out_of_bytes_ = false;
 };
 
