@@ -22,6 +22,10 @@ inline constexpr auto prefetch = [](const void* address, std::size_t bytes = 1) 
 /// The same for lines that are about to be written, and that another core may have.
 inline void prefetch_to_write(const void* address, std::size_t bytes = 1) {
   constexpr std::uintptr_t kLineBytes = 64;
+  if (__builtin_constant_p(bytes) && bytes == 1) {
+    asm volatile("prefetchw (%0)" : : "r"(address));
+    return;
+  }
   const auto first = reinterpret_cast<std::uintptr_t>(address);
   for (std::uintptr_t line = first / kLineBytes * kLineBytes; line < first + bytes; line += kLineBytes)
     asm volatile("prefetchw (%0)" : : "r"(line));

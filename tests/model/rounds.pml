@@ -1,5 +1,5 @@
 /* An edge's rounds. Batches go on arriving while workers match the slices of a round in any order, and one session
- * modifies its filter and may be stopped at any time.
+ * modifies its filter and may be stopped at any time. Events may be matched early, before their round starts.
  *
  * The client must get, in order, the events up to the change's offset that the old filter accepts, and the later ones
  * that the new filter accepts. It must get nothing after it has been told that the session has ended.
@@ -8,6 +8,7 @@
  *   OPEN_AT_THE_UPSTREAMS_FENCE   A change opens once its marker has arrived, though not yet been through a round.
  *   OPEN_DURING_A_ROUND           It opens while workers are matching.
  *   ACKNOWLEDGE_DURING_A_ROUND    The same for its end.
+ *   KEEP_EARLY_MATCHES            It opens or ends between rounds, and what was matched early is not discarded.
  *   HOLD_WITHIN_A_SLICE           Each slice decides by itself which events to hold.
  *   STOP_WITHOUT_WAITING          A session ends before the round's frames are written.
  */
@@ -30,7 +31,7 @@ byte change_at = NEVER;
 bool is_holding, has_ended;
 byte held[EVENTS + 1], held_count;
 
-bool in_round, was_holding;
+bool in_round, was_holding, is_matching_early;
 byte first, last; /* The latest round has the events after `first`, up to `last`. */
 mtype seen[EVENTS + 1]; /* The state of the change when that event's slice ran. */
 
@@ -80,15 +81,20 @@ inline write_round() {
 #else
 #define HAS_PASSED marker_is_in_a_round
 #endif
+#ifdef KEEP_EARLY_MATCHES
+#define IS_FROZEN in_round
+#else
+#define IS_FROZEN (in_round || is_matching_early)
+#endif
 #ifdef OPEN_DURING_A_ROUND
 #define MAY_OPEN true
 #else
-#define MAY_OPEN (!in_round)
+#define MAY_OPEN (!IS_FROZEN)
 #endif
 #ifdef ACKNOWLEDGE_DURING_A_ROUND
 #define MAY_ACKNOWLEDGE true
 #else
-#define MAY_ACKNOWLEDGE (!in_round)
+#define MAY_ACKNOWLEDGE (!IS_FROZEN)
 #endif
 
 active proctype Parent() {
@@ -109,6 +115,7 @@ active [EVENTS] proctype Slice() {
 end:
   do
   :: d_step { in_round && !IS_MATCHED(e) -> seen[e] = change }
+  :: d_step { is_matching_early && e > last && e <= arrived && seen[e] == 0 -> seen[e] = change }
   od
 }
 
@@ -116,9 +123,15 @@ active proctype Loop() {
 end:
   do
   :: d_step { change == asked -> change = admitted }
+  :: d_step { !in_round -> is_matching_early = true }
+  :: atomic { is_matching_early ->
+       for (i : last + 1 .. EVENTS) { seen[i] = 0 }
+       i = 0;
+       is_matching_early = false }
   :: atomic { !in_round && !has_ended ->
        select(i : last .. arrived);
-       last = i;
+       last = (is_matching_early -> arrived : i);
+       is_matching_early = false;
        i = 0;
        marker_is_in_a_round = marker <= last;
        was_holding = is_holding;

@@ -67,6 +67,27 @@ TEST(Pool, BeginsTheSecondStageWhenTheFirstHasEnded) {
   }
 }
 
+TEST(Pool, AnOpenJobEndsOnlyWithItsLastExtension) {
+  Pool pool(with_threads(3));
+  for (std::size_t round = 0; round < 600; ++round) {
+    std::vector<int> firsts(5), sums(2);
+    const auto job = pool.start(live, Workers::Stages::open(2), [&](std::size_t part, Worker) {
+      if (part < firsts.size())
+        ++firsts[part];
+      else
+        sums[part - firsts.size()] = std::ranges::count(firsts, 1);
+    });
+    if (round % 2 == 0) std::this_thread::sleep_for(20us);
+    job->extend(Workers::Stages::open(2));
+    EXPECT_FALSE(job->is_done());
+    if (round % 3 == 0) continue;
+    job->extend({1, sums.size()});
+    if (round % 3 == 1) job->wait();
+    poll_until_done(*job);
+    EXPECT_THAT(sums, Each(firsts.size()));
+  }
+}
+
 TEST(Pool, StopsItsOwnerForAPartThatHasRunTooLong) {
   Pool pool({.threads = 1, .wake_loop = [](Workers::Priority) {}, .longest_part = 1s});
   Blocker blocker(pool, background);

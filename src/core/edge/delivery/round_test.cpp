@@ -265,7 +265,11 @@ struct SteppedWorkers final : Workers {
     void wait() override {
       while (!is_done()) workers.run(*workers.left.begin());
     }
+    void extend(Stages more) override {
+      for (const std::size_t end = parts + more.parts(); parts < end; ++parts) workers.left.insert(parts);
+    }
     SteppedWorkers& workers;
+    std::size_t parts = 0;
   };
 
   std::size_t count() const override { return 3; }
@@ -274,8 +278,10 @@ struct SteppedWorkers final : Workers {
   void wake_loop() override { ++early_wake_ups; }
   std::unique_ptr<Job> start(Priority, Stages stages, Task next) override {
     task = std::move(next);
-    for (std::size_t part = 0; part < stages.parts(); ++part) left.insert(part);
-    return std::make_unique<SteppedJob>(*this);
+    left.clear();
+    auto job = std::make_unique<SteppedJob>(*this);
+    job->extend(stages);
+    return job;
   }
   void run(std::size_t part) {
     left.erase(part);
@@ -320,6 +326,34 @@ TEST_F(RoundTest, DeliveriesDoNotWaitForTheUpdateOfTheIndexButTheNextRoundDoes) 
   start_round();
   EXPECT_TRUE(edge.finish_round());
   EXPECT_THAT(clients.read(kClient), ElementsAre("event 1 to 1:7,8"));
+}
+
+TEST_F(RoundTest, EventsAreMatchedBeforeTheirRoundStartsAndAgainIfThatIsDiscarded) {
+  SteppedWorkers stepped;
+  Context on_stepped{.workers = stepped};
+  Dispatcher edge(on_stepped, clients, *summary);
+  FilterTable& filters = edge.filters();
+  filters.add_in_force(*session, 7, compiled_for(nullptr, "x > 0"));
+  const flow::EventWriter events = events_with({1, 2});
+  for (const bool discards : {false, true}) {
+    edge.gather_live({.to = 2, .events = events.view(), .count = 2});
+    edge.match_early();
+    ASSERT_THAT(stepped.left, ElementsAre(0, 1));
+    for (const std::size_t part : {1, 0}) stepped.run(part);
+    EXPECT_TRUE(filters.is_frozen());
+    if (discards) {
+      edge.discard_early_matches();
+      filters.add_in_force(*session, 8, compiled_for(nullptr, "x = 1"));
+    }
+    edge.gather_live({.from = 1, .to = 2, .events = events.view(), .count = 2});
+    edge.match_early();
+    EXPECT_EQ(stepped.left.size(), discards ? 0u : 2u);
+    EXPECT_THAT(clients.read(kClient), IsEmpty());
+    edge.start_round();
+    EXPECT_TRUE(edge.finish_round());
+    EXPECT_THAT(clients.read(kClient),
+                ElementsAre(discards ? "event 1 to 1:7,8" : "event 1 to 1:7", "event 2 to 1:7", "event 2 to 1:7"));
+  }
 }
 
 TEST_F(RoundTest, ASessionThatBeginsToHoldInOneSliceHoldsInTheLaterOnes) {

@@ -19,8 +19,6 @@ std::size_t with_framing(std::size_t bytes) {
   return bytes + bytes / 64 + kFrameHeadBytes + kCopiedBytes;
 }
 
-void prefetch_line_to_write(const void* address) { asm volatile("prefetchw (%0)" : : "r"(address)); }
-
 template <class T>
 void prefetch_start(const WorkList<T>& list) {
   constexpr std::size_t kBytes = 1024;
@@ -217,8 +215,8 @@ void ShardEncoder::number_publishers(const DeliveryList& list) {
   if (shape.size() != last_shape.size() || (shape.data() != last_shape.data() && shape != last_shape))
     to = wire::add_delta_shape(start, to, shape);
   to = store_bytes(to, {event.values, event.values_bytes});
-  prefetch_line_to_write(to + 64);
-  prefetch_line_to_write(to + 128);
+  prefetch_to_write(to + 64);
+  prefetch_to_write(to + 128);
   return to;
 }
 
