@@ -81,7 +81,7 @@ bool ProtocolHandler::wants_input() const {
 }
 
 std::size_t ProtocolHandler::buffered_bytes() const {
-  std::size_t bytes = client_.transport.buffered_bytes() + client_.receipt_bytes + subscriptions_.buffered_bytes();
+  std::size_t bytes = client_.transport.buffered_bytes() + client_.receipt_bytes + client_.session_buffer_bytes;
   bytes += decoder_.partial_bytes() + (waiting_ ? waiting_->bytes() : 0) + read_ahead_.bytes();
   if (has_room_for_large_frame_) bytes += kLargeFrameBytes - std::min(kLargeFrameBytes, partial_frame_bytes());
   if (native_client_) bytes += native_client_->buffered_bytes();
@@ -120,8 +120,10 @@ void ProtocolHandler::read_frames() {
 
 /// Behind a frame that waits it looks for ACKs, and for a SEND that later connections of the client-id must wait for.
 bool ProtocolHandler::is_looking_ahead() const {
-  if (!waiting_ || stage_ != Stage::connected || client_.failure() || !read_ahead_.has_room()) return false;
-  return subscriptions_.expect_acks() || (place_ && !holds_back_a_send());
+  if (!waiting_ || stage_ != Stage::connected || client_.failure()) return false;
+  if (read_ahead_.has_room(kSmallFrameBytes)) return subscriptions_.expect_acks() || (place_ && !holds_back_a_send());
+  return read_ahead_.has_room(kMostQueuedInput) && client_.environment.has_ample_buffers() &&
+         subscriptions_.expect_acks();
 }
 
 /// The frame that waits may depend on the ACKs behind it, as when it follows a SEND for which a disk has no room. So
@@ -147,7 +149,11 @@ Result<Step> ProtocolHandler::handle(const Frame& frame, const Receipt& receipt)
     return Error{Code::invalid_request, "transactions are not supported"};
   const bool is_change = command == "SUBSCRIBE" || command == "UNSUBSCRIBE";
   if (client_.failure() && (is_change || command == "ACK")) return Step::done;
-  if (receipt && (is_change || command == "SEND") && !is_in_turn(frame)) return Step::wait;
+  if (receipt && (is_change || command == "SEND") && !is_in_turn(frame)) {
+    const bool may_overlap = command == "SUBSCRIBE" && unanswered_.empty() && ack_receipts_.empty();
+    return may_overlap && subscriptions_.open_early(frame, receipt) ? Step::done : Step::wait;
+  }
+  if (subscriptions_.is_any_early() && !client_.failure()) return Step::wait;
   if (command == "SEND") return send(frame, receipt);
   if (command == "SUBSCRIBE") return subscriptions_.subscribe(frame, receipt);
   if (command == "UNSUBSCRIBE") return subscriptions_.unsubscribe(frame, receipt);

@@ -33,7 +33,9 @@ void EntryBuilder::append(std::function<void()> saved) {
   // Events never go into the log without the note that says whose requests they were.
   WEIR_CHECK(!notes_.empty() || (events_.empty() && answers_.empty()));
   if (notes_.empty() && !saved) return append_queue_.work();
-  if (!events_.empty()) wire::write(notes_, PublisherTable::Stamp{time_, std::exchange(has_keys_, false)});
+  if (!events_.empty())
+    wire::write(notes_,
+                PublisherTable::Stamp{time_, std::exchange(has_keys_, false), std::exchange(previous_time_, time_)});
   entry_.clear();
   StreamEntry::write(entry_, notes_.view(), events_);
   const std::uint64_t events = events_.count();
@@ -51,9 +53,18 @@ void EntryBuilder::append(std::function<void()> saved) {
   if (append_queue_.waiting_bytes() == 0) keys_.on_applied();
 }
 
+void EntryBuilder::drop_values_of_deleted_tenants() {
+  if (!replica_.can_append() || replica_.is_disk_exhausted() || !keys_.next_to_drop()) return;
+  append();  // Another tenant may just have opened the name.
+  if (const auto note = keys_.next_to_drop()) wire::write(notes_, *note);
+  append();
+}
+
 void EntryBuilder::work() {
+  if (context_.clock.housekeeping && context_.tenants.is_secure()) drop_values_of_deleted_tenants();
   if (replica_.can_append() && (notes_.empty() || context_.clock.due(linger_.next()))) {
-    if (!notes_.empty()) linger_.on_batch(context_.clock.now, kWritesForAnEntry, context_.clock.is_in_burst);
+    if (!notes_.empty())
+      linger_.on_batch(context_.clock.now, context_.clock.slowdown * kWritesForAnEntry, context_.clock.is_in_burst);
     append();
   }
 }
