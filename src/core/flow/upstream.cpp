@@ -156,12 +156,15 @@ void Upstream::work(std::uint64_t pulled, std::uint64_t wanted) {
   if (uplinks_.keep_attached()) request_fence();
   sync_summary();
 
+  const bool accepts_all = floods_ && !summary_.is_switching() && summary_.members() > 0;
+  if (!accepts_all) flood_fence_ = 0;
   if (requested_ > sent_ && may_fence()) {
     WEIR_CHECK(requested_ == sent_ + 1);  // Fences are numbered without gaps.
     send_changes();
     note_membership_size(context.cluster.membership.members.size());
     uplinks_.for_each([&](Uplink& uplink) { uplink.fence(requested_, membership_size_); });
     sent_ = requested_;
+    if (accepts_all && !flood_fence_) flood_fence_ = sent_;
     fence_linger_.on_batch(context.clock.now, is_edge() ? kWritesForAnEdgesFence : kWritesForARelaysFence);
     context.telemetry.counters[metric::fences] += is_edge();
     if (is_edge() && fences_in_flight_.size() < kMostTimedFences)

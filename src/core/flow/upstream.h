@@ -37,6 +37,13 @@ class Upstream {
   /// Asks for a fence, and returns its number. That is always a fence that has not been sent yet, because one that is
   /// in flight may have its marker before an event that the caller must get.
   flow::FenceNumber request_fence();
+  /// The same for a caller that needs only the events from before fence `least` was sent. While there is a
+  /// flood_fence() its new members change nothing upstream, so the fence may be one that has been sent.
+  flow::FenceNumber request_fence(flow::FenceNumber least) {
+    return flood_fence_ && least <= sent_ ? std::max(least, flood_fence_) : request_fence();
+  }
+  /// The first fence since which the summary has accepted every event without a break, or zero.
+  flow::FenceNumber flood_fence() const { return flood_fence_; }
   /// Whether a fence requested now would go in this turn. If not, there will be a turn when one would.
   bool may_fence() { return flows_.context.clock.due(fence_linger_.next()); }
   /// The latest fence that has passed on every stream. The sink has been given the wanted events that were acknowledged
@@ -85,7 +92,7 @@ class Upstream {
   StreamReceivers receivers_;
   Uplinks uplinks_{flows_, summary(), receivers_};
   std::uint32_t membership_size_ = 0;
-  flow::FenceNumber requested_ = 0, sent_ = 0;
+  flow::FenceNumber requested_ = 0, sent_ = 0, flood_fence_ = 0;
   Linger fence_linger_{flows_.context.settings[setting::linger], /*saved_up=*/60};
   Instant next_sync_slice_;
   /// An edge's fences that are in flight, with when each was sent.

@@ -66,7 +66,7 @@ void ChangeAdmitter::offer_for_compiling(SessionRef session, bool may_be_long) {
   if (!has_allowance(*session)) return;
   changes.is_on_its_way = true;
   const std::span<const ChangePtr> next = first_pending(*session, changes.pending.size()).subspan(changes.admitted);
-  if (CompileJobs::is_long(*next.front()) && !may_be_long) return with_long_selectors_.push_back(std::move(session));
+  if (CompileJobs::is_long(next.front()->selector) && !may_be_long) return with_long_selectors_.push_back(std::move(session));
   // Sessions take turns at a small allowance.
   const bool is_pacing = next.size() > 1 && session->group->reserve_allowance().is_pacing();
   compile_jobs_.add(std::move(session), is_pacing ? next.first(1) : next);
@@ -125,7 +125,7 @@ void ChangeAdmitter::admit(CompileJobs::Batch& batch, int& budget) {
                      prefetch_counts, admit_run);
   if (sessions.empty()) return;
   if (context_.settings.planted.acknowledge_covered_change_locally) admitted_.push_front({.sessions = sessions});
-  admitted_.push_back({upstream_.request_fence(), filters_.last_ticket(), std::move(sessions)});
+  admitted_.push_back({last_fence_, filters_.last_ticket(), std::move(sessions)});
 }
 
 void ChangeAdmitter::admit(Session& session, std::span<Compiled> results) {
@@ -156,7 +156,8 @@ void ChangeAdmitter::admit(Session& session, std::span<Compiled> results) {
 bool ChangeAdmitter::admit(Session& session, Change& change, Compiled& compiled) {
   const PlantedBugs& planted = context_.settings.planted;
   const bool is_covered = change.op == wire::Op::unsubscribe;
-  change.fence = planted.acknowledge_covered_change_locally && is_covered ? 0 : upstream_.request_fence();
+  change.fence = planted.acknowledge_covered_change_locally && is_covered ? 0 : upstream_.request_fence(change.fence);
+  last_fence_ = std::max(last_fence_, change.fence);
   if (change.refusal) return true;
 
   Session::Changes& changes = changes_of(session);

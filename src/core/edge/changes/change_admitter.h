@@ -63,6 +63,7 @@ class ChangeAdmitter : ChangeStep {
   CompileJobs compile_jobs_{context_.workers, filters_};
   std::vector<SessionRef> awaiting_allowance_, awaiting_room_;
   std::deque<Admitted> admitted_;
+  flow::FenceNumber last_fence_ = 0;  ///< The latest that an admitted change waits for.
 };
 
 }  // namespace weir

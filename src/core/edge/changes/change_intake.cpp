@@ -1,62 +1,94 @@
 #include "core/edge/changes/change_intake.h"
 
 #include "base/pipelined.h"
+#include "core/cluster/settings.h"
 
 namespace weir {
 namespace {
 
-constexpr std::size_t kMostArrivals = 256;
+constexpr std::size_t kRequestsTogether = 256;
+/// No tenant is charged for the requests that wait, so they may fill only so many chunks.
+constexpr std::size_t kMostChunksOfRequests = 32;
 
 }  // namespace
 
-ChangeIntake::ChangeIntake(Context& context, SessionRegistry& sessions, QuotaKeeper& quotas, ChangePool& pool,
-                           ChangeAdmitter& admitter)
-    : clock_(context.clock), sessions_(sessions), quotas_(quotas), pool_(pool), admitter_(admitter) {}
+ChangeIntake::ChangeIntake(Context& context, Upstream& upstream, SessionRegistry& sessions, QuotaKeeper& quotas,
+                           ChangePool& pool, ChangeAdmitter& admitter)
+    : context_(context), upstream_(upstream), sessions_(sessions), quotas_(quotas), pool_(pool), admitter_(admitter) {}
 
 void ChangeIntake::receive(ChannelKey channel_key, const wire::Change& request) {
+  // One byte too many is enough for the parser to refuse the selector, so the rest need not be kept.
+  const Bytes selector = request.selector.substr(0, kMaxTranslatedBytes + 1);
+  const bool has_filter = request.op != wire::Op::unsubscribe;
+  requests_.append_fixed(Request{channel_key, request.number, request.answered, request.id, context_.clock.now,
+                                 upstream_.last_sent() + 1, static_cast<std::uint32_t>(selector.size()), request.op,
+                                 request.wants_snapshot && has_filter, request.wants_leaves && has_filter});
+  requests_.append(selector);
+  pacer_.on_arrival();
+  // A long selector is counted against its tenant as soon as it arrives.
+  if (CompileJobs::is_long(selector) || requests_.size() > kMostChunksOfRequests * context_.settings[setting::chunk_bytes])
+    take_all();
+  else if (++received_ == kRequestsTogether)
+    take_due();
+}
+
+void ChangeIntake::take_due() {
+  // While the edge floods, a change's fence travels during its wait. Otherwise it follows, and is as late as events.
+  static const double kT = getenv("WEIR_T") ? atof(getenv("WEIR_T")) : 2;
+  pacer_.update(context_.clock.now, behind_, /*times=*/upstream_.flood_fence() ? kT : kT / 2);
+  take(/*is_paced=*/true);
+  if (has_requests()) context_.clock.wake_at(context_.clock.now + 2ms);
+}
+
+void ChangeIntake::take(bool is_paced) {
+  if (received_ > 0 && upstream_.flood_fence()) upstream_.request_fence();
+  received_ = 0;
+  Reader in(requests_.view());
+  for (bool is_due = true; is_due && !in.empty(); taken_.clear()) {
+    while (!in.empty() && taken_.size() < kRequestsTogether) {
+      const auto request = load<Request>(in.rest().data());
+      is_due = !is_paced || pacer_.admits(request.arrived);
+      if (!is_due) break;
+      taken_.push_back({request, in.bytes(sizeof request + request.selector_bytes).substr(sizeof request)});
+    }
+    for (Taken& taken : taken_) taken.session = sessions_.find(taken.request.channel_key);
+    for_each_pipelined(
+        taken_,
+        [](const Taken& taken) {
+          if (taken.session) taken.session->prefetch();
+        },
+        [](const Taken& taken) {
+          if (taken.session) taken.session->prefetch_pending();
+        },
+        [this](const Taken& taken) {
+          if (taken.session && taken.session->is_active()) take(*taken.session, taken.request, taken.selector);
+        });
+  }
+  requests_.consume(requests_.size() - in.rest().size());
+  if (requests_.empty()) requests_.release_spare();
+}
+
+void ChangeIntake::take(Session& session, const Request& request, Bytes selector) {
+  Session::Changes& changes = changes_of(session);
+  if (session.state == Session::State::opening || request.number != changes.answered + changes.pending.size() + 1 ||
+      request.answered > changes.answered || request.number - request.answered > wire::kMaxUnansweredChanges)
+    return sessions_.end(session, {Code::protocol_error, "changes were sent out of turn"});
+  changes.client_has = std::max(changes.client_has, request.answered);
+  // An open batch keeps the figure that it was opened with, since that says what its confirmation proves.
+  if (changes.client_has == changes.answered && !session.batch_size()) changes.unheard_refusal_bytes = 0;
+
   ChangePtr change = pool_.make();
   change->op = request.op;
   change->id = request.id;
-  change->wants_snapshot = request.wants_snapshot && request.op != wire::Op::unsubscribe;
-  change->wants_leaves = request.wants_leaves && request.op != wire::Op::unsubscribe;
-  change->arrived = clock_.now;
-  // One byte too many is enough for the parser to refuse the selector, so the rest need not be kept.
-  change->selector = request.selector.substr(0, kMaxTranslatedBytes + 1);
-  // A long selector is counted against its tenant as soon as it arrives.
-  const bool is_long = CompileJobs::is_long(*change);
-  arrivals_.push_back({channel_key, request.number, request.answered, std::move(change)});
-  if (arrivals_.size() == kMostArrivals || is_long) take_arrivals();
-}
-
-void ChangeIntake::take_arrivals() {
-  for (Arrival& arrival : arrivals_) arrival.session = sessions_.find(arrival.channel_key);
-  for_each_pipelined(
-      arrivals_,
-      [](const Arrival& arrival) {
-        if (arrival.session) arrival.session->prefetch();
-        prefetch(arrival.change.get(), sizeof(Change));
-      },
-      [](const Arrival& arrival) {
-        if (arrival.session) arrival.session->prefetch_pending();
-      },
-      [this](Arrival& arrival) {
-        if (arrival.session && arrival.session->is_active()) take(*arrival.session, arrival);
-      });
-  arrivals_.clear();
-}
-
-void ChangeIntake::take(Session& session, Arrival& arrival) {
-  Session::Changes& changes = changes_of(session);
-  if (session.state == Session::State::opening || arrival.number != changes.answered + changes.pending.size() + 1 ||
-      arrival.answered > changes.answered || arrival.number - arrival.answered > wire::kMaxUnansweredChanges)
-    return sessions_.end(session, {Code::protocol_error, "changes were sent out of turn"});
-  changes.client_has = std::max(changes.client_has, arrival.answered);
-  // An open batch keeps the figure that it was opened with, since that says what its confirmation proves.
-  if (changes.client_has == changes.answered && !session.batch_size()) changes.unheard_refusal_bytes = 0;
-  if (Error error = quotas_.reserve(session, *arrival.change); error.code != Code::ok)
+  change->wants_snapshot = request.wants_snapshot;
+  change->wants_leaves = request.wants_leaves;
+  change->arrived = request.arrived;
+  change->fence = request.next_fence;
+  change->selector = selector;
+  if (Error error = quotas_.reserve(session, *change); error.code != Code::ok)
     return sessions_.end(session, std::move(error));
-  changes.may_need_queries |= arrival.change->wants_snapshot || arrival.change->wants_leaves;
-  changes.pending.push_back(std::move(arrival.change));
+  changes.may_need_queries |= request.wants_snapshot || request.wants_leaves;
+  changes.pending.push_back(std::move(change));
   admitter_.queue(session);
 }
 

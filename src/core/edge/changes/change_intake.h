@@ -1,38 +1,58 @@
 #pragma once
 
 #include "core/edge/changes/change_admitter.h"
+#include "core/edge/changes/change_pacer.h"
 #include "core/edge/changes/change_pool.h"
 
 namespace weir {
 
 /// Step 1 of the ChangePipeline, which owns it. It gathers requests, because several together cost far less than each
-/// alone. It then checks that each is in sequence, and adds it to its session's pending changes.
+/// alone, and keeps them for as long as the ChangePacer says. It then checks that each is in sequence, and adds it to
+/// its session's pending changes.
 class ChangeIntake : ChangeStep {
  public:
-  ChangeIntake(Context& context, SessionRegistry& sessions, QuotaKeeper& quotas, ChangePool& pool,
+  ChangeIntake(Context& context, Upstream& upstream, SessionRegistry& sessions, QuotaKeeper& quotas, ChangePool& pool,
                ChangeAdmitter& admitter);
 
   void receive(ChannelKey channel_key, const wire::Change& request);
-  /// Hands the gathered requests to their sessions.
-  void take_arrivals();
-  bool has_arrivals() const { return !arrivals_.empty(); }
+  /// See Edge::behind().
+  void set_behind(Duration behind) { behind_ = behind; }
+  /// These hand gathered requests to their sessions: those that need wait no longer, or all.
+  void take_due();
+  void take_all() { take(/*is_paced=*/false); }
+  bool has_requests() const { return !requests_.empty(); }
 
  private:
-  struct Arrival {
+  struct Request {
     ChannelKey channel_key;
     std::uint64_t number, answered;
-    ChangePtr change;
+    wire::SubscriptionId id;
+    Instant arrived;
+    flow::FenceNumber next_fence;
+    std::uint32_t selector_bytes;
+    wire::Op op;
+    bool wants_snapshot, wants_leaves;
+  };
+  struct Taken {
+    Request request;
+    Bytes selector;
     Session* session = nullptr;
   };
 
-  void take(Session& session, Arrival& arrival);
+  void take(bool is_paced);
+  void take(Session& session, const Request& request, Bytes selector);
 
-  TurnClock& clock_;
+  Context& context_;
+  Upstream& upstream_;
   SessionRegistry& sessions_;
   QuotaKeeper& quotas_;
   ChangePool& pool_;
   ChangeAdmitter& admitter_;
-  std::vector<Arrival> arrivals_;
+  ChangePacer pacer_;
+  Duration behind_{};
+  Buffer requests_;           ///< Each is a Request and its selector.
+  std::size_t received_ = 0;  ///< Since any were taken.
+  std::vector<Taken> taken_;  ///< Empty between calls.
 };
 
 }  // namespace weir

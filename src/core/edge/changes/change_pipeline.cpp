@@ -13,7 +13,7 @@ ChangePipeline::ChangePipeline(Context& context, Network& network, Upstream& ups
       checkpoints_(checkpoints),
       linger_(context.settings[setting::linger], /*saved_up=*/60),
       admitter_(context, upstream, dispatcher.filters(), quotas, load_pacer),
-      intake_(context, sessions, quotas, pool_, admitter_),
+      intake_(context, upstream, sessions, quotas, pool_, admitter_),
       committer_(context, network, upstream, sessions, dispatcher, offsets, checkpoints, catch_up, quotas, pool_,
                  admitter_) {}
 
@@ -51,15 +51,17 @@ void ChangePipeline::free_dropped() {
 
 void ChangePipeline::take_requests() {
   checkpoints_.take_confirmations(*this);
-  intake_.take_arrivals();
+  intake_.take_all();
 }
 
-void ChangePipeline::admit(int& budget) {
+void ChangePipeline::admit(int& budget, Duration behind) {
   // This is the cost of a fence, so that the one which an admission asks for need not linger again.
   constexpr std::size_t kWritesOfAnAdmission = 100;
-  if ((intake_.has_arrivals() || checkpoints_.has_confirmations()) && clock_.due(linger_.next())) {
+  intake_.set_behind(behind);
+  if ((intake_.has_requests() || checkpoints_.has_confirmations()) && clock_.due(linger_.next())) {
     linger_.on_batch(clock_.now, kWritesOfAnAdmission);
-    take_requests();
+    checkpoints_.take_confirmations(*this);
+    intake_.take_due();
     sessions_.flush_groups();
   }
   admitter_.work(budget);

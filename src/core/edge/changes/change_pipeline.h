@@ -54,8 +54,9 @@ class ChangePipeline final : public Checkpoints::Listener, ChangeStep {
   /// Acts on the changes and confirmations that have been gathered. Call it before anything that must not overtake
   /// them.
   void take_requests();
-  /// Step 2. If gathered requests have lingered, it takes them first, and appends what they log.
-  void admit(int& budget);
+  /// Step 2. If gathered requests have lingered, it takes them first, and appends what they log. `behind` is
+  /// Edge::behind().
+  void admit(int& budget, Duration behind);
   /// Step 3. Every live batch so far must have been delivered.
   void open_batches();
   /// Step 5.

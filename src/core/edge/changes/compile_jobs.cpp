@@ -27,11 +27,11 @@ void CompileJobs::add(SessionRef session, std::span<const ChangePtr> changes) {
   // The LoadPacer is asked before each run, and sessions take turns.
   constexpr std::size_t kMostChangesInARun = 128;
   Batch& batch = next_.front();
-  batch.is_long_ = is_long(*changes.front());
+  batch.is_long_ = is_long(changes.front()->selector);
   WEIR_CHECK(!batch.is_long_ || batch.changes_ == 0);
   const std::uint32_t first = batch.changes_;
   for (const ChangePtr& change : changes.first(std::min(changes.size(), kMostChangesInARun))) {
-    if (batch.changes_ > first && (is_next_full() || is_long(*change))) break;
+    if (batch.changes_ > first && (is_next_full() || is_long(change->selector))) break;
     batch.selectors_.append_varint(change->needs_compiling() ? change->selector.size() + 1 : 0);
     if (change->needs_compiling()) batch.selectors_.append(change->selector);
     ++batch.changes_;

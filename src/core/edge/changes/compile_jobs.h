@@ -49,7 +49,7 @@ class CompileJobs {
 
   CompileJobs(Workers& workers, FilterTable& filters) : workers_(workers), filters_(filters) {}
 
-  static bool is_long(const Change& change) { return change.selector.size() > kLongSelectorBytes; }
+  static bool is_long(Bytes selector) { return selector.size() > kLongSelectorBytes; }
   bool has_room(bool for_long) const;
   /// Adds the first of the changes, and as many more as fit, to the next job. A long one must be alone in it.
   void add(SessionRef session, std::span<const ChangePtr> changes);

@@ -24,9 +24,10 @@ struct alignas(64) Change {
   MemoryReservation reservation;  ///< Counts the change against its tenant's limit on pending bytes.
   std::string selector;
   std::unique_ptr<const Error> refusal;
+  /// The fence that must pass before it takes effect. Until it is admitted, this is the first after its arrival.
+  std::uint64_t fence = 0;
 
   // These are known once it has been admitted.
-  std::uint64_t fence = 0;         ///< The fence that must pass before it takes effect.
   std::uint64_t index_ticket = 0;  ///< It must also wait for this. See IndexUpdater.
   Version adds = kNoVersion, replaces = kNoVersion;
   Cost cost_growth;  ///< What it adds to the cost in the session's record. A fall wraps around.
