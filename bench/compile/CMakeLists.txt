@@ -1,0 +1,2 @@
+add_executable(compile_bench main.cpp)
+target_link_libraries(compile_bench PRIVATE weir_edge_sessions weir_bench_workload weir_heap)
