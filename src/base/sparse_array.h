@@ -19,10 +19,11 @@ class SparseArray {
     while (index >= end()) {
       chunks_.push_back(index < end() + kChunk ? nullptr : blank());
       owned_.emplace_back();
+      occupied_.push_back(0);
     }
-    if (Owned& chunk = owned_[index / kChunk]; chunk.occupied++ == 0) {
-      chunk.values = spare_ ? std::move(spare_) : std::make_unique<T[]>(kChunk);
-      chunks_[index / kChunk] = chunk.values.get();
+    if (const Index chunk = index / kChunk; occupied_[chunk]++ == 0) {
+      owned_[chunk] = spare_ ? std::move(spare_) : std::make_unique<T[]>(kChunk);
+      chunks_[chunk] = owned_[chunk].get();
       allocated_ += kChunk;
     }
     ++size_;
@@ -32,9 +33,9 @@ class SparseArray {
   void vacate(Index index) {
     (*this)[index] = T{};
     --size_;
-    if (Owned& chunk = owned_[index / kChunk]; --chunk.occupied == 0) {
-      spare_ = std::move(chunk.values);
-      chunks_[index / kChunk] = blank();
+    if (const Index chunk = index / kChunk; --occupied_[chunk] == 0) {
+      spare_ = std::move(owned_[chunk]);
+      chunks_[chunk] = blank();
       allocated_ -= kChunk;
     }
   }
@@ -57,18 +58,15 @@ class SparseArray {
  private:
   static constexpr Index kChunk = 256;
 
-  struct Owned {
-    std::unique_ptr<T[]> values;
-    Index occupied = 0;
-  };
-
   T* blank() {
     if (!blank_) blank_ = std::make_unique<T[]>(kChunk);
     return blank_.get();
   }
 
   std::vector<T*> chunks_;
-  std::vector<Owned> owned_;    ///< For each chunk.
+  /// For each chunk. The counts lie apart, so that they stay in the cache.
+  std::vector<std::unique_ptr<T[]>> owned_;
+  std::vector<std::uint16_t> occupied_;
   std::unique_ptr<T[]> blank_;  ///< Stands in for every chunk that has no value.
   /// The last chunk freed, kept so that a value that comes and goes alone costs no allocation.
   std::unique_ptr<T[]> spare_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <boost/container/small_vector.hpp>
 
 #include "base/keyed_hash.h"
 #include "matching/filter/constraint_view.h"
@@ -53,15 +54,34 @@ bool rules_events_out(const ConstraintView& constraint) {
 
 Cost cost_of_text(std::size_t text_bytes) { return {.bytes = kBytesOfASubscription + kCopiesOfTheText * text_bytes}; }
 
-Form form_of(Bytes encoded_terms) {
-  Form form;
+Form form_of(Bytes encoded_terms, std::uint64_t seed, std::vector<std::uint64_t>* keys) {
+  Form form{.hash = keyed_hash(seed)};
+  boost::container::small_vector<Bytes, 16> sets;
   for (Reader in(encoded_terms); !in.empty(); ++form.terms) {
+    // These are sums, so that no hash has to wait for the one before.
+    std::uint64_t term = seed, bounds = 0;
+    sets.clear();
     for (std::uint64_t left = in.varint(); left > 0; --left) {
       const ConstraintView constraint = ConstraintView::read(in);
-      const std::uint64_t kind = left << 24 | constraint.length << 16 | static_cast<int>(constraint.facet) << 8 |
-                                 constraint.keys.empty() << 2 | (constraint.interval.low == Interval{}.low) << 1 |
-                                 (constraint.interval.high == Interval{}.high);
-      form.hash = keyed_hash(keyed_hash(constraint.attribute), keyed_hash(form.hash, kind));
+      const auto [low, high] = constraint.interval;
+      const std::uint64_t kind = constraint.length << 16 | static_cast<int>(constraint.facet) << 8 |
+                                 constraint.keys.empty() << 2 | (low == Interval{}.low) << 1 | (high == Interval{}.high);
+      const Bytes name = constraint.attribute;
+      const std::uint64_t test = keyed_hash(name.size() <= kMaxPlainKeyBytes ? text_key(name) : keyed_hash(name), kind);
+      term += test;
+      if (constraint.keys.empty())
+        bounds += keyed_hash(test ^ std::bit_cast<std::uint64_t>(low), std::bit_cast<std::uint64_t>(high));
+      else
+        sets.push_back(constraint.keys);
+    }
+    form.hash = keyed_hash(form.hash, term);
+    if (!keys) continue;
+    if (sets.empty()) keys->push_back(keyed_hash(bounds, term));
+    // Any of the sets may be the one under which a summary files the term.
+    for (const Bytes set : sets) {
+      term = keyed_hash(term);
+      for (std::size_t at = 0; at < set.size(); at += sizeof(Key))
+        keys->push_back(keyed_hash(load<Key>(set.data() + at), term));
     }
   }
   return form;
@@ -85,7 +105,7 @@ Footprint::Footprint(Bytes encoded_terms, Bytes remainder, std::size_t handled)
   bytes_ += handled - std::min(handled, kOrdinarilyHandled);
 }
 
-void Footprint::add_term(Reader& in) {
+[[gnu::always_inline]] inline void Footprint::add_term(Reader& in) {
   std::uint64_t max_keys = 1, rows = 1;
   bool is_selective = false;
   for (std::uint64_t count = in.varint(); count > 0; --count) {

@@ -84,7 +84,9 @@ struct Form {
   std::uint64_t hash = 0;
   std::uint32_t terms = 0;
 };
-Form form_of(Bytes encoded_terms);
+/// Hashes from different seeds have nothing in common. If `keys` is given, it gets a hash for each value of each set,
+/// together with its term's form, and one for the bounds of each term that has no set.
+Form form_of(Bytes encoded_terms, std::uint64_t seed = 0, std::vector<std::uint64_t>* keys = nullptr);
 /// A hash of each different expression that the terms test. The index computes every one of them for every event.
 std::vector<std::uint64_t> expressions_in(Bytes encoded_terms);
 

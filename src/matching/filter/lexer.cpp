@@ -144,9 +144,9 @@ void Lexer::fail_as_number(std::string_view problem) {
 }
 
 /// Up to 15 digits are a whole number that a double holds exactly, as it does the power of ten. One division then
-/// rounds correctly.
+/// rounds correctly. Longer integers are common too, as times and identifiers.
 bool Lexer::read_short_number() {
-  constexpr std::size_t kMaxDigits = 15;
+  constexpr std::size_t kMaxDigits = 15, kMaxDigitsOfAnInteger = 19;
   static constexpr double kPowersOfTen[] = {1,   1e1, 1e2,  1e3,  1e4,  1e5,  1e6,  1e7,
                                             1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15};
   const bool is_negative = peek() == '-';
@@ -162,9 +162,15 @@ bool Lexer::read_short_number() {
   is_integer_ = end == last || *end != '.';
   end += !is_integer_;
   const std::size_t decimals = read_digits();
-  if (whole == 0 || whole + decimals > kMaxDigits || (end != last && continues_name(*end))) return false;
+  if (whole == 0 || (end != last && continues_name(*end))) return false;
+  const bool is_long = whole + decimals > kMaxDigits;
+  if (is_long && (!is_integer_ || whole > kMaxDigitsOfAnInteger || digits > INT64_MAX)) return false;
   at_ = end - text_.data();
   token_ = Token::literal;
+  if (is_long) {
+    value_ = Literal::of(static_cast<std::int64_t>(is_negative ? 0 - digits : digits));
+    return true;
+  }
   const double size = static_cast<std::int64_t>(digits) / kPowersOfTen[decimals];
   value_ = {Facet::number, !is_negative ? size : is_integer_ ? 0 - size : -size};  // The integer -0 is 0.
   return true;

@@ -142,6 +142,4 @@ bool loses_whole_digits(Bytes written, double nearest) {
   return std::abs(nearest) >= kFirstSparse && loses_digits(written, nearest);
 }
 
-bool stands_for_many_identifiers(double number) { return std::abs(number) > 0x1p63 && std::abs(number) <= 0x1p128; }
-
 }  // namespace weir

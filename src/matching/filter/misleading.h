@@ -2,6 +2,7 @@
 
 // Characters and numbers that would give a selector another meaning than its reader sees.
 
+#include <cmath>
 #include <optional>
 #include <string>
 
@@ -29,6 +30,6 @@ bool loses_digits(Bytes written, double nearest);
 bool loses_whole_digits(Bytes written, double nearest);
 
 /// Whether identifiers of 64 to 128 bits are rounded to this double, when untyped text is read as a number.
-bool stands_for_many_identifiers(double number);
+inline bool stands_for_many_identifiers(double number) { return std::abs(number) > 0x1p63 && std::abs(number) <= 0x1p128; }
 
 }  // namespace weir

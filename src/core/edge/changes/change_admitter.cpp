@@ -126,6 +126,8 @@ void ChangeAdmitter::admit(CompileJobs::Batch& batch, int& budget) {
   if (sessions.empty()) return;
   if (context_.settings.planted.acknowledge_covered_change_locally) admitted_.push_front({.sessions = sessions});
   admitted_.push_back({last_fence_, filters_.last_ticket(), std::move(sessions)});
+  // Otherwise the fence brings the turn for the next step.
+  if (last_fence_ <= upstream_.passed()) context_.clock.wake_at(context_.clock.now);
 }
 
 void ChangeAdmitter::admit(Session& session, std::span<Compiled> results) {

@@ -22,7 +22,7 @@ struct ChangePipelineTest : ChangesFixture {
     changes.acknowledge();
     changes.open_batches();
     changes.take_requests();
-    changes.admit(budget);
+    changes.admit(budget, /*behind=*/0s);
     checkpoints.send(changes);
     sessions.flush_groups();
     dispatcher.sweep();

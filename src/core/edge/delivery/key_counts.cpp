@@ -26,7 +26,12 @@ std::int64_t bytes_of_key(std::size_t terms) {
 
 std::int64_t KeyCounts::growth(const FilterKeys& keys, const Counted* replaced) const {
   if (has_same_keys(replaced, keys)) return 0;
-  const std::span<const std::uint64_t> coming = keys.hashes, going = replaced ? replaced->keys() : coming.first(0);
+  const auto sorted = [](std::span<const std::uint64_t> hashes) {
+    std::vector<std::uint64_t> copy(hashes.begin(), hashes.end());
+    if (!std::ranges::is_sorted(copy)) std::ranges::sort(copy);
+    return copy;
+  };
+  const std::vector<std::uint64_t> coming = sorted(keys.hashes), going = replaced ? sorted(replaced->keys()) : sorted({});
   std::int64_t bytes = 0;
   for (auto comes = coming.begin(), goes = going.begin(); comes != coming.end() || goes != going.end();) {
     const std::uint64_t key = goes == going.end() || (comes != coming.end() && *comes < *goes) ? *comes : *goes;

@@ -11,8 +11,8 @@ namespace weir {
 /// What a filter can cause in summaries. A *key* is one value in terms of one form, and a term with no set has its
 /// bounds as its key. See KeyCounts.
 struct FilterKeys {
-  std::vector<std::uint64_t> hashes;  ///< Ascending. No two tenants have one in common.
-  std::uint64_t digest = 0;           ///< It stands for all of them, and is the only one if there is just one.
+  std::vector<std::uint64_t> hashes;  ///< No two tenants have one in common.
+  std::uint64_t digest = 0;           ///< Their sum, which stands for all of them.
 };
 
 /// A filter, with all that an edge needs to know about it and that depends on nothing else.

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/offset.h"
+#include "base/prefetch.h"
 
 namespace weir {
 
@@ -15,6 +16,11 @@ using Offsets = std::vector<Offset>;
 using OffsetVector = std::shared_ptr<const Offsets>;
 
 inline OffsetVector offset_vector_at(Offsets offsets) { return std::make_shared<Offsets>(std::move(offsets)); }
+
+/// Fetches the count of references, which offset_vector_at() puts just before the offsets.
+inline void prefetch_references(const OffsetVector& offsets) {
+  if (offsets) prefetch_to_write(reinterpret_cast<const char*>(offsets.get()) - 1);
+}
 
 /// Stands in a session's offsets for a stream that has lost events which the session may have been owed. It is beyond
 /// every event, so the session is sent nothing from after the gap. It is never logged, but older records may have it.

@@ -1,6 +1,7 @@
 #include "core/edge/sessions/session_table.h"
 
 #include "base/check.h"
+#include "base/pipelined.h"
 #include "base/prefetch.h"
 
 namespace weir {
@@ -28,6 +29,8 @@ void SessionTable::apply(const SessionOpened& note) {
       note.session, Session{.number = note.session, .name = std::string(note.name), .binding = note.binding});
   Session& session = found->second;
   if (is_new) by_name_.emplace(session.name, by_number_[note.session] = &session);
+  last_sought_ = note.session;
+  last_found_ = &session;
   ++turnover_;
   session.is_stopped_at_gap = false;
   session.entitlement = note.entitlement;
@@ -39,14 +42,22 @@ void SessionTable::apply(const SessionOpened& note) {
   if (std::exchange(session.instance, note.instance) != note.instance) session.outcomes = {};
 }
 
+SessionTable::Session* SessionTable::find_number(Number number) const {
+  const auto found = by_number_.find(number);
+  return found == by_number_.end() ? nullptr : found->second;
+}
+
 template <class AboutOne>
 void SessionTable::apply(const AboutOne& note) {
-  if (const auto found = by_number_.find(note.session); found != by_number_.end()) apply(*found->second, note);
+  if (std::exchange(last_sought_, note.session) != note.session) last_found_ = find_number(note.session);
+  if (last_found_) apply(*last_found_, note);
 }
 
 void SessionTable::apply(Session& session, const OffsetsReached& note) {
   session.cursor = at_;
-  if (!note.bookmark.empty()) std::string(note.bookmark).swap(session.bookmark);  // A longer one's room is freed.
+  if (note.bookmark.empty()) return;
+  std::string(note.bookmark).swap(session.bookmark);  // A longer one's room is freed.
+  has_had_bookmarks_ = true;
 }
 
 void SessionTable::apply(Session& session, const FilterRun& note) {
@@ -55,7 +66,7 @@ void SessionTable::apply(Session& session, const FilterRun& note) {
 
 void SessionTable::apply(Session& session, const RequestsTaken& note) {
   session.outcomes.take(note.through, note.answered);
-  if (!session.bookmark.empty()) std::string().swap(session.bookmark);
+  if (has_had_bookmarks_) std::string().swap(session.bookmark);
 }
 
 /// Removing a long filter does not fill its block, so its text would stay although its tenant has been refunded.
@@ -86,28 +97,40 @@ void SessionTable::apply(Session& session, const Ended& note) {
 
 void SessionTable::apply(Session& session, const Erased&) {
   ++turnover_;
+  last_found_ = nullptr;
   by_number_.erase(session.number);
   by_name_.erase(session.name);
   sessions_.erase(Number{session.number});
 }
 
-/// Prefetching all the sessions first lets their cache misses overlap.
-void SessionTable::prefetch_sessions(Bytes notes) {
-  std::vector<const Session*> changed;
-  const Session* last = nullptr;
+/// Each of these loops is so short that the cache misses of many sessions overlap. A session's notes usually begin with
+/// OffsetsReached, whose first field is its number.
+void SessionTable::prefetch_sessions(Bytes notes) const {
+  struct Named {
+    Number number;
+    bool is_changed = false;
+    const Session* session = nullptr;
+  };
+  boost::container::small_vector<Named, 1024> named;
   for (Bytes note; wire::split_frame(notes, note, notes.size()) == wire::Split::frame;) {
-    if (last && note.starts_with(static_cast<char>(Note::filter_put))) {
-      changed.push_back(last);
-      last = nullptr;
-    }
-    wire::dispatch<OffsetsReached>(note, [&](const OffsetsReached& reached) {
-      const auto found = by_number_.find(reached.session);
-      if (found == by_number_.end()) return;
-      last = found->second;
-      prefetch(last, sizeof(OffsetVector) + sizeof(Outcomes) + sizeof(Selectors));
-    });
+    const auto type = static_cast<Note>(note[0]);
+    if (type == Note::offsets_reached && note.size() > 2)
+      named.push_back({static_cast<Number>(Reader(note.substr(2)).varint())});
+    else if (type == Note::requests_taken && !named.empty())
+      named.back().is_changed = true;
   }
-  for (const Session* session : changed) session->selectors.prefetch();
+  for (Named& one : named) one.session = find_number(one.number);
+  for_each_pipelined(
+      named,
+      [](const Named& one) {
+        constexpr std::size_t kBytesChanged = sizeof(OffsetVector) + sizeof(Outcomes) + sizeof(Cost) + sizeof(Selectors);
+        if (one.session) prefetch_to_write(one.session, one.is_changed ? kBytesChanged : sizeof(OffsetVector));
+      },
+      [](const Named& one) {
+        if (!one.session) return;
+        prefetch_references(one.session->cursor);
+        if (one.is_changed) one.session->selectors.prefetch();
+      });
 }
 
 void SessionTable::read(Bytes notes) {

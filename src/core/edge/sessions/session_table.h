@@ -32,6 +32,7 @@ class SessionTable : public StateMachine {
     // The fields that a change touches come first, so that they can be prefetched together.
     OffsetVector cursor;  ///< Its confirmed offsets. Null until its first change, before which it is owed nothing.
     Outcomes outcomes;
+    Cost cost;  ///< The cost of all its filters, so that its tenant can be charged without compiling them.
     Selectors selectors;
 
     Number number = 0;
@@ -41,7 +42,6 @@ class SessionTable : public StateMachine {
     std::uint64_t entitlement = 0;   ///< The version of its tenant's entitlement under which it was made.
     Code ended = Code::ok;           ///< If not ok, this is a tombstone, kept so that its client is told of the loss.
     bool is_stopped_at_gap = false;  ///< `cursor` is beyond lost events, which its next process must accept.
-    Cost cost;  ///< The cost of all its filters, so that its tenant can be charged without compiling them.
     /// The brokers that have begun to load it since that last succeeded, and are not known to have survived.
     std::vector<Incarnation> unfinished_loads;
     std::optional<Incarnation> reported_by;  ///< The broker that has crashed or hung in one of its filters.
@@ -232,7 +232,8 @@ class SessionTable : public StateMachine {
   void finish_job();
   void read_and_clear(Buffer& notes);
   void read(Bytes notes);
-  void prefetch_sessions(Bytes notes);
+  void prefetch_sessions(Bytes notes) const;
+  Session* find_number(Number number) const;
   void apply(const SessionOpened& note);
   void apply(const CurrentOffsets& note) { at_ = offset_vector_at(note.offset_vector); }
   template <class AboutOne>
@@ -276,7 +277,10 @@ class SessionTable : public StateMachine {
   boost::unordered_flat_map<Number, Session*> by_number_;  ///< Every note looks here, and a tree is too slow.
   OffsetVector at_;
   std::uint64_t turnover_ = 0;
-  bool has_had_leaves_ = false;  ///< Until then, a change need not touch that part of its record.
+  Session* last_found_ = nullptr;  ///< Most notes are about the same session as the one before.
+  Number last_sought_ = 0;
+  /// Until then, a change need not touch those parts of its record.
+  bool has_had_leaves_ = false, has_had_bookmarks_ = false;
   Buffer being_read_;
   std::exception_ptr failure_;
   std::unique_ptr<Job> job_;
