@@ -1,5 +1,6 @@
 #include "core/edge/backup/warm_backup.h"
 
+#include "core/cluster/settings.h"
 #include "core/edge/backup/settings.h"
 #include "core/edge/sessions/settings.h"
 
@@ -36,13 +37,7 @@ void WarmBackup::work(const SessionTable& table, const Situation& situation) {
   const bool is_urgent = is_needed_at_once();
   if (job_ && !job_->is_done()) return;
   job_.reset();
-  if (context_.clock.now >= next_review_ && !is_urgent) {
-    next_review_ = context_.clock.now + 5 * context_.settings[setting::checkpoint];
-    note_activity(table);
-    choose_sessions(table);
-    deferred_by_review_.push_back(index_->last_deferred());
-    deferred_by_review_.pop_front();
-  }
+  if (context_.clock.now >= next_review_ && !is_urgent) continue_review(table);
   index_->set_due(situation.need == Need::some_day ? deferred_by_review_.front() : kEverySerial);
   const std::size_t added = index_->last_deferred() - std::exchange(last_deferred_, index_->last_deferred());
   index_->set_postponed(
@@ -75,55 +70,68 @@ void WarmBackup::start_job(Work most) {
       });
 }
 
-void WarmBackup::note_activity(const SessionTable& table) {
+void WarmBackup::continue_review(const SessionTable& table) {
+  constexpr std::size_t kMostSlices = 32;
   const auto& records = table.sessions();
-  boost::unordered::erase_if(activity_, [&](const auto& entry) { return !records.contains(entry.first); });
-  bool has_any_moved = false;
-  std::uint64_t bytes = 0;
-  for (const auto& [number, record] : records) {
-    bytes += record.cost.bytes;
-    // At the first review nothing is known of any session.
-    const Activity unknown{has_reviewed_ ? nullptr : record.cursor, kMostIdleReviews};
-    Activity& activity = activity_.try_emplace(number, unknown).first->second;
-    if (activity.offsets == record.cursor) continue;
-    activity = {record.cursor, -1};
-    has_any_moved = true;
+  auto next = records.lower_bound(review_.next);
+  auto before = std::ranges::lower_bound(activity_, review_.next, {}, &Activity::session);
+  std::size_t left = std::max(context_.settings[setting::chunk_bytes] / setting::kKiB, records.size() / kMostSlices);
+  for (; next != records.end() && left > 0; ++next, --left) {
+    while (before != activity_.end() && before->session < next->first) ++before;
+    review(next->second, before != activity_.end() && before->session == next->first ? &*before : nullptr);
   }
-  if (has_any_moved)
-    for (auto& [number, activity] : activity_)
-      activity.idle_reviews = std::min(activity.idle_reviews + 1, kMostIdleReviews);
-  awaits_activity_ = !has_reviewed_ && bytes > context_.settings[setting::warm_backup_bytes];
-  has_reviewed_ = true;
+  if (next == records.end()) return finish_review(table);
+  review_.next = next->first;
+  awaits_activity_ |= !has_reviewed_;
+  next_review_ = context_.clock.now + (context_.clock.is_in_burst ? 20ms : 2ms);
+  context_.clock.wake_at(next_review_);
 }
 
-void WarmBackup::choose_sessions(const SessionTable& table) {
-  const Settings& settings = context_.settings;
-  const std::uint64_t limit = settings[setting::memory_limit];
-  const std::uint64_t most_bytes = limit ? limit / kShareOfMemory : std::numeric_limits<std::uint64_t>::max();
-  std::vector<const SessionTable::Session*> wanted;
-  std::uint64_t bytes = 0;
-  for (const auto& [number, record] : table.sessions()) {
-    // The CrashGuard must see these being loaded.
-    const bool is_risky = record.cost.bytes >= settings[setting::heavy_session_bytes] || record.reported_by ||
-                          !record.unfinished_loads.empty();
-    const bool is_served = record.ended == Code::ok && activity_.at(number).idle_reviews < kMostIdleReviews;
-    if (is_served && !is_risky && bytes + record.cost.bytes <= most_bytes) {
-      bytes += record.cost.bytes;
-      wanted.push_back(&record);
-    } else {
-      index_->forget(number);
-    }
+void WarmBackup::review(const SessionTable::Session& record, Activity* before) {
+  Activity& activity =
+      review_.activity.emplace_back(Activity{record.number, record.cursor, before ? before->served_until : 0});
+  // At the first review nothing is known of any session.
+  if (has_reviewed_ && (before ? std::move(before->offsets) : nullptr) != record.cursor) {
+    activity.served_until = busy_reviews_ + kMostIdleReviews;
+    review_.has_any_moved = true;
   }
-  const bool is_worth_it = bytes >= settings[setting::warm_backup_bytes] / (index_->sessions() > 0 ? 2 : 1);
-  tap_->wants_third_copy = bytes > settings[setting::third_copy_bytes] / (tap_->wants_third_copy ? 2 : 1);
-  for (const SessionTable::Session* record : wanted) {
-    const Account* account = context_.tenants.accounts.owner_of(record->name);
-    if (!is_worth_it || (account && index_->is_outdated(record->number, account->entitlement)))
-      index_->forget(record->number);
-    else if (!index_->follows(record->number) && follow(*record))
-      to_restate_.push_back({record->number});
+  review_.bytes += record.cost.bytes;
+
+  const std::uint64_t limit = context_.settings[setting::memory_limit];
+  // The CrashGuard must see these being loaded.
+  const bool is_risky = record.cost.bytes >= context_.settings[setting::heavy_session_bytes] || record.reported_by ||
+                        !record.unfinished_loads.empty();
+  const bool is_served = record.ended == Code::ok && busy_reviews_ < activity.served_until;
+  if (!is_served || is_risky || (limit && review_.wanted_bytes + record.cost.bytes > limit / kShareOfMemory))
+    return index_->forget(record.number);
+  review_.wanted_bytes += record.cost.bytes;
+  const Account* account = context_.tenants.accounts.owner_of(record.name);
+  if (account && index_->is_outdated(record.number, account->entitlement))
+    index_->forget(record.number);
+  else if (!index_->follows(record.number))
+    review_.to_follow.push_back(record.number);
+}
+
+void WarmBackup::finish_review(const SessionTable& table) {
+  const Settings& settings = context_.settings;
+  Review review = std::exchange(review_, {});
+  activity_ = std::move(review.activity);
+  busy_reviews_ += review.has_any_moved;
+  awaits_activity_ = !has_reviewed_ && review.bytes > settings[setting::warm_backup_bytes];
+  has_reviewed_ = true;
+  tap_->wants_third_copy = review.wanted_bytes > settings[setting::third_copy_bytes] / (tap_->wants_third_copy ? 2 : 1);
+  if (review.wanted_bytes >= settings[setting::warm_backup_bytes] / (index_->sessions() > 0 ? 2 : 1)) {
+    for (const Number number : review.to_follow) {
+      const auto record = table.sessions().find(number);
+      if (record != table.sessions().end() && follow(record->second)) to_restate_.push_back({number});
+    }
+  } else if (index_->sessions() > 0) {
+    for (const Activity& activity : activity_) index_->forget(activity.session);
   }
   std::erase_if(entitlements_, [](const auto& entry) { return entry.second.expired(); });
+  deferred_by_review_.push_back(index_->last_deferred());
+  deferred_by_review_.pop_front();
+  next_review_ = context_.clock.now + 5 * settings[setting::checkpoint];
 }
 
 bool WarmBackup::follow(const SessionTable::Session& record) {

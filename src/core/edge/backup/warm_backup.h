@@ -42,8 +42,17 @@ class WarmBackup {
   using Number = SessionTable::Number;
 
   struct Activity {
-    OffsetVector offsets;  ///< At the last review.
-    int idle_reviews = 0;  ///< Those in which other sessions' offsets moved, and its own did not.
+    Number session;
+    OffsetVector offsets;            ///< At the last review.
+    std::uint64_t served_until = 0;  ///< It counts as served while `busy_reviews_` is less.
+  };
+  /// One pass over the table, which takes several turns if that is large.
+  struct Review {
+    Number next = 0;
+    std::vector<Activity> activity;
+    std::vector<Number> to_follow;
+    std::uint64_t bytes = 0, wanted_bytes = 0;
+    bool has_any_moved = false;
   };
   struct Restatement {
     Number session;
@@ -52,8 +61,9 @@ class WarmBackup {
 
   bool is_of_no_use() const;
   void start_job(Work most);
-  void note_activity(const SessionTable& table);
-  void choose_sessions(const SessionTable& table);
+  void continue_review(const SessionTable& table);
+  void review(const SessionTable::Session& record, Activity* before);
+  void finish_review(const SessionTable& table);
   /// Returns false if it may not be followed.
   bool follow(const SessionTable::Session& record);
   void restate_some(const SessionTable& table);
@@ -66,7 +76,9 @@ class WarmBackup {
   std::deque<BackupIndex::Serial> deferred_by_review_;  ///< The index's last_deferred() at each of the latest reviews.
   const std::shared_ptr<SessionTable::Tap> tap_ = std::make_shared<SessionTable::Tap>();
   Buffer& copied_ = tap_->entries;  ///< The notes that come after `reading_`.
-  boost::unordered_flat_map<Number, Activity> activity_;
+  std::vector<Activity> activity_;  ///< By ascending number.
+  std::uint64_t busy_reviews_ = 0;  ///< Those in which some session's offsets had moved.
+  Review review_;
   std::deque<Restatement> to_restate_;
   /// Copies of the tenants' entitlements, by account and version, for as long as a followed session has them.
   std::map<std::pair<const Account*, std::uint64_t>, std::weak_ptr<const Restriction>> entitlements_;

@@ -17,7 +17,7 @@ constexpr Duration kTimeToReturn = 10s;
 constexpr int kRoundsToFallBehind = 10;
 /// A tenant that stays too heavy for its broker's memory for longer than this is to blame for its sessions' absence.
 constexpr Duration kLongestExcuseForShedding = 10min;
-constexpr std::size_t kMostSessionsNamed = 3, kSessionsReviewedTogether = 200;
+constexpr std::size_t kMostSessionsNamed = 3;
 
 /// How many entries of all streams lie between the two. It is zero for a null cursor.
 std::uint64_t entries_between(const OffsetVector& cursor, const Offsets& edge) {
@@ -74,24 +74,34 @@ void Retention::work() {
   // Without security all clients are shed together, so none is to blame.
   const bool are_all_shed = context_.tenants.shedder.is_unloaded(tenant_of(nullptr));
   for (const auto& [id, group] : groups)
-    groups_[id].is_disrupted |= was_stalled || are_all_shed || !group.is_accepting();
+    groups_[id].round.is_disrupted |= was_stalled || are_all_shed || !group.is_accepting();
   WEIR_CHECK(groups_.size() == groups.size());
 
-  const bool is_reviewing = std::ranges::any_of(groups_, [](const auto& group) { return group.second.is_review_due; });
+  const bool is_reviewing =
+      std::ranges::any_of(groups_, [](const auto& group) { return group.second.is_review_due || group.second.review; });
   if (!is_reviewing && context_.clock.now - last_review_ >= settings[setting::watermark_interval]) begin_reviews(edge);
-  // A review takes about a microsecond for each session, so the groups are spread over the first part of the interval.
-  const std::size_t turns =
-      std::max<std::int64_t>(settings[setting::watermark_interval] * 2 / 3 / settings[setting::heartbeat], 1);
-  std::size_t sessions = 0;
-  for (const auto& [id, group] : groups) sessions += group.attached_count();
+  continue_reviews();
+}
+
+/// A review takes about a microsecond for each session.
+void Retention::continue_reviews() {
+  constexpr std::size_t kMostSlices = 64;
+  const std::size_t usual = context_.settings[setting::chunk_bytes] / setting::kKiB;
   std::size_t reviewed = 0;
-  for (auto& [id, group] : groups) {
-    GroupState& state = groups_.at(id);
-    if (reviewed >= std::max(sessions / (turns + 1), kSessionsReviewedTogether)) break;
-    if (!std::exchange(state.is_review_due, false)) continue;
-    std::erase_if(at_risk_, [log = id](const Risk& risk) { return risk.group == log; });
-    review(group, state, edge);
-    reviewed += group.attached_count();
+  for (auto& [id, state] : groups_) {
+    if (!state.is_review_due && !state.review) continue;
+    SessionGroup& group = sessions_.groups().at(id);
+    if (!group.is_accepting()) {
+      state.is_review_due = false;
+      state.review.reset();
+      continue;
+    }
+    if (reviewed < usual) {
+      group.flush();  // This brings the session table up to date.
+      if (std::exchange(state.is_review_due, false)) begin_review(group, state);
+      reviewed += continue_review(group, state, std::max(usual, group.session_table().sessions().size() / kMostSlices));
+    }
+    if (state.is_review_due || state.review) return context_.clock.wake_at(context_.clock.now + 1ms);
   }
 }
 
@@ -107,89 +117,121 @@ void Retention::begin_reviews(const OffsetVector& edge) {
   for (auto& [id, state] : groups_) state.is_review_due = true;
 }
 
-void Retention::review(SessionGroup& group, GroupState& state, const OffsetVector& edge) {
-  if (!group.is_accepting()) return;
+void Retention::begin_review(SessionGroup& group, GroupState& state) {
   const Settings& settings = context_.settings;
-  group.flush();  // This brings the session table up to date.
-  state.is_disrupted |= context_.clock.now - state.began >
-                        2 * settings[setting::watermark_interval] + 6 * settings[setting::heartbeat_timeout];
+  // A session that needs nothing now will first need events after a fence, and so after the edge's present offsets.
+  state.review = std::make_unique<Review>(Review{.low_watermark = *offsets_.current()});
+  Round& round = state.round;
+  const Duration age = context_.clock.now - round.began;
+  round.is_disrupted |= age > 2 * settings[setting::watermark_interval] + 6 * settings[setting::heartbeat_timeout];
   // A distant directory is waited for, or no absence would ever be charged.
-  const bool awaits_directory = state.asks_directory && placements_.read_at(group.id()) < state.began;
+  const bool awaits_directory = state.asks_directory && placements_.read_at(group.id()) < round.began;
   if (awaits_directory) placements_.refresh(group.id());
-  const bool is_worth_waiting =
-      awaits_directory && context_.clock.now - state.began < 3 * settings[setting::heartbeat_timeout];
-  if (offsets_.passed() >= state.fence && group.log().saved() >= state.head && !is_worth_waiting) {
-    end_round(group, state, edge);
-    group.flush();
-    begin_round(group, state);
-  }
-  report_low_watermark(group, state, edge);
+  const bool is_worth_waiting = awaits_directory && age < 3 * settings[setting::heartbeat_timeout];
+  if (offsets_.passed() >= round.fence && group.log().saved() >= round.head && !is_worth_waiting)
+    end_round(group, state);
 }
 
-void Retention::begin_round(SessionGroup& group, GroupState& state) {
-  state.began = context_.clock.now;
-  state.fence = group.session_table().sessions().empty() ? 0 : upstream_.request_fence();
-  state.head = group.log().head();
-  state.is_disrupted = false;
-  if (state.asks_directory) placements_.refresh(group.id());
-}
-
-void Retention::end_round(SessionGroup& group, GroupState& state, const OffsetVector& edge) {
-  WEIR_CHECK(group.is_accepting());
-  const Duration length = state.is_disrupted ? Duration{} : context_.clock.now - state.began;
-  state.served_for = state.is_disrupted ? Duration{} : state.served_for + length;
+void Retention::end_round(SessionGroup& group, GroupState& state) {
+  const flow::FenceNumber fence = group.session_table().sessions().empty() ? 0 : upstream_.request_fence();
+  Round& ended = state.review->ended.emplace(
+      std::exchange(state.round, {context_.clock.now, fence, group.log().head(), /*is_disrupted=*/false}));
+  ended.length = ended.is_disrupted ? Duration{} : context_.clock.now - ended.began;
+  ended.departed = group.take_departed();
+  state.served_for = ended.is_disrupted ? Duration{} : state.served_for + ended.length;
   state.asks_directory = false;
-  const std::set<SessionTable::Number> departed = group.take_departed();
-  const auto& records = group.session_table().sessions();
-  // A number may have been given to a new session meanwhile, but then that has been present, and is hardly behind.
-  std::erase_if(state.sessions, [&](const auto& session_state) { return !records.contains(session_state.first); });
+}
 
-  for (const auto& [number, record] : records) {
-    if (record.ended != Code::ok) {
-      state.sessions.erase(number);
-      continue;
-    }
-    if (has_outlived_its_entitlement(record)) {
-      sessions_.end_permanently(group, record, Code::entitlement_changed);
-      continue;
-    }
-    SessionState& session_state = state.sessions[number];
-    const Session* session = group.attached(number);
-    if (!session && has_outlived_its_owner(record, session_state)) {
-      sessions_.end_permanently(group, record, Code::session_expired);
-      continue;
-    }
-    const Duration limit = time_limit_of(record);
-    const OffsetVector needed = needed_from(group, record);
-    const bool has_left = departed.contains(number);
-    const bool is_served = session && session->state != Session::State::opening && session->logged();
-
-    const bool was_absent = !session || has_left;
-    const bool was_out_of_reach = was_absent && is_name_out_of_reach(group, state, limit);
-    const bool was_kept_out = was_absent && is_kept_out(record, session_state, length);
-    const bool was_turned_away = was_out_of_reach || was_kept_out || (was_absent && state.is_disrupted);
-    if (session) session_state.suspect_for = {};
-
-    FaultTimer::Round round{.length = length, .was_present = session || has_left};
-    if (state.is_disrupted) {
-      session_state.has_returned = false;
-    } else {
-      const bool has_had_time = session_state.has_returned || state.served_for > kTimeToReturn;
-      const bool is_waiting = session && (is_waiting_for_client(*session, state) ||
-                                          is_waiting_for_its_share(*session, state, session_state));
-      round.was_at_fault = is_waiting || (was_absent && !was_turned_away && has_had_time);
-      session_state.has_returned |= session != nullptr;
-    }
-    round.unconfirmed = entries_between(needed, *edge);
-    round.unsent = is_served ? entries_between(offsets_.reached(*session), *edge) : round.unconfirmed;
-    round.has_advanced = needed && session_state.needed && is_short_of(*session_state.needed, *needed);
-    round.lag = round.unconfirmed ? lag_of(needed) : Duration{};
-    session_state.needed = needed;
-    if (is_served && round.unsent == 0) session_state.shed_for = {};
-    session_state.timer.add(round);
-    WEIR_CHECK(round.was_at_fault || session_state.timer.proven() == Duration{});
-    if (session_state.timer.proven() >= limit) sessions_.end_permanently(group, record, Code::session_expired);
+std::size_t Retention::continue_review(SessionGroup& group, GroupState& state, std::size_t most) {
+  Review& review = *state.review;
+  const auto& all = group.session_table().sessions();
+  auto end = all.lower_bound(review.next);
+  const std::size_t count = most - std::ranges::advance(end, most, all.end());
+  const bool is_last = end == all.end();
+  const SessionTable::Number last = is_last ? std::numeric_limits<SessionTable::Number>::max() : end->first - 1;
+  const auto for_each_record = [&](auto visit) {
+    const auto& records = group.session_table().sessions();
+    for (auto next = records.lower_bound(review.next); next != records.end() && next->first <= last; ++next)
+      visit(next->second);
+  };
+  if (review.ended) {
+    // A number may have been given to a new session meanwhile, but then that has been present, and is hardly behind.
+    auto known = state.sessions.lower_bound(review.next);
+    const auto forget_and_charge = [&](const SessionTable::Session& record) {
+      while (known != state.sessions.end() && known->first <= record.number)
+        known = known->first < record.number ? state.sessions.erase(known) : std::next(known);
+      charge(group, state, record);
+    };
+    for_each_record(forget_and_charge);
+    state.sessions.erase(known, state.sessions.upper_bound(last));
+    group.flush();
   }
+  for_each_record([&](const SessionTable::Session& record) { hold_back_watermark(group, state, record); });
+  review.next = last + 1;
+  if (is_last) finish_review(group, state);
+  return count;
+}
+
+void Retention::finish_review(SessionGroup& group, GroupState& state) {
+  const std::unique_ptr<Review> review = std::move(state.review);
+  if (review->ended && state.asks_directory) placements_.refresh(group.id());
+  std::erase_if(at_risk_, [&](const Risk& risk) { return risk.group == group.id(); });
+  std::ranges::move(review->at_risk, std::back_inserter(at_risk_));
+  const Offsets& saved = group.saved_low_watermark();
+  for (flow::Stream stream = 0; stream < saved.size(); ++stream)
+    upstream_.add_low_watermark({group.id(), stream, saved[stream], group.log().saved()});
+  group.save_low_watermark(std::move(review->low_watermark));
+}
+
+void Retention::charge(SessionGroup& group, GroupState& state, const SessionTable::Session& record) {
+  const Round& ended = *state.review->ended;
+  const Offsets& edge = *offsets_.current();
+  const SessionTable::Number number = record.number;
+  if (record.ended != Code::ok) {
+    state.sessions.erase(number);
+    return;
+  }
+  if (has_outlived_its_entitlement(record)) {
+    sessions_.end_permanently(group, record, Code::entitlement_changed);
+    return;
+  }
+  SessionState& session_state = state.sessions[number];
+  const Session* session = group.attached(number);
+  if (!session && has_outlived_its_owner(record, session_state)) {
+    sessions_.end_permanently(group, record, Code::session_expired);
+    return;
+  }
+  const Duration limit = time_limit_of(record);
+  const OffsetVector needed = needed_from(group, record);
+  const bool has_left = ended.departed.contains(number);
+  if (!has_left && group.has_departed(number)) return;  // That was after the round had ended.
+  const bool is_served = session && session->state != Session::State::opening && session->logged();
+
+  const bool was_absent = !session || has_left;
+  const bool was_out_of_reach = was_absent && is_name_out_of_reach(group, state, limit);
+  const bool was_kept_out = was_absent && is_kept_out(record, session_state, ended.length);
+  const bool was_turned_away = was_out_of_reach || was_kept_out || (was_absent && ended.is_disrupted);
+  if (session) session_state.suspect_for = {};
+
+  FaultTimer::Round round{.length = ended.length, .was_present = session || has_left};
+  if (ended.is_disrupted) {
+    session_state.has_returned = false;
+  } else {
+    const bool has_had_time = session_state.has_returned || state.served_for > kTimeToReturn;
+    const bool is_waiting = session && (is_waiting_for_client(*session, ended.began) ||
+                                        is_waiting_for_its_share(*session, ended.began, session_state));
+    round.was_at_fault = is_waiting || (was_absent && !was_turned_away && has_had_time);
+    session_state.has_returned |= session != nullptr;
+  }
+  round.unconfirmed = entries_between(needed, edge);
+  round.unsent = is_served ? entries_between(offsets_.reached(*session), edge) : round.unconfirmed;
+  round.has_advanced = needed && session_state.needed && is_short_of(*session_state.needed, *needed);
+  round.lag = round.unconfirmed ? lag_of(needed) : Duration{};
+  session_state.needed = needed;
+  if (is_served && round.unsent == 0) session_state.shed_for = {};
+  session_state.timer.add(round);
+  WEIR_CHECK(round.was_at_fault || session_state.timer.proven() == Duration{});
+  if (session_state.timer.proven() >= limit) sessions_.end_permanently(group, record, Code::session_expired);
 }
 
 /// Such a session can never be resumed, so no events are kept for it. A temporary one is left to its time limit, which
@@ -207,18 +249,17 @@ bool Retention::has_outlived_its_owner(const SessionTable::Session& record, Sess
   return peers_.is_gone(*owner, session_state.owner_seen_at);
 }
 
-bool Retention::is_waiting_for_client(const Session& session, const GroupState& state) const {
+bool Retention::is_waiting_for_client(const Session& session, Instant began) const {
   const ClientConnection& connection = *session.connection;
   // One burst can overfill any connection, so a backlog counts only if there has lately been one for most of the time.
   const ClientConnection::Backlog& backlog = connection.backlog();
-  if (backlog.backed_up_at >= state.began && backlog.unread_time > context_.settings[setting::watermark_interval] / 2)
+  if (backlog.backed_up_at >= began && backlog.unread_time > context_.settings[setting::watermark_interval] / 2)
     return true;
   if (connection.checkpoints().unconfirmed.empty()) return false;
   // A replay stands still while a change batch is open, so a long run of batches, each confirmed a little late, also
   // counts as waiting for the client.
   const Duration input_delay = network_.input_delay(connection.id);
-  const bool is_being_read =
-      connection.unread_at() < state.began && input_delay < context_.settings[setting::heartbeat];
+  const bool is_being_read = connection.unread_at() < began && input_delay < context_.settings[setting::heartbeat];
   if (session.is_behind() && session.batch_size() && is_being_read) return true;
   // While we were not reading the connection, its confirmation may have been waiting in it.
   const Instant since = std::max(connection.checkpoints().unconfirmed.front().sent_at, connection.unread_at());
@@ -230,13 +271,12 @@ bool Retention::is_waiting_for_client(const Session& session, const GroupState& 
 /// is the tenant's doing, or it could hold the streams back for ever by keeping the broker busy. If others are busy
 /// too, and the wait is ten times as long for that, then only one round in ten counts. Excusing them all would let
 /// tenants that act together escape their limits.
-bool Retention::is_waiting_for_its_share(const Session& session, const GroupState& state,
-                                         SessionState& session_state) const {
+bool Retention::is_waiting_for_its_share(const Session& session, Instant began, SessionState& session_state) const {
   const bool is_joining = session.state == Session::State::joining;
   const bool holds_back = is_joining || (session.batch_size() && (session.is_behind() || !session.logged()));
   if (!session.account || !holds_back) return false;
   const TimeMeter& limiter = session.account->loading;
-  if (limiter.allowed_at() <= state.began) return false;
+  if (limiter.allowed_at() <= began) return false;
   session_state.rounds_waited += 1 / limiter.slowdown;
   if (session_state.rounds_waited < 1) return false;
   session_state.rounds_waited -= 1;
@@ -248,7 +288,7 @@ bool Retention::is_waiting_for_its_share(const Session& session, const GroupStat
 bool Retention::is_name_out_of_reach(const SessionGroup& group, GroupState& state, Duration limit) {
   if (limit == kNoTimeLimit) return false;
   state.asks_directory = true;
-  return placements_.read_at(group.id()) < state.began;
+  return placements_.read_at(group.id()) < state.review->ended->began;
 }
 
 /// Whether this broker would refuse an absent session, for a reason that is not its tenant's doing.
@@ -280,7 +320,7 @@ Duration Retention::time_limit_of(const SessionTable::Session& record) const {
   return limit;
 }
 
-bool Retention::make_room(SessionGroup& group, const SessionTable::Session& record) {
+bool Retention::make_room(SessionGroup& group, Review& review, const SessionTable::Session& record) {
   const OffsetVector cursor = needed_from(group, record);
   const Offsets& needed = *cursor;
   Session* session = group.attached(record.number);
@@ -296,28 +336,20 @@ bool Retention::make_room(SessionGroup& group, const SessionTable::Session& reco
     if (needed[stream] < report.shortage.trim_soon && (!risk || risk->used_percent < report.shortage.used_percent))
       risk = {history_.lag_of(needed), record.name, stream, report.shortage.used_percent, group.id()};
   }
-  if (risk) at_risk_.push_back(std::move(*risk));
+  if (risk) review.at_risk.push_back(std::move(*risk));
   return false;
 }
 
-void Retention::report_low_watermark(SessionGroup& group, GroupState& state, const OffsetVector& edge) {
-  const bool is_serving = !state.is_disrupted && state.served_for > Duration{};
-  // A session that needs nothing now will first need events after a fence, and so after the edge's present offsets.
-  Offsets low_watermark = *edge;
-  for (const auto& [number, record] : group.session_table().sessions()) {
-    const OffsetVector needed = needed_from(group, record);
-    if (!needed) continue;
-    const auto session_state = state.sessions.find(number);
-    const bool has_fallen_behind =
-        is_serving && session_state != state.sessions.end() &&
-        session_state->second.timer.behind() >= kRoundsToFallBehind * context_.settings[setting::watermark_interval];
-    if (has_fallen_behind && make_room(group, record)) continue;
-    lower(low_watermark, *needed);
-  }
-  const Offsets& saved = group.saved_low_watermark();
-  for (flow::Stream stream = 0; stream < saved.size(); ++stream)
-    upstream_.add_low_watermark({group.id(), stream, saved[stream], group.log().saved()});
-  group.save_low_watermark(std::move(low_watermark));
+void Retention::hold_back_watermark(SessionGroup& group, GroupState& state, const SessionTable::Session& record) {
+  const OffsetVector needed = needed_from(group, record);
+  if (!needed) return;
+  const bool is_serving = !state.round.is_disrupted && state.served_for > Duration{};
+  const auto session_state =
+      is_serving && !shortages_.empty() ? state.sessions.find(record.number) : state.sessions.end();
+  const bool has_fallen_behind =
+      session_state != state.sessions.end() &&
+      session_state->second.timer.behind() >= kRoundsToFallBehind * context_.settings[setting::watermark_interval];
+  if (!has_fallen_behind || !make_room(group, *state.review, record)) lower(state.review->low_watermark, *needed);
 }
 
 void Retention::add_to(Findings& findings) const {

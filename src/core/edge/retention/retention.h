@@ -32,6 +32,8 @@ class Retention {
   void note_unread(ConnectionId connection);
   /// Call it at every round of housekeeping. Every live batch so far must have been delivered.
   void work();
+  /// Goes on with the reviews that work() has begun, since a large group's takes several turns. The same applies.
+  void continue_reviews();
 
   /// How long ago, roughly, the edge was where that cursor is.
   Duration lag_of(const OffsetVector& cursor) const { return cursor ? history_.lag_of(*cursor) : Duration{}; }
@@ -56,22 +58,6 @@ class Retention {
     Incarnation owner;
     Instant owner_seen_at;
   };
-  struct GroupState {
-    std::map<SessionTable::Number, SessionState> sessions;
-    Duration served_for{};  ///< For how long the group has been able to serve its sessions without a break.
-    bool is_review_due = false;
-
-    // The round that is under way.
-    Instant began;
-    flow::FenceNumber fence = 0;
-    Offset head = 0;
-    bool asks_directory = false;  ///< Some absent session is charged only if the directory answers in the round.
-    bool is_disrupted = true;     ///< The group could not serve its sessions for some of the round.
-  };
-  struct ShortageReport {
-    Shortage shortage;
-    Instant heard_at;
-  };
   struct Risk {
     Duration lag;
     std::string session;
@@ -79,22 +65,53 @@ class Retention {
     std::uint32_t used_percent;
     LogId group;
   };
+  struct Round {
+    Instant began;
+    flow::FenceNumber fence = 0;
+    Offset head = 0;
+    bool is_disrupted = true;  ///< The group could not serve its sessions for some of the round.
+    // These are set when it ends.
+    Duration length{};
+    std::set<SessionTable::Number> departed;
+  };
+  /// One pass over a group's records.
+  struct Review {
+    std::optional<Round> ended;  ///< The round that sessions are charged for, if one could be ended.
+    Offsets low_watermark;
+    std::vector<Risk> at_risk;
+    SessionTable::Number next = 0;
+  };
+  struct GroupState {
+    std::map<SessionTable::Number, SessionState> sessions;
+    Duration served_for{};  ///< For how long the group has been able to serve its sessions without a break.
+    bool is_review_due = false;
+    std::unique_ptr<Review> review;
+    Round round;                  ///< The one that is under way.
+    bool asks_directory = false;  ///< Some absent session is charged only if the directory answers in the round.
+  };
+  struct ShortageReport {
+    Shortage shortage;
+    Instant heard_at;
+  };
 
   void begin_reviews(const OffsetVector& edge);
-  void review(SessionGroup& group, GroupState& state, const OffsetVector& edge);
-  void begin_round(SessionGroup& group, GroupState& state);
-  void end_round(SessionGroup& group, GroupState& state, const OffsetVector& edge);
+  void begin_review(SessionGroup& group, GroupState& state);
+  /// Returns how many records it has visited.
+  std::size_t continue_review(SessionGroup& group, GroupState& state, std::size_t most);
+  void finish_review(SessionGroup& group, GroupState& state);
+  void end_round(SessionGroup& group, GroupState& state);
+  void charge(SessionGroup& group, GroupState& state, const SessionTable::Session& record);
   bool has_outlived_its_entitlement(const SessionTable::Session& record) const;
   bool has_outlived_its_owner(const SessionTable::Session& record, SessionState& session_state);
-  bool is_waiting_for_client(const Session& session, const GroupState& state) const;
-  bool is_waiting_for_its_share(const Session& session, const GroupState& state, SessionState& session_state) const;
+  bool is_waiting_for_client(const Session& session, Instant began) const;
+  bool is_waiting_for_its_share(const Session& session, Instant began, SessionState& session_state) const;
   bool is_name_out_of_reach(const SessionGroup& group, GroupState& state, Duration limit);
   bool is_kept_out(const SessionTable::Session& record, SessionState& session_state, Duration round_length) const;
   Duration time_limit_of(const SessionTable::Session& record) const;
   /// For a session that has fallen behind. If it holds back a stream that is short of room, it is noted as at risk, or
   /// sent to open again if that frees the stream at no loss. Returns true in that last case.
-  bool make_room(SessionGroup& group, const SessionTable::Session& record);
-  void report_low_watermark(SessionGroup& group, GroupState& state, const OffsetVector& edge);
+  bool make_room(SessionGroup& group, Review& review, const SessionTable::Session& record);
+  void hold_back_watermark(SessionGroup& group, GroupState& state, const SessionTable::Session& record);
 
   Context& context_;
   const Network& network_;
