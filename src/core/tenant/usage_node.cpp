@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "base/check.h"
-
 namespace weir {
 
 void UsageNode::join(SideId side) {
@@ -15,50 +13,60 @@ void UsageNode::join(SideId side) {
 void UsageNode::leave(SideId side) {
   const auto gone = sides_.extract(side);
   if (!gone) return;
-  for (const auto& [tenant, sum] : gone.mapped().received) {
-    WEIR_CHECK(totals_.contains(tenant));
-    totals_[tenant].usage -= sum.usage;
-    changed_.insert(tenant);
+  for (std::size_t tenant = 0; tenant < gone.mapped().tenants.size(); ++tenant) {
+    const Usage& usage = gone.mapped().tenants[tenant].received.usage;
+    totals_[tenant].sum.usage -= usage;
+    if (usage != Usage{}) note_change(tenant);
   }
+}
+
+void UsageNode::note_change(std::size_t tenant) {
+  if (!std::exchange(totals_[tenant].has_changed, true)) changed_.push_back(tenant);
 }
 
 void UsageNode::receive(SideId side, const std::vector<Reading>& readings) {
   const auto found = sides_.find(side);
   if (found == sides_.end()) return;
   for (const Reading& reading : readings) {
-    Sum &received = found->second.received[reading.tenant], &total = totals_[reading.tenant];
+    const std::size_t tenant = by_name_.try_emplace(reading.tenant, totals_.size()).first->second;
+    if (tenant == totals_.size()) totals_.push_back({reading.tenant});
+    found->second.tenants.resize(totals_.size());
+    Sum &received = found->second.tenants[tenant].received, &total = totals_[tenant].sum;
     total.usage -= received.usage;
     total.usage += reading.usage;
     received.usage = reading.usage;
     total.spent += reading.spent;
     received.spent += reading.spent;
-    changed_.insert(reading.tenant);
+    note_change(tenant);
   }
 }
 
-void UsageNode::add_update(std::vector<Reading>& updates, Side& side, const std::string& tenant) {
-  Sum others = totals_[tenant];
-  if (const auto own = side.received.find(tenant); own != side.received.end()) {
-    others.usage -= own->second.usage;
-    others.spent -= own->second.spent;
-    own->second.spent = {};
-  }
-  Usage& sent = side.sent[tenant];
-  if (sent != others.usage || others.spent != Spending{}) updates.push_back({tenant, others.usage, others.spent});
+void UsageNode::add_update(std::vector<Reading>& updates, Side& side, std::size_t tenant) const {
+  auto& [received, sent] = side.tenants[tenant];
+  Sum others = totals_[tenant].sum;
+  others.usage -= received.usage;
+  others.spent -= std::exchange(received.spent, {});
+  if (sent != others.usage || others.spent != Spending{})
+    updates.push_back({totals_[tenant].tenant, others.usage, others.spent});
   sent = others.usage;
 }
 
 void UsageNode::send_updates(const std::function<void(SideId, std::vector<Reading>)>& send) {
   for (auto& [id, side] : sides_) {
     std::vector<Reading> updates;
+    updates.reserve(changed_.size());
+    side.tenants.resize(totals_.size());
     if (side.is_new)
-      for (const auto& [tenant, total] : totals_) add_update(updates, side, tenant);
+      for (std::size_t tenant = 0; tenant < totals_.size(); ++tenant) add_update(updates, side, tenant);
     else
-      for (const std::string& tenant : changed_) add_update(updates, side, tenant);
+      for (const std::size_t tenant : changed_) add_update(updates, side, tenant);
     side.is_new = false;
     if (!updates.empty()) send(id, std::move(updates));
   }
-  for (const std::string& tenant : changed_) totals_[tenant].spent = {};
+  for (const std::size_t tenant : changed_) {
+    totals_[tenant].sum.spent = {};
+    totals_[tenant].has_changed = false;
+  }
   changed_.clear();
   has_new_side_ = false;
 }

@@ -1,11 +1,12 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
 #include <map>
-#include <set>
 #include <string>
 #include <vector>
 
+#include "base/keyed_hash.h"
 #include "core/tenant/rate_limiter.h"
 #include "core/tenant/usage.h"
 
@@ -40,17 +41,27 @@ class UsageNode {
     Usage usage;
     Spending spent;  ///< Not passed on yet.
   };
+  struct Total {
+    std::string tenant;
+    Sum sum;
+    bool has_changed = false;
+  };
+  struct Exchanged {
+    Sum received;
+    Usage sent;
+  };
   struct Side {
-    std::map<std::string, Sum> received;
-    std::map<std::string, Usage> sent;
+    std::vector<Exchanged> tenants;  ///< As in `totals_`, though it may be shorter.
     bool is_new = true;
   };
 
-  void add_update(std::vector<Reading>& updates, Side& side, const std::string& tenant);
+  void note_change(std::size_t tenant);
+  void add_update(std::vector<Reading>& updates, Side& side, std::size_t tenant) const;
 
   std::map<SideId, Side> sides_;
-  std::map<std::string, Sum> totals_;
-  std::set<std::string> changed_;
+  std::vector<Total> totals_;
+  boost::unordered_flat_map<std::string, std::size_t, KeyedHash> by_name_;  ///< Places in `totals_`.
+  std::vector<std::size_t> changed_;
   bool has_new_side_ = false;
 };
 
