@@ -65,7 +65,8 @@ Form form_of(Bytes encoded_terms, std::uint64_t seed, std::vector<std::uint64_t>
       const ConstraintView constraint = ConstraintView::read(in);
       const auto [low, high] = constraint.interval;
       const std::uint64_t kind = constraint.length << 16 | static_cast<int>(constraint.facet) << 8 |
-                                 constraint.keys.empty() << 2 | (low == Interval{}.low) << 1 | (high == Interval{}.high);
+                                 constraint.keys.empty() << 2 | (low == Interval{}.low) << 1 |
+                                 (high == Interval{}.high);
       const Bytes name = constraint.attribute;
       const std::uint64_t test = keyed_hash(name.size() <= kMaxPlainKeyBytes ? text_key(name) : keyed_hash(name), kind);
       term += test;
@@ -84,6 +85,7 @@ Form form_of(Bytes encoded_terms, std::uint64_t seed, std::vector<std::uint64_t>
         keys->push_back(keyed_hash(load<Key>(set.data() + at), term));
     }
   }
+  form.hash += form.hash == 0;
   return form;
 }
 

@@ -81,7 +81,7 @@ class Footprint {
 /// A filter's terms without their values: which attributes they test, and in what way. Filters that are made from one
 /// template have the same form.
 struct Form {
-  std::uint64_t hash = 0;
+  std::uint64_t hash = 0;  ///< Zero stands for no form.
   std::uint32_t terms = 0;
 };
 /// Hashes from different seeds have nothing in common. If `keys` is given, it gets a hash for each value of each set,

@@ -30,6 +30,8 @@ bool loses_digits(Bytes written, double nearest);
 bool loses_whole_digits(Bytes written, double nearest);
 
 /// Whether identifiers of 64 to 128 bits are rounded to this double, when untyped text is read as a number.
-inline bool stands_for_many_identifiers(double number) { return std::abs(number) > 0x1p63 && std::abs(number) <= 0x1p128; }
+inline bool stands_for_many_identifiers(double number) {
+  return std::abs(number) > 0x1p63 && std::abs(number) <= 0x1p128;
+}
 
 }  // namespace weir

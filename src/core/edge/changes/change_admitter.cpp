@@ -66,7 +66,8 @@ void ChangeAdmitter::offer_for_compiling(SessionRef session, bool may_be_long) {
   if (!has_allowance(*session)) return;
   changes.is_on_its_way = true;
   const std::span<const ChangePtr> next = first_pending(*session, changes.pending.size()).subspan(changes.admitted);
-  if (CompileJobs::is_long(next.front()->selector) && !may_be_long) return with_long_selectors_.push_back(std::move(session));
+  if (CompileJobs::is_long(next.front()->selector) && !may_be_long)
+    return with_long_selectors_.push_back(std::move(session));
   // Sessions take turns at a small allowance.
   const bool is_pacing = next.size() > 1 && session->group->reserve_allowance().is_pacing();
   compile_jobs_.add(std::move(session), is_pacing ? next.first(1) : next);

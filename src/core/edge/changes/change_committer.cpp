@@ -55,6 +55,11 @@ bool may_open_another(const Session& session) {
          session.batch_size() <= kMostChangesOverlapped && session.changes().unheard_refusal_bytes == 0;
 }
 
+/// The round's events follow the answer. Whichever phases it sees, it gives them the ids of the new filters.
+bool may_acknowledge_in_round(const Session& session) {
+  return session.is_direct() && !session.changes().may_need_queries;
+}
+
 /// The count of unheard refusals must not change while a batch is open, so none opens behind a refusal.
 bool may_overlap(std::span<const ChangePtr> open, const Change& next) {
   return std::ranges::none_of(open, [&](const ChangePtr& change) { return change->id == next.id || change->refusal; });
@@ -85,6 +90,7 @@ ChangeCommitter::ChangeCommitter(Context& context, Network& network, Upstream& u
       network_(network),
       upstream_(upstream),
       sessions_(sessions),
+      dispatcher_(dispatcher),
       filters_(dispatcher.filters()),
       sweeper_(dispatcher.sweeper()),
       writer_(dispatcher.writer()),
@@ -331,15 +337,25 @@ void ChangeCommitter::log_batch(Session& session, const OffsetVector& offsets) {
 // ---- Step 6: acknowledge ----
 
 void ChangeCommitter::on_batches_saved(std::vector<SessionRef> sessions) {
-  std::ranges::move(sessions, std::back_inserter(to_acknowledge_));
+  for_each_pipelined(
+      sessions, [](const SessionRef& session) { session->prefetch(); },
+      [this](SessionRef& session) {
+        (may_acknowledge_in_round(*session) ? to_acknowledge_ : to_acknowledge_between_rounds_)
+            .push_back(std::move(session));
+      });
 }
 
 void ChangeCommitter::acknowledge() {
+  if (!dispatcher_.is_in_round()) acknowledge_indirect();
+  acknowledge(to_acknowledge_);
+}
+
+void ChangeCommitter::acknowledge(std::vector<SessionRef>& sessions) {
   const auto first_of_batch = [](const SessionRef& session) {
     return first_pending(*session, std::min<std::size_t>(session->batch_size(), Session::kChangesPrefetched));
   };
   for_each_pipelined(
-      to_acknowledge_, [](const SessionRef& session) { session->prefetch(); },
+      sessions, [](const SessionRef& session) { session->prefetch(); },
       [](const SessionRef& session) { session->prefetch_pending(); },
       [](const SessionRef& session) { session->prefetch_changes(); },
       [&](const SessionRef& session) {
@@ -351,8 +367,13 @@ void ChangeCommitter::acknowledge() {
       [&](const SessionRef& session) {
         for (const ChangePtr& change : first_of_batch(session)) filters_.prefetch_for_retiring(change->replaces);
       },
-      [this](const SessionRef& session) { acknowledge(*session); });
-  to_acknowledge_.clear();
+      [this](const SessionRef& session) {
+        if (dispatcher_.is_in_round() && !may_acknowledge_in_round(*session))
+          to_acknowledge_between_rounds_.push_back(session);
+        else
+          acknowledge(*session);
+      });
+  sessions.clear();
 }
 
 void ChangeCommitter::acknowledge(Session& session) {

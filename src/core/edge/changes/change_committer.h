@@ -40,6 +40,7 @@ class ChangeCommitter : ChangeStep {
   bool is_between_openings() const { return !has_just_opened_ && context_.clock.now < linger_.next(); }
   void log_batch(Session& session, const OffsetVector& offsets);
   void on_batches_saved(std::vector<SessionRef> sessions);
+  void acknowledge_indirect() { acknowledge(to_acknowledge_between_rounds_); }
   void acknowledge();
   void do_housekeeping();
   /// See ChangePipeline::mark_queues().
@@ -61,6 +62,7 @@ class ChangeCommitter : ChangeStep {
   void tell_if_caught_up(Session& session);
   void close_if_finished(Session& session);
   void end_after_gap(Session& session);
+  void acknowledge(std::vector<SessionRef>& sessions);
   void acknowledge(Session& session);
   void refund_saved_removals(Session& session);
   void retire(Session& session, Version version);
@@ -69,6 +71,7 @@ class ChangeCommitter : ChangeStep {
   Network& network_;
   Upstream& upstream_;
   SessionRegistry& sessions_;
+  const Dispatcher& dispatcher_;
   FilterTable& filters_;
   FilterSweeper& sweeper_;
   DeliveryWriter& writer_;
@@ -85,7 +88,7 @@ class ChangeCommitter : ChangeStep {
   bool has_just_opened_ = false;
   std::size_t opened_ = 0;  ///< The batches that open_batches() has opened so far.
   std::deque<SessionRef> to_open_;
-  std::vector<SessionRef> to_acknowledge_;
+  std::vector<SessionRef> to_acknowledge_, to_acknowledge_between_rounds_;
 };
 
 }  // namespace weir

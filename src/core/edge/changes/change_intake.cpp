@@ -26,7 +26,8 @@ void ChangeIntake::receive(ChannelKey channel_key, const wire::Change& request) 
   requests_.append(selector);
   pacer_.on_arrival();
   // A long selector is counted against its tenant as soon as it arrives.
-  if (CompileJobs::is_long(selector) || requests_.size() > kMostChunksOfRequests * context_.settings[setting::chunk_bytes])
+  if (CompileJobs::is_long(selector) ||
+      requests_.size() > kMostChunksOfRequests * context_.settings[setting::chunk_bytes])
     take_all();
   else if (++received_ == kRequestsTogether)
     take_due();

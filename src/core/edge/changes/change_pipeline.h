@@ -65,8 +65,10 @@ class ChangePipeline final : public Checkpoints::Listener, ChangeStep {
   }
   /// The batches of these sessions have been saved.
   void on_batches_saved(std::vector<SessionRef> sessions) { committer_.on_batches_saved(std::move(sessions)); }
-  /// Step 6.
+  /// Step 6. During a round it leaves out the sessions whose events do not go straight to their connections.
   void acknowledge() { committer_.acknowledge(); }
+  /// Step 6 for only those sessions, between rounds.
+  void acknowledge_indirect() { committer_.acknowledge_indirect(); }
 
   // ---- Scheduling ----
 

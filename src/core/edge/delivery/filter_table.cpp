@@ -19,10 +19,9 @@ Version FilterTable::create(Session& session, wire::SubscriptionId id, const Com
   session.loaded.edit() += cost(version);
   if (Account* const account = session.account) {
     forms_.add(*account, compiled.form, compiled.filter);
-    Charge& charge = charges_.occupy(version);
-    charge = {keys_.add(*account, compiled.keys, counted(replaces) ? &charges_[replaces].counted : nullptr),
-              compiled.form, account};
-    session.summary_share.edit() += charge.counted.share;
+    entry.form = compiled.form.hash;
+    entry.counted = keys_.add(*account, compiled.keys, counted(replaces) ? &versions_[replaces].counted : nullptr);
+    session.summary_share.edit() += entry.counted.share;
   }
   return version;
 }
@@ -56,7 +55,7 @@ void FilterTable::drop_borrowed(Version version) {
 
 void FilterTable::prefetch_counts(const CompiledFilter& compiled, Version replaces) const {
   if (!KeyCounts::has_same_keys(counted(replaces), compiled.keys)) keys_.prefetch(compiled.keys.hashes);
-  forms_.prefetch(compiled.form);
+  forms_.prefetch(compiled.form.hash);
 }
 
 Work FilterTable::collect_index_updates() {
@@ -81,13 +80,12 @@ void FilterTable::freeze() {
 void FilterTable::retire(Version version) {
   WEIR_CHECK(!is_frozen_ || phase(version) == Phase::leaving);
   if (phase(version) == Phase::retired) return;
-  const Entry& entry = versions_[version];
+  Entry& entry = versions_[version];
   addresses_.retire(version, *entry.session);
   entry.session->loaded.edit() -= cost(version);
   if (counted(version)) {
-    Charge& charge = charges_[version];
-    entry.session->summary_share.edit() -= charge.counted.share;
-    keys_.remove(*charge.account, charge.counted);
+    entry.session->summary_share.edit() -= entry.counted.share;
+    keys_.remove(*entry.session->account, entry.counted);
   }
   const IndexUpdater::Removal removal{version, /*is_retired=*/true, cost(version).work_to_load()};
   if (entry.session->is_active() && cost(version).bytes <= kMostCostKept)
@@ -130,7 +128,7 @@ Work FilterTable::clear_some() {
       std::span(to_clear_).subspan(first), [this](Version version) { prefetch(version); },
       [this](Version version) {
         if (versions_[version].member != kNone) summary_.prefetch_member(versions_[version].member);
-        if (counted(version)) forms_.prefetch(charges_[version].form);
+        if (counted(version)) forms_.prefetch(versions_[version].form);
       },
       [&](Version version) {
         if (work >= kMostWork) return;
@@ -144,10 +142,7 @@ Work FilterTable::clear_some() {
 Work FilterTable::clear(Version version) {
   WEIR_CHECK(phase(version) == Phase::retired && !is_frozen_);
   const Work estimated = cost(version).work_to_load() / 2;
-  if (counted(version)) {
-    forms_.remove(*charges_[version].account, charges_[version].form);
-    charges_.vacate(version);
-  }
+  if (counted(version)) forms_.remove(versions_[version].form);
   remove_from_summary(version);
   addresses_.erase(version);
   versions_.erase(version);
@@ -155,8 +150,8 @@ Work FilterTable::clear(Version version) {
 }
 
 std::size_t FilterTable::spare_bytes() const {
-  return updater_.spare_bytes() + summary_.spare_bytes() + versions_.spare_bytes() + charges_.spare_bytes() +
-         addresses_.spare_bytes() + (to_clear_.capacity() - to_clear_.size()) * sizeof(Version);
+  return updater_.spare_bytes() + summary_.spare_bytes() + versions_.spare_bytes() + addresses_.spare_bytes() +
+         (to_clear_.capacity() - to_clear_.size()) * sizeof(Version);
 }
 
 std::vector<wire::SubscriptionId> FilterTable::accepting(const Session& session, Bytes event) {

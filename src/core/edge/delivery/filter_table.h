@@ -19,15 +19,18 @@ class FilterTable {
  public:
   using Phase = VersionPhase;
 
-  /// One version.
-  struct alignas(32) Entry {
+  /// One version. Each step of a change finds it out of the cache, so it is kept to one line.
+  struct alignas(64) Entry {
     Session* session;
     wire::SubscriptionId id;
     Summary::Member member = kNone;
-    std::uint32_t work : 24, bytes;  ///< Its Cost.
+    std::uint32_t work, bytes;  ///< Its Cost.
     std::uint32_t text_bytes;
+    /// A tenant's version is counted for its keys until it is retired, and for its form until it is cleared.
+    KeyCounts::Counted counted;
+    std::uint64_t form;  ///< Its hash, or zero if there is no tenant.
   };
-  static_assert(sizeof(Entry) == 32);
+  static_assert(sizeof(Entry) == 64);
 
   /// An addition to the index that took longer than its estimate.
   struct Overrun {
@@ -51,7 +54,6 @@ class FilterTable {
   void prefetch(Version version) const {
     prefetch_phase(version);
     if (version < versions_.end()) prefetch_to_write(&versions_[version]);
-    if (version < charges_.end()) prefetch_to_write(&charges_[version]);
   }
   void prefetch_for_adding() const {
     for (std::size_t after = 0; after < kAdditionsAhead; ++after) prefetch_upcoming(after);
@@ -180,14 +182,6 @@ class FilterTable {
   /// Nobody is charged for a retired filter, so one that costs more is never kept for later.
   static constexpr std::size_t kMostCostKept = 16 << 10;
 
-  /// What a tenant's version is counted for: its keys until it is retired, and its form until it is cleared.
-  struct alignas(64) Charge {
-    KeyCounts::Counted counted;
-    Form form;
-    Account* account = nullptr;
-  };
-  static_assert(sizeof(Charge) == 64);
-
   void prefetch_upcoming(std::size_t after) const {
     prefetch(versions_.upcoming(after));
     summary_.prefetch_upcoming(after);
@@ -198,13 +192,12 @@ class FilterTable {
   Work clear(Version version);
   Version create(Session& session, wire::SubscriptionId id, const CompiledFilter& compiled, Version replaces);
   const KeyCounts::Counted* counted(Version version) const {
-    return version < charges_.end() && charges_[version].account ? &charges_[version].counted : nullptr;
+    return version != kNoVersion && versions_[version].form ? &versions_[version].counted : nullptr;
   }
 
   Summary& summary_;
   Slots<Entry> versions_;
   AddressTable addresses_;
-  SparseArray<Charge> charges_;  ///< By version. One that has no tenant has no place.
   std::deque<IndexUpdater::Removal> replaced_;
   std::vector<Version> to_clear_;
   std::vector<Filter> unused_filters_;

@@ -18,19 +18,19 @@ void FormCounts::add(Account& account, Form form, const Filter& filter) {
   account.form_terms += form.terms;
   std::vector<std::uint64_t> hashes = expressions_in(filter.encoded_terms());
   for (const std::uint64_t hash : hashes) ++expressions_[&account][hash];
-  if (!hashes.empty()) expressions_of_forms_[form.hash] = std::move(hashes);
+  known_.emplace(form.hash, Known{&account, form.terms, std::move(hashes)});
 }
 
-void FormCounts::remove(Account& account, Form form) {
-  if (uses_.remove(form.hash) > 0) return;
-  account.form_terms -= form.terms;
-  const auto of_form = expressions_of_forms_.find(form.hash);
-  if (of_form == expressions_of_forms_.end()) return;
-  auto& held = expressions_.at(&account);
-  for (const std::uint64_t hash : of_form->second)
+void FormCounts::remove(std::uint64_t form) {
+  if (uses_.remove(form) > 0) return;
+  const auto& [account, terms, hashes] = known_.at(form);
+  account->form_terms -= terms;
+  for (const std::uint64_t hash : hashes) {
+    auto& held = expressions_.at(account);
     if (--held.at(hash) == 0) held.erase(hash);
-  if (held.empty()) expressions_.erase(&account);
-  expressions_of_forms_.erase(of_form);
+    if (held.empty()) expressions_.erase(account);
+  }
+  known_.erase(form);
 }
 
 }  // namespace weir

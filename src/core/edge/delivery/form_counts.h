@@ -34,13 +34,19 @@ class FormCounts {
   }
 
   void add(Account& account, Form form, const Filter& filter);
-  void remove(Account& account, Form form);
-  void prefetch(Form form) const { uses_.prefetch(form.hash); }
+  /// These take a form's hash.
+  void remove(std::uint64_t form);
+  void prefetch(std::uint64_t form) const { uses_.prefetch(form); }
 
  private:
+  struct Known {
+    Account* account;
+    std::uint32_t terms;
+    std::vector<std::uint64_t> expressions;
+  };
+
   UseCounts uses_;
-  /// By hash, for the forms that have any.
-  boost::unordered_flat_map<std::uint64_t, std::vector<std::uint64_t>> expressions_of_forms_;
+  boost::unordered_flat_map<std::uint64_t, Known> known_;  ///< Only a form's first and last use touch this.
   /// For each tenant that has any, how many forms have each expression.
   boost::unordered_flat_map<const Account*, boost::unordered_flat_map<std::uint64_t, std::uint32_t>> expressions_;
 };

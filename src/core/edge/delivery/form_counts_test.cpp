@@ -23,9 +23,9 @@ TEST_F(FormCountsTest, AFormCountsUntilItsLastFilterHasGone) {
   EXPECT_TRUE(forms.has_room(heavy, form(heavy, 5)));
   EXPECT_TRUE(forms.has_room(light, form(light, kMost)));
   EXPECT_GT(forms.surcharge(&heavy), 50 * forms.surcharge(&light));
-  forms.remove(heavy, form(heavy, 0));
+  forms.remove(form(heavy, 0).hash);
   EXPECT_FALSE(forms.has_room(heavy, form(heavy, kMost)));
-  forms.remove(heavy, form(heavy, 0));
+  forms.remove(form(heavy, 0).hash);
   EXPECT_TRUE(forms.has_room(heavy, form(heavy, kMost)));
 }
 
@@ -46,9 +46,9 @@ TEST_F(FormCountsTest, AnExpressionCountsOnceUntilItsLastFormHasGone) {
     ASSERT_TRUE(try_to_add(heavy, "x - a" + std::to_string(number) + " > 1"));
   EXPECT_TRUE(try_to_add(heavy, "x - a0 < 5 AND y * 17 > 3"));
   EXPECT_TRUE(try_to_add(light, "x - y > 1"));
-  forms.remove(heavy, compile(heavy, "x - a0 > 1").form);
+  forms.remove(compile(heavy, "x - a0 > 1").form.hash);
   EXPECT_FALSE(try_to_add(heavy, "x - y > 1"));
-  forms.remove(heavy, compile(heavy, "x - a0 < 5 AND y > 3").form);
+  forms.remove(compile(heavy, "x - a0 < 5 AND y > 3").form.hash);
   EXPECT_TRUE(try_to_add(heavy, "x - y > 1"));
 }
 

@@ -31,7 +31,8 @@ std::int64_t KeyCounts::growth(const FilterKeys& keys, const Counted* replaced) 
     if (!std::ranges::is_sorted(copy)) std::ranges::sort(copy);
     return copy;
   };
-  const std::vector<std::uint64_t> coming = sorted(keys.hashes), going = replaced ? sorted(replaced->keys()) : sorted({});
+  const std::vector<std::uint64_t> coming = sorted(keys.hashes),
+                                   going = replaced ? sorted(replaced->keys()) : sorted({});
   std::int64_t bytes = 0;
   for (auto comes = coming.begin(), goes = going.begin(); comes != coming.end() || goes != going.end();) {
     const std::uint64_t key = goes == going.end() || (comes != coming.end() && *comes < *goes) ? *comes : *goes;
@@ -53,7 +54,7 @@ KeyCounts::Counted KeyCounts::add(Account& account, const FilterKeys& coming, Co
   }
   account.summary_bytes += bytes;
   account.here.filter_bytes += bytes;
-  Counted counted{.digest = coming.digest, .count = std::uint32_t(coming.hashes.size()), .share = bytes};
+  Counted counted{.digest = coming.digest, .count = std::uint32_t(coming.hashes.size()), .share = std::uint32_t(bytes)};
   if (counted.count > 1) {
     counted.several = std::make_unique_for_overwrite<std::uint64_t[]>(counted.count);
     std::ranges::copy(coming.hashes, counted.several.get());

@@ -22,7 +22,7 @@ class KeyCounts {
     std::uint32_t count = 0;
     /// What the filter added to the charge when it came, or the share of the one that it replaced if their keys are the
     /// same. A session that is away counts for the shares of its filters.
-    std::uint64_t share = 0;
+    std::uint32_t share = 0;
 
     std::span<const std::uint64_t> keys() const { return {several ? several.get() : &digest, count}; }
   };

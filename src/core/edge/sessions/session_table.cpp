@@ -123,7 +123,8 @@ void SessionTable::prefetch_sessions(Bytes notes) const {
   for_each_pipelined(
       named,
       [](const Named& one) {
-        constexpr std::size_t kBytesChanged = sizeof(OffsetVector) + sizeof(Outcomes) + sizeof(Cost) + sizeof(Selectors);
+        constexpr std::size_t kBytesChanged =
+            sizeof(OffsetVector) + sizeof(Outcomes) + sizeof(Cost) + sizeof(Selectors);
         if (one.session) prefetch_to_write(one.session, one.is_changed ? kBytesChanged : sizeof(OffsetVector));
       },
       [](const Named& one) {
