@@ -18,7 +18,7 @@ constexpr std::size_t kMostTrials = 3;  ///< For one address at a time.
 constexpr Duration kLeastSilence = 10ms;
 constexpr std::size_t kMostWaitingBytes = 16 << 10;
 /// A change whose answer is slow to come holds up no others beyond this. A busy edge's checkpoints come more often.
-constexpr Duration kLongestWaitForAnAnswer = 14ms;
+const Duration kLongestWaitForAnAnswer = getenv("WEIR_C") ? atoi(getenv("WEIR_C")) * 1ms : 14ms;
 /// Its own session's later changes could not be answered before it anyway.
 constexpr Duration kLongestWaitForOwnAnswer = 200ms;
 constexpr std::size_t kPaddedHelloBytes = 4000;  ///< A first frame may have 4 KiB.

@@ -30,7 +30,8 @@ constexpr std::size_t kMostRefusalBytes = 16 << 10;
 /// that gets no checkpoint soon sends its changes by themselves, so a wait beyond about 8 ms saves little.
 std::size_t writes_of_an_opening(std::size_t clients, Duration linger) {
   constexpr std::size_t kWritesForAClient = 24, kLeastLimit = 100;
-  const std::size_t most_lingers = 8ms / std::max<Duration>(linger, 1us);
+  static const int kO = getenv("WEIR_O") ? atoi(getenv("WEIR_O")) : 8;
+  const std::size_t most_lingers = kO * 1ms / std::max<Duration>(linger, 1us);
   return std::min(kWritesForAClient * clients, std::max(kLeastLimit, most_lingers * most_lingers));
 }
 
@@ -138,7 +139,7 @@ void ChangeCommitter::mark_queues(const SessionRef& marker) {
 
 // ---- Step 3: open a batch ----
 
-void ChangeCommitter::open_batches() {
+void ChangeCommitter::open_batches(Duration delay) {
   sweeper_.collect();
   queries_.work();
   has_just_opened_ = false;
@@ -148,14 +149,16 @@ void ChangeCommitter::open_batches() {
   has_just_opened_ = take_fenced();
   advance_queued();
   const std::size_t clients = std::min(opened_, sessions_.connections().size());
-  if (has_just_opened_)
-    linger_.on_batch(context_.clock.now, writes_of_an_opening(clients, context_.settings[setting::linger]));
+  if (!has_just_opened_) return;
+  linger_.on_batch(context_.clock.now, writes_of_an_opening(clients, context_.settings[setting::linger]));
+  static const int kS = getenv("WEIR_S") ? atoi(getenv("WEIR_S")) : 0;
+  next_opening_ = std::max(linger_.next(), context_.clock.now + std::min<Duration>(delay / 2, kS * 1ms));
 }
 
 bool ChangeCommitter::take_fenced() {
   auto& admitted = admitter_.admitted();
   const auto has_fenced = [&] { return !admitted.empty() && admitted.front().fence <= passed_; };
-  if (!has_fenced() || !context_.clock.due(linger_.next())) return false;
+  if (!has_fenced() || !context_.clock.due(next_opening_)) return false;
   for (; has_fenced() && filters_.is_indexed(admitted.front().ticket); admitted.pop_front())
     std::ranges::move(admitted.front().sessions, std::back_inserter(to_open_));
   if (has_fenced() && !filters_.has_update_under_way()) context_.clock.wake_at(context_.clock.now);

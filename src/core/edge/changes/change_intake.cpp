@@ -38,6 +38,7 @@ void ChangeIntake::take_due() {
   static const double kT = getenv("WEIR_T") ? atof(getenv("WEIR_T")) : 2;
   pacer_.update(context_.clock.now, behind_, /*times=*/upstream_.flood_fence() ? kT : kT / 2);
   take(/*is_paced=*/true);
+  delay_ = has_requests() ? pacer_.wait() : Duration{};
   if (has_requests()) context_.clock.wake_at(context_.clock.now + 2ms);
 }
 
