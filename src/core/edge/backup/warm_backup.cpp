@@ -1,6 +1,5 @@
 #include "core/edge/backup/warm_backup.h"
 
-#include "core/cluster/settings.h"
 #include "core/edge/backup/settings.h"
 #include "core/edge/sessions/settings.h"
 
@@ -75,7 +74,7 @@ void WarmBackup::continue_review(const SessionTable& table) {
   const auto& records = table.sessions();
   auto next = records.lower_bound(review_.next);
   auto before = std::ranges::lower_bound(activity_, review_.next, {}, &Activity::session);
-  std::size_t left = std::max(context_.settings[setting::chunk_bytes] / setting::kKiB, records.size() / kMostSlices);
+  std::size_t left = std::max(sessions_reviewed_together(context_.settings), records.size() / kMostSlices);
   for (; next != records.end() && left > 0; ++next, --left) {
     while (before != activity_.end() && before->session < next->first) ++before;
     review(next->second, before != activity_.end() && before->session == next->first ? &*before : nullptr);

@@ -26,12 +26,10 @@ constexpr std::size_t kMostBytesInABatch = 1 << 20;
 /// once the record has as many, the next batch waits for a checkpoint that proves that they were heard.
 constexpr std::size_t kMostRefusalBytes = 16 << 10;
 
-/// The cost of an opening, for its Linger. Changes may wait longer than events, so it is counted dearly. But a client
-/// that gets no checkpoint soon sends its changes by themselves, so a wait beyond about 8 ms saves little.
+/// The cost of an opening, for its Linger. Changes may wait longer than events, so it is counted dearly.
 std::size_t writes_of_an_opening(std::size_t clients, Duration linger) {
   constexpr std::size_t kWritesForAClient = 24, kLeastLimit = 100;
-  static const int kO = getenv("WEIR_O") ? atoi(getenv("WEIR_O")) : 8;
-  const std::size_t most_lingers = kO * 1ms / std::max<Duration>(linger, 1us);
+  const std::size_t most_lingers = 8ms / std::max<Duration>(linger, 1us);
   return std::min(kWritesForAClient * clients, std::max(kLeastLimit, most_lingers * most_lingers));
 }
 
@@ -150,9 +148,10 @@ void ChangeCommitter::open_batches(Duration delay) {
   advance_queued();
   const std::size_t clients = std::min(opened_, sessions_.connections().size());
   if (!has_just_opened_) return;
-  linger_.on_batch(context_.clock.now, writes_of_an_opening(clients, context_.settings[setting::linger]));
-  static const int kS = getenv("WEIR_S") ? atoi(getenv("WEIR_S")) : 0;
-  next_opening_ = std::max(linger_.next(), context_.clock.now + std::min<Duration>(delay / 2, kS * 1ms));
+  linger_.on_batch(context_.clock.now,
+                   context_.clock.slowdown * writes_of_an_opening(clients, context_.settings[setting::linger]));
+  constexpr Duration kLongestInterval = 24ms;
+  next_opening_ = std::max(linger_.next(), context_.clock.now + std::min(delay / 2, kLongestInterval));
 }
 
 bool ChangeCommitter::take_fenced() {

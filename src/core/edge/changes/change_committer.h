@@ -35,6 +35,7 @@ class ChangeCommitter : ChangeStep {
       to_open_.push_back(&session);
   }
   bool has_batches_to_open() const { return !to_open_.empty(); }
+  /// The longer that changes are being delayed for the sake of events, the further apart are the openings.
   void open_batches(Duration delay);
   /// Whether batches were opened so lately that the next must wait, though not by the last open_batches().
   bool is_between_openings() const { return !has_just_opened_ && context_.clock.now < next_opening_; }

@@ -8,9 +8,10 @@
 
 namespace weir {
 
-/// Lets events go first in a burst (journal/events-first.md). Changes at about the usual rate never wait. The others
-/// wait in proportion to how much later than usual events are, which leaves events the processors. So an edge that
-/// keeps up delays nothing, and neither does one whose load is steady. The ChangeIntake owns it. It has no clock.
+/// Lets events go first in a burst (journal/events-first.md). Changes beyond the usual rate wait in proportion to how
+/// much later than usual events are, which leaves events the processors. If they are far later, all changes wait. So an
+/// edge that keeps up delays nothing, and neither does one whose load is steady. The ChangeIntake owns it. It has no
+/// clock.
 class ChangePacer {
  public:
   void on_arrival() { ++arrivals_; }
@@ -27,7 +28,8 @@ class ChangePacer {
     if (time_ == 0) return;
 
     const double rate = kTimesUsualRate * changes_ / time_;
-    credit_ = std::min(credit_ + rate * weight, 1 + rate * Seconds(kLongestGap).count());
+    const double share = std::max(1 - Seconds(wait_) / kWaitOfAll, 0.0);
+    credit_ = std::min(credit_ + share * rate * weight, 1 + rate * Seconds(kLongestGap).count());
     const auto wanted = std::chrono::duration_cast<Duration>(times * (behind - behind_ / time_));
     // It falls slowly, or the changes that have waited would make a burst of their own.
     wait_ = std::clamp(std::max(wanted, wait_ - elapsed / 2), Duration{}, kLongestWait);
@@ -46,6 +48,8 @@ class ChangePacer {
   using Seconds = std::chrono::duration<double>;
 
   static constexpr Duration kMemory = 1s, kLongestGap = 20ms, kLongestWait = 200ms;
+  /// As the wait nears this, fewer and fewer changes are spared it.
+  static constexpr Duration kWaitOfAll = 100ms;
   static constexpr double kTimesUsualRate = 1.2;
 
   Instant updated_;

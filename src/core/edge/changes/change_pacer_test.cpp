@@ -28,9 +28,10 @@ struct ChangePacerTest : testing::Test {
   std::deque<Instant> waiting;
 };
 
-TEST_F(ChangePacerTest, ChangesAtTheUsualRateDoNotWaitForLateEvents) {
+TEST_F(ChangePacerTest, ChangesAtTheUsualRateWaitOnlyIfEventsAreFarBehind) {
   EXPECT_EQ(play(2s, 100, 5ms), 0s);
-  EXPECT_EQ(play(200ms, 100, 80ms), 0s);
+  EXPECT_EQ(play(100ms, 100, 15ms), 0s);
+  EXPECT_GT(play(200ms, 100, 80ms), 100ms);
 }
 
 TEST_F(ChangePacerTest, ABurstDoesNotWaitWhileEventsAreOnTime) {

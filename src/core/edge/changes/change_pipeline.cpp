@@ -59,7 +59,7 @@ void ChangePipeline::admit(int& budget, Duration behind) {
   constexpr std::size_t kWritesOfAnAdmission = 100;
   intake_.set_behind(behind);
   if ((intake_.has_requests() || checkpoints_.has_confirmations()) && clock_.due(linger_.next())) {
-    linger_.on_batch(clock_.now, kWritesOfAnAdmission);
+    linger_.on_batch(clock_.now, clock_.slowdown * kWritesOfAnAdmission);
     checkpoints_.take_confirmations(*this);
     intake_.take_due();
     sessions_.flush_groups();

@@ -86,7 +86,7 @@ void Retention::work() {
 /// A review takes about a microsecond for each session.
 void Retention::continue_reviews() {
   constexpr std::size_t kMostSlices = 64;
-  const std::size_t usual = context_.settings[setting::chunk_bytes] / setting::kKiB;
+  const std::size_t usual = sessions_reviewed_together(context_.settings);
   std::size_t reviewed = 0;
   for (auto& [id, state] : groups_) {
     if (!state.is_review_due && !state.review) continue;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/cluster/setting.h"
+#include "core/cluster/settings.h"
 
 namespace weir::setting {
 
@@ -50,3 +50,12 @@ inline const Size hold_bytes("hold_bytes", 4 * kMiB, {kKiB, kMaxMemory},
                              "Memory for one session's deliveries while a change is logged.", Audience::tests);
 
 }  // namespace weir::setting
+
+namespace weir {
+
+/// A pass over all of a group's records visits about so many in a turn.
+inline std::size_t sessions_reviewed_together(const Settings& settings) {
+  return std::max<std::size_t>(settings[setting::chunk_bytes] / setting::kKiB, 1);
+}
+
+}  // namespace weir

@@ -157,14 +157,17 @@ bool ReplicaStorage::wants_snapshot() {
 }
 
 /// On a full broker, each group's snapshot makes those of the others look old, so they would all write theirs for ever,
-/// and as fast as they can. So a group that has little new to say waits between them, for longer each time.
+/// and as fast as they can. So a group that has little new to say waits between them, for longer each time. By the
+/// longest wait all have freed what they could, and only a new entry of some log, such as a trim, can change that.
 bool ReplicaStorage::is_backing_off() {
   const Context& context = services_.context;
   const Duration waited = context.clock.now - snapshot_ended_at_;
   const bool is_full = services_.journal.is_nearly_full();
   // A broker that is just full has room for a moment after some snapshots, and that must not begin the waits afresh.
   if (!is_full && waited > 2 * kMostIntervalsOfBackoff * context.settings[setting::watermark_interval]) backoff_ = {};
-  return is_full && waited < backoff_ && local_log_->bytes_since_snapshot() < local_log_->snapshot_bytes() / 8;
+  const bool has_no_news = entries_at_final_snapshot_ == services_.journal.entries_written();
+  return is_full && (waited < backoff_ || has_no_news) &&
+         local_log_->bytes_since_snapshot() < local_log_->snapshot_bytes() / 8;
 }
 
 /// Room is kept for a snapshot as large as the last, but every entry of a session group may have added to its state. So
@@ -235,10 +238,12 @@ void ReplicaStorage::compact() {
   local_log_->end_draft(local_log_->head());
   entry_bytes_in_snapshot_ = draft_->entry_bytes;
   snapshot_ended_at_ = context.clock.now;
-  if (services_.journal.is_session_group(id_))
-    backoff_ = std::clamp<Duration>(
-        2 * backoff_, context.settings[setting::heartbeat],
-        kMostIntervalsOfBackoff * context.settings[setting::watermark_interval] + context.settings[setting::heartbeat]);
+  if (services_.journal.is_session_group(id_)) {
+    const Duration shortest = context.settings[setting::heartbeat];
+    const Duration longest = kMostIntervalsOfBackoff * context.settings[setting::watermark_interval] + shortest;
+    if (backoff_ == longest) entries_at_final_snapshot_ = services_.journal.entries_written();
+    backoff_ = std::clamp<Duration>(2 * backoff_, shortest, longest);
+  }
   draft_.reset();
 }
 
