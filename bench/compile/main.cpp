@@ -56,7 +56,6 @@ bool measure(const std::string& load) {
   }
   fmt::print("{:10} {:4} bytes {:5} ns  checksum {:016x}\n", load, bytes / selectors.size(),
              best.count() / selectors.size(), checksum);
-    for (int i : {100, 20000, 40000}) fmt::print("   {}\n", selectors[i].substr(0, 400));
   return true;
 }
 
