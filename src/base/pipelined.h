@@ -12,7 +12,8 @@ namespace weir {
 /// not visited.
 template <class Items, class... Stages>
 void for_each_pipelined(Items&& items, Stages&&... stages) {
-  constexpr std::ptrdiff_t kStride = 8;
+  // A prefetch that misses the TLB holds the processor up, and only those that follow it closely overlap with it.
+  constexpr std::ptrdiff_t kStride = 32;
   const std::ptrdiff_t count = items.size();
   if (count == 0) return;
   for (std::ptrdiff_t head = 0; head < count + kStride * std::ptrdiff_t{sizeof...(stages) - 1}; head += kStride) {

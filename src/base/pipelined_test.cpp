@@ -8,7 +8,7 @@ namespace weir {
 namespace {
 
 TEST(Pipelined, EachItemPassesEachStageOnceAndInOrder) {
-  for (std::size_t count = 0; count < 30; ++count) {
+  for (std::size_t count = 0; count < 130; ++count) {
     std::vector<int> stages_passed(count);
     std::size_t finished = 0;
     for_each_pipelined(

@@ -80,6 +80,10 @@ class Filter {
   void prefetch() const {
     if (code_) weir::prefetch(code_.get(), kUsualBytes);
   }
+  /// The same for a filter of any ordinary size. It reads what prefetch_references() fetches.
+  void prefetch_all() const {
+    if (code_) weir::prefetch(code_.get() + 1, std::min<std::size_t>(code_->remainder_bytes + code_->term_bytes, 1024));
+  }
   /// Prefetches what copying or destroying the filter needs.
   void prefetch_references() const {
     if (code_) prefetch_to_write(code_.get());

@@ -121,7 +121,7 @@ void ChangeAdmitter::admit(CompileJobs::Batch& batch, int& budget) {
     admit(*run.session, results);
     if (!results.empty()) sessions.push_back(run.session);
   };
-  filters_.prefetch_for_adding();
+  filters_.prefetch_for_adding(batch.results().size());
   for_each_pipelined(batch.runs(), prefetch_session, prefetch_changes, prefetch_subscriptions, prefetch_versions,
                      prefetch_counts, admit_run);
   if (sessions.empty()) return;

@@ -177,7 +177,10 @@ void ChangeCommitter::advance_queued() {
           session->prefetch();
           prefetch(&session->progress().sent);
         },
-        [](const Session* session) { session->prefetch_pending(); },
+        [](const Session* session) {
+          session->prefetch_pending();
+          prefetch_references(session->progress().sent);
+        },
         [](const Session* session) { session->prefetch_changes(session->batch_size()); },
         [this](const Session* session) {
           if (!session->is_active()) return;
@@ -363,6 +366,7 @@ void ChangeCommitter::acknowledge(std::vector<SessionRef>& sessions) {
       [&](const SessionRef& session) {
         for (const ChangePtr& change : first_of_batch(session)) {
           filters_.prefetch_phase(change->adds);
+          filters_.prefetch_phase(change->replaces);
           filters_.prefetch(change->replaces);
         }
       },

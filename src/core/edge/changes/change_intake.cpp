@@ -53,6 +53,7 @@ void ChangeIntake::take(bool is_paced) {
       taken_.push_back({request, in.bytes(sizeof request + request.selector_bytes).substr(sizeof request)});
     }
     for (Taken& taken : taken_) taken.session = sessions_.find(taken.request.channel_key);
+    pool_.prefetch(taken_.size());
     for_each_pipelined(
         taken_,
         [](const Taken& taken) {

@@ -14,11 +14,13 @@ ChangePtr ChangePool::make() {
   if (spare_.empty()) return std::make_unique<Change>();
   ChangePtr change = std::move(spare_.back());
   spare_.pop_back();
-  if (spare_.size() > 6) {
-    prefetch_to_write(spare_.rbegin()[6].get(), sizeof(Change));
-    spare_.rbegin()[2]->prefetch_selector();
-  }
   return change;
+}
+
+void ChangePool::prefetch(std::size_t count) const {
+  const auto next = std::span(spare_).last(std::min(count, spare_.size()));
+  for (const ChangePtr& change : next) prefetch_to_write(change.get(), sizeof(Change));
+  for (const ChangePtr& change : next) change->prefetch_selector();
 }
 
 void ChangePool::recycle(ChangePtr change) {

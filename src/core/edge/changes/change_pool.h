@@ -12,6 +12,8 @@ class ChangePool {
  public:
   /// The change is as new, apart from its selector.
   ChangePtr make();
+  /// Fetches what so many calls of make() will return.
+  void prefetch(std::size_t count) const;
   void recycle(ChangePtr change);
 
   /// Takes all the pending changes of a session. They count against their tenant until they are freed.

@@ -207,6 +207,7 @@ void Checkpoints::act_on_confirmed(Listener& listener) {
           item.session->prefetch_head();
       },
       [](const CheckpointItem& item) {
+        prefetch_references(item.session->logged());
         if (item.kind == Kind::change_batch) item.session->prefetch_pending();
       },
       [](const CheckpointItem& item) {

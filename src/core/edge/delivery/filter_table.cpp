@@ -9,7 +9,6 @@ Version FilterTable::create(Session& session, wire::SubscriptionId id, const Com
                             Version replaces) {
   constexpr std::uint32_t kMostWork = (1 << 24) - 1;
   WEIR_CHECK(compiled.cost.bytes <= UINT32_MAX && has_room_for(1));
-  prefetch_upcoming(kAdditionsAhead);
   const Version version = versions_.reserve();
   Entry& entry = versions_[version] = {&session, id, summary_.add(compiled.filter)};
   addresses_.add(version, session, id, Phase::waiting);
@@ -28,7 +27,8 @@ Version FilterTable::create(Session& session, wire::SubscriptionId id, const Com
 
 Version FilterTable::add(Session& session, wire::SubscriptionId id, CompiledFilter& compiled, Version replaces) {
   const Version version = create(session, id, compiled, replaces);
-  updater_.add({std::exchange(compiled.filter, {}), version, replaces, &session, compiled.cost.work_to_load()});
+  updater_.add(
+      {std::exchange(compiled.filter, {}), version, replaces, &session, session.account, compiled.cost.work_to_load()});
   return version;
 }
 
@@ -53,6 +53,12 @@ void FilterTable::drop_borrowed(Version version) {
   versions_.erase(version);
 }
 
+void FilterTable::prefetch_for_adding(std::size_t count) const {
+  for (std::size_t after = 0; after < count; ++after) prefetch(versions_.upcoming(after));
+  for (std::size_t after = 0; after < count; ++after) prefetch_phase(versions_.upcoming(after));
+  for (std::size_t after = 0; after < count; ++after) summary_.prefetch_upcoming(after);
+}
+
 void FilterTable::prefetch_counts(const CompiledFilter& compiled, Version replaces) const {
   if (!KeyCounts::has_same_keys(counted(replaces), compiled.keys)) keys_.prefetch(compiled.keys.hashes);
   forms_.prefetch(compiled.form.hash);
@@ -61,8 +67,8 @@ void FilterTable::prefetch_counts(const CompiledFilter& compiled, Version replac
 Work FilterTable::collect_index_updates() {
   return updater_.collect(
       [this](IndexUpdater::Addition& added) {
-        if (added.measured <= added.estimated || !added.session->account) return;
-        const Work charged = added.estimated * FormCounts::surcharge(added.session->account);
+        if (added.measured <= added.estimated || !added.account) return;
+        const Work charged = added.estimated * FormCounts::surcharge(added.account);
         if (added.measured > charged) overruns_.push_back({std::move(added.session), added.measured - charged});
       },
       [this](const IndexUpdater::Removal& removed) {
@@ -125,7 +131,11 @@ Work FilterTable::clear_some() {
   std::size_t cleared = 0;
   Work work = 0;
   for_each_pipelined(
-      std::span(to_clear_).subspan(first), [this](Version version) { prefetch(version); },
+      std::span(to_clear_).subspan(first),
+      [this](Version version) {
+        prefetch(version);
+        prefetch_phase(version);
+      },
       [this](Version version) {
         if (versions_[version].member != kNone) summary_.prefetch_member(versions_[version].member);
         if (counted(version)) forms_.prefetch(versions_[version].form);

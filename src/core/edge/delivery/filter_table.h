@@ -52,12 +52,9 @@ class FilterTable {
     if (version < versions_.end()) prefetch_to_write(addresses_.place_of(version));
   }
   void prefetch(Version version) const {
-    prefetch_phase(version);
     if (version < versions_.end()) prefetch_to_write(&versions_[version]);
   }
-  void prefetch_for_adding() const {
-    for (std::size_t after = 0; after < kAdditionsAhead; ++after) prefetch_upcoming(after);
-  }
+  void prefetch_for_adding(std::size_t count) const;
   /// Prefetches the counts that adding the filter will change. It reads what prefetch(replaces) fetches.
   void prefetch_counts(const CompiledFilter& compiled, Version replaces) const;
   /// The same for retire().
@@ -179,14 +176,9 @@ class FilterTable {
  private:
   static constexpr std::uint32_t kNone = ~0u;
   static constexpr std::size_t kVersionsOfATurn = 16'384;
-  static constexpr std::size_t kAdditionsAhead = 4;
   /// Nobody is charged for a retired filter, so one that costs more is never kept for later.
   static constexpr std::size_t kMostCostKept = 16 << 10;
 
-  void prefetch_upcoming(std::size_t after) const {
-    prefetch(versions_.upcoming(after));
-    summary_.prefetch_upcoming(after);
-  }
   bool has_room_for(std::size_t count) const {
     return !is_frozen_ || (versions_.has_room_for(count) && addresses_.has_room_for(count));
   }

@@ -6,7 +6,9 @@ namespace weir {
 namespace {
 
 constexpr Index::Handle kNotIndexed = ~0u;
-constexpr std::size_t kUpdatesFetchedTogether = 16;
+constexpr std::size_t kUpdatesFetchedTogether = 32;
+/// Reading the clock takes time, and keeps one update from overlapping the next.
+constexpr Work kMostWorkUntimed = 50'000;
 
 }  // namespace
 
@@ -97,10 +99,18 @@ Index::Handle& IndexUpdater::handle_of(Version version) {
 /// An update is mostly a chain of cache misses, and this lets the chains of several overlap.
 template <class Update>
 void IndexUpdater::prefetch_from(const Queue<Update>& queue, Version Update::*version) {
+  const auto updates =
+      std::span(queue.taken).subspan(queue.next, std::min(queue.taken.size() - queue.next, kUpdatesFetchedTogether));
+  for (const Update& update : updates) {
+    if (update.version < handles_.size()) prefetch_to_write(&handles_[update.version]);
+    if constexpr (std::is_same_v<Update, Addition>) {
+      if (update.similar < handles_.size()) prefetch(&handles_[update.similar]);
+      update.filter.prefetch_references();
+    }
+  }
   boost::container::small_vector<Index::Handle, kUpdatesFetchedTogether> handles;
-  for (std::size_t at = queue.next; at < std::min(queue.taken.size(), queue.next + kUpdatesFetchedTogether); ++at) {
-    const Update& update = queue.taken[at];
-    if constexpr (std::is_same_v<Update, Addition>) update.filter.prefetch();
+  for (const Update& update : updates) {
+    if constexpr (std::is_same_v<Update, Addition>) update.filter.prefetch_all();
     if (update.*version < handles_.size()) handles.push_back(handles_[update.*version]);
   }
   index_.prefetch({handles.data(), handles.size()});
@@ -108,7 +118,7 @@ void IndexUpdater::prefetch_from(const Queue<Update>& queue, Version Update::*ve
 
 void IndexUpdater::apply_additions(Work most, Worker worker) {
   Stopwatch stopwatch(worker.clock);
-  Work work = 0;
+  Work work = 0, untimed = 0;
   for (std::size_t done = 0; additions_.next < additions_.taken.size() && work <= most; ++done) {
     if (done % kUpdatesFetchedTogether == 0) {
       prefetch_from(additions_, &Addition::similar);
@@ -121,9 +131,15 @@ void IndexUpdater::apply_additions(Work most, Worker worker) {
     handle_of(addition.version) = like == kNotIndexed ? index_.add(addition.filter, addition.version)
                                                       : index_.add_beside(like, addition.filter, addition.version);
     addition.filter = {};
-    addition.measured = stopwatch.lap();
-    work += std::max(addition.estimated, addition.measured);
     last_applied_.store(last_added() + 1, std::memory_order_relaxed);
+    untimed += addition.estimated;
+    const bool is_last_fetched =
+        (done + 1) % kUpdatesFetchedTogether == 0 || additions_.next == additions_.taken.size();
+    if (!is_last_fetched && untimed < kMostWorkUntimed && additions_.taken[additions_.next].account == addition.account)
+      continue;
+    const Work measured = std::max(untimed, stopwatch.lap());
+    addition.measured = measured - std::exchange(untimed, 0) + addition.estimated;
+    work += measured;
   }
 }
 
@@ -131,9 +147,10 @@ void IndexUpdater::apply_removals(Limits limits, Worker worker) {
   work_of_removals_ = 0;
   if (limits.removals == 0) return;
   Stopwatch stopwatch(worker.clock);
+  Work untimed = 0;
   for (std::size_t done = 0; removals_.next < removals_.taken.size() && work_of_removals_ <= limits.removals; ++done) {
     const Removal& removal = removals_.taken[removals_.next];
-    if (removal.after > last_added()) return;
+    if (removal.after > last_added()) break;
     if (done % kUpdatesFetchedTogether == 0) prefetch_from(removals_, &Removal::version);
     ++removals_.next;
     const Index::Handle handle = std::exchange(handle_of(removal.version), kNotIndexed);
@@ -142,8 +159,10 @@ void IndexUpdater::apply_removals(Limits limits, Worker worker) {
       index_.remove_one_of_many(handle);
     else
       index_.remove(handle);
-    work_of_removals_ += std::max(limits.are_many ? removal.estimated / 4 : removal.estimated, stopwatch.lap());
+    untimed += limits.are_many ? removal.estimated / 4 : removal.estimated;
+    if (untimed >= kMostWorkUntimed) work_of_removals_ += std::max(std::exchange(untimed, 0), stopwatch.lap());
   }
+  work_of_removals_ += std::max(untimed, stopwatch.lap());
 }
 
 }  // namespace weir

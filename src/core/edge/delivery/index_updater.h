@@ -1,7 +1,7 @@
 #pragma once
 
 #include <atomic>
-#include <deque>
+#include <vector>
 
 #include "core/edge/sessions/session.h"
 #include "matching/index/index.h"
@@ -23,8 +23,10 @@ class IndexUpdater {
     Version version;
     Version similar;  ///< A version that resembles it, which makes adding quicker, or kNoVersion.
     SessionRef session;
+    const Account* account;
     Work estimated;
-    Work measured = 0;  ///< Set once it has been applied.
+    /// One tenant's additions are timed together, and the last has the time that the others' estimates leave.
+    Work measured = 0;
   };
   struct Removal {
     Version version;
@@ -115,7 +117,7 @@ class IndexUpdater {
 
   // A slice has these to itself.
   Index index_;
-  std::deque<Index::Handle> handles_;     ///< By version.
+  std::vector<Index::Handle> handles_;    ///< By version.
   std::atomic<Ticket> last_applied_ = 0;  ///< The broker's thread reads it meanwhile.
   Work work_of_removals_ = 0;
   std::unique_ptr<Job> job_;
@@ -126,6 +128,8 @@ Work IndexUpdater::collect(OnAdded&& on_added, OnRemoved&& on_removed) {
   if (!is_uncollected_ || is_running()) return 0;
   is_uncollected_ = false;
   job_.reset();
+  for (std::size_t at = additions_.collected; at < additions_.next; ++at)
+    prefetch_to_write(&additions_.taken[at].session->references);
   for (; additions_.collected < additions_.next; ++additions_.collected) {
     Addition& addition = additions_.taken[additions_.collected];
     backlog_ -= addition.estimated;
