@@ -37,7 +37,7 @@ MakeSummary maker(const std::string& policy) {
 int main(int argc, char** argv) {
   using namespace weir::summary_bench;
   std::string source, broad;
-  bool alone = false;
+  bool alone = false, relay = false;
   std::size_t edges = 27, holders = 1;
   std::uint32_t subscriptions = 675'000;
   std::uint64_t seed = 1;
@@ -54,13 +54,16 @@ int main(int argc, char** argv) {
   app.add_option("--uncover", broad, "Measure the removal of this broad filter instead");
   app.add_option("--holders", holders, "How many edges hold it");
   app.add_flag("--alone", alone, "Measure the time and memory of one edge instead");
+  app.add_flag("--relay", relay, "Measure the time of the relay instead");
   CLI11_PARSE(app, argc, argv);
 
   std::optional<Workload> workload = invent(source, subscriptions, std::chrono::seconds(24));
   if (!workload) workload = generate(source, std::chrono::seconds(24), 50, seed);
   const std::string name = workload ? source : "trace";
   if (!workload) workload = read_trace(source, 50);
-  if (alone) {
+  if (relay) {
+    measure_relay(*workload, name, edges);
+  } else if (alone) {
     for (const std::string& policy : policies) measure_alone(*workload, edges, policy);
   } else if (!broad.empty()) {
     for (const std::string& policy : policies)

@@ -19,6 +19,10 @@ void measure_churn(const Workload& workload, const std::string& name, std::size_
 void measure_uncovering(const Workload& workload, std::size_t edge_count, const std::string& selector,
                         std::size_t holders, const std::string& policy);
 
+/// What a relay pays for an update of its edges' unmerged summaries, for matching an event, and for matching and
+/// encoding it.
+void measure_relay(const Workload& workload, const std::string& name, std::size_t edge_count);
+
 /// One edge on its own, with nothing else in the cache: filling a new summary, and then the changes in a tight loop.
 void measure_alone(const Workload& workload, std::size_t edge_count, const std::string& policy);
 

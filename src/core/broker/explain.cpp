@@ -159,7 +159,7 @@ Result<json::object> explain_at_parent(Roles& roles, const ExplainQuery& query, 
     const Child* child = find_child(relay.downstream(), broker, flow);
     if (!child) continue;
     json::object hop{{"role", "relay"},
-                     {"lane", query.stream % cluster.membership.shape.lanes},
+                     {"lane", cluster.membership.shape.lane_of(query.stream)},
                      {"passes", relay.downstream().wants(*child, event)}};
     add_upstream(hop, cluster, relay.upstream(), query);
     return hop;

@@ -58,10 +58,10 @@ json::array links_of(Roles& roles) {
   };
   for (auto& [log, stream] : roles.logs.streams())
     add(stream.stream_sender.downstream(), "stream",
-        [&, log = log](const Child&) { return raw(log) % context.cluster.membership.shape.lanes; });
+        [&, log = log](const Child&) { return context.cluster.membership.shape.lane_of(raw(log)); });
   for (auto& [tier, relay] : roles.relays)  // A flow that carries several lanes is listed under the first.
     add(relay.downstream(), "relay", [&, &relay = relay](const Child& child) {
-      return relay.first_stream_of(child) % context.cluster.membership.shape.lanes;
+      return context.cluster.membership.shape.lane_of(relay.first_stream_of(child));
     });
   return links;
 }

@@ -117,6 +117,22 @@ TEST(Layout, NoneOfEightyBrokersHasTwoHeavyRoles) {
   for (const auto& [broker, count] : roles) EXPECT_EQ(count, 1);
 }
 
+TEST(Layout, EachLaneHasOneStreamOfEverySiteAndInASmallSiteItsPrimaryIsTheRelay) {
+  for (const std::uint32_t brokers : {3, 6, 9, 12, 80}) {
+    const Membership membership = membership_of(brokers);
+    const Layout layout(membership, 40);
+    const Shape& shape = membership.shape;
+    std::set<std::pair<std::uint32_t, std::uint32_t>> lanes_and_sites;
+    for (std::uint32_t stream = 0; stream < shape.streams; ++stream) {
+      lanes_and_sites.emplace(shape.lane_of(stream), stream % shape.sites);
+      const BrokerId primary = layout.holders(LogId{stream})[0];
+      EXPECT_EQ(layout.relays(primary, shape.lane_of(stream), 1)[0] == primary, brokers <= 12);
+    }
+    EXPECT_EQ(lanes_and_sites.size(), shape.lanes * shape.sites);
+    EXPECT_EQ(lanes_and_sites.size(), shape.streams);
+  }
+}
+
 TEST(Layout, NoRelayOfEightyBrokersInheritsSessions) {
   const Membership membership = membership_of(80);
   const Layout layout(membership, 40);

@@ -57,8 +57,16 @@ struct Shape {
   static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
   std::uint32_t sites = 1;
   std::uint32_t streams = 1;  ///< Stream s serves the publishers of site s % sites.
-  std::uint32_t lanes = 1;    ///< Stream s shares the relay of lane s % lanes, unless it is heavy.
+  std::uint32_t lanes = 1;    ///< A stream shares the relay of its lane, unless it is heavy.
   std::uint32_t groups_per_broker = 4;
+
+  /// The stream's place if they are listed site by site.
+  std::uint32_t place_by_site(std::uint32_t stream) const {
+    const std::uint32_t site = stream % sites;
+    return site * (streams / sites) + std::min(site, streams % sites) + stream / sites;
+  }
+  /// Each site's streams are dealt out among the lanes, so that the lanes carry alike however unevenly sites publish.
+  std::uint32_t lane_of(std::uint32_t stream) const { return place_by_site(stream) % lanes; }
 
   /// Returns a shape that suits a cluster of this size.
   static Shape suggested(std::uint32_t brokers, std::uint32_t sites);

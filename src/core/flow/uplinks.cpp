@@ -91,11 +91,12 @@ bool Uplinks::assign_relays() {
     for (const auto& relay : relays_) relay->do_housekeeping();
   bool has_moved = false;
   std::vector<const RelayUplink*> awaited;
-  const std::uint32_t lanes = context.cluster.membership.shape.lanes;
-  for (std::uint32_t lane = 0; lane < lanes; ++lane) {
+  const Shape& shape = context.cluster.membership.shape;
+  for (std::uint32_t lane = 0; lane < shape.lanes; ++lane) {
     const std::vector<BrokerId> relays_of_lane = context.cluster.layout.relays(context.cluster.self, lane, tier_);
-    for (flow::Stream stream = lane; stream < routes_.size(); stream += lanes)
-      if (receivers_[stream]) has_moved |= assign_stream(stream, relays_of_lane, awaited);
+    for (flow::Stream stream = 0; stream < routes_.size(); ++stream)
+      if (receivers_[stream] && shape.lane_of(stream) == lane)
+        has_moved |= assign_stream(stream, relays_of_lane, awaited);
   }
   for (const auto& relay : relays_) relay->send_streams();
   std::erase_if(relays_,
@@ -164,10 +165,13 @@ Link Uplinks::best_relay(flow::Stream stream, std::vector<BrokerId> relays, cons
 /// Chooses another lane's relay to carry the stream for now. All the children of the failed relay make the same choice,
 /// so the stream still crosses to the site only once.
 RelayUplink* Uplinks::temporary_relay(flow::Stream stream) const {
-  const std::uint32_t lanes = flows_.context.cluster.membership.shape.lanes;
+  const Shape& shape = flows_.context.cluster.membership.shape;
+  const std::uint32_t lanes = shape.lanes, place = shape.place_by_site(stream);
   for (std::uint32_t step = 0; step + 1 < lanes; ++step) {
-    const std::uint32_t lane = (stream + 1 + (stream / lanes + step) % (lanes - 1)) % lanes;
-    if (RelayUplink* relay = routes_[lane].relay; is_trusted(relay) && relay->has_delivered()) return relay;
+    const std::uint32_t lane = (place + 1 + (place / lanes + step) % (lanes - 1)) % lanes;
+    flow::Stream first = 0;
+    while (first + 1 < routes_.size() && shape.lane_of(first) != lane) ++first;
+    if (RelayUplink* relay = routes_[first].relay; is_trusted(relay) && relay->has_delivered()) return relay;
   }
   return nullptr;
 }

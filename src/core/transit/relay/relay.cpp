@@ -90,7 +90,7 @@ void Relay::balance_load() {
   for (flow::Stream stream = 0; stream < carried.size(); ++stream) {
     for_each_child([&](const RelayChild& child) { carried[stream].children += child.streams[stream].is_wanted; });
     if (carried[stream].children == 0) continue;
-    const std::uint32_t lane = stream % cluster.membership.shape.lanes;
+    const std::uint32_t lane = cluster.membership.shape.lane_of(stream);
     carried[stream].is_of_our_lane = cluster.layout.relays(cluster.self, lane, tier_).front() == cluster.self;
   }
   for (const RelayLoad::Move move : load_.decide(context_.clock.now, carried)) {
@@ -167,6 +167,7 @@ void Relay::forward_pending() {
   context_.telemetry.timings[metric::relay_wait].record(context_.clock.now - pending_since_, pending_bytes_);
   pending_bytes_ = 0;
   linger_.on_batch(context_.clock.now, recipients_.size());
+  peers_.end_batch();
 }
 
 void Relay::forward(std::span<const flow::Batch> batches) {

@@ -7,8 +7,12 @@
 namespace weir {
 namespace {
 
-/// An entry costs two flushes, and a packet on every link from here to the edges. Those need not linger again.
-constexpr std::size_t kWritesForAnEntry = 64;
+/// An entry costs two flushes, and a packet on every link from here to the edges. Those need not linger again. But
+/// where most brokers lead no stream, the relays gather entries, and only the packets as far as the relays count.
+std::size_t writes_for_an_entry(const Membership& membership) {
+  constexpr std::size_t kToTheRelays = 9, kToTheEdges = 64;
+  return std::clamp(kToTheEdges * membership.shape.streams / membership.members.size(), kToTheRelays, kToTheEdges);
+}
 
 }  // namespace
 
@@ -55,7 +59,9 @@ void EntryBuilder::append(std::function<void()> saved) {
 
 void EntryBuilder::work() {
   if (replica_.can_append() && (notes_.empty() || context_.clock.due(linger_.next()))) {
-    if (!notes_.empty()) linger_.on_batch(context_.clock.now, kWritesForAnEntry, context_.clock.is_in_burst);
+    if (!notes_.empty())
+      linger_.on_batch(context_.clock.now, writes_for_an_entry(context_.cluster.membership),
+                       context_.clock.is_in_burst);
     append();
   }
 }

@@ -1,0 +1,138 @@
+#include <fmt/format.h>
+
+#include <ctime>
+
+#include "core/flow/selection.h"
+#include "matching/summary/exclusions.h"
+#include "measurements.h"
+
+namespace weir::summary_bench {
+namespace {
+
+/// By then the index has learnt from the events.
+constexpr Duration kTimeToLearn = 12s;
+constexpr std::size_t kEventsInABatch = 1024;
+
+/// The processor time of a call, in nanoseconds.
+double time_of(auto call) {
+  const auto read = [] {
+    timespec time{};
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return 1e9 * time.tv_sec + time.tv_nsec;
+  };
+  const double before = read();
+  call();
+  return read() - before;
+}
+
+/// The edges of a site, and one index of all their entries.
+class RelayedSite {
+ public:
+  RelayedSite(const Workload& workload, std::size_t edges)
+      : workload_(workload), edges_(edges), members_(workload.subscriptions) {}
+
+  /// Returns how many updates the edges then send.
+  std::size_t change_until(Duration time) {
+    for (; next_ < workload_.changes.size() && workload_.changes[next_].at < time; ++next_) {
+      const Workload::Change& change = workload_.changes[next_];
+      apply(change, *edges_[change.subscriber % edges_.size()].summary, members_[change.subscription]);
+    }
+    updates_.clear();
+    for (std::uint32_t edge = 0; edge < edges_.size(); ++edge) {
+      Summary& summary = *edges_[edge].summary;
+      for (Duration turn = worked_until_; turn < time; turn += Site::kTurn) summary.work(Instant(turn));
+      summary.take_changes(
+          [&](auto id, const SummaryEntry& entry) {
+            updates_.push_back({edge, id, entry});
+          },
+          [&](auto id) {
+            updates_.push_back({edge, id});
+          });
+    }
+    worked_until_ = time;
+    return updates_.size();
+  }
+
+  void update(Index& index) {
+    for (const auto& [edge, id, entry] : updates_) {
+      auto& handles = edges_[edge].handles;
+      if (id >= handles.size()) handles.resize(id + 1);
+      if (!entry)
+        index.remove(std::exchange(handles[id], {}).value());
+      else if (handles[id])
+        index.replace(*handles[id], summary::filter_of(*entry, entry->exclusions).value());
+      else
+        handles[id] = index.add(summary::filter_of(*entry, entry->exclusions).value(), edge);
+    }
+  }
+
+ private:
+  struct Edge {
+    std::unique_ptr<Summary> summary = make_summary("unmerged");
+    std::vector<std::optional<Index::Handle>> handles;
+  };
+  struct Update {
+    std::uint32_t edge;
+    Summary::EntryId id;
+    std::optional<SummaryEntry> entry;
+  };
+
+  const Workload& workload_;
+  std::vector<Edge> edges_;
+  std::vector<std::optional<Summary::Member>> members_;
+  std::vector<Update> updates_;
+  std::size_t next_ = 0;
+  Duration worked_until_{};
+};
+
+}  // namespace
+
+void measure_relay(const Workload& workload, const std::string& name, std::size_t edge_count) {
+  RelayedSite site(workload, edge_count);
+  Index index;
+  BatchMatcher matcher;
+  Selection selection(InlineWorkers::without_a_clock());
+  const std::vector<bool> slots(edge_count, true);
+  wire::Dictionary dictionary;
+  flow::EventWriter feed, output;
+  flow::EventList decoded;
+  struct {
+    double batches = 0, updates = 0, updating = 0, matching = 0, selecting = 0, copies = 0;
+  } sum;
+
+  // Each batch is only matched or also encoded, since doing both would warm the cache for the second.
+  std::span samples(workload.samples);
+  const auto next_batch = [&] {
+    sum.updates += site.change_until(samples.front().at);
+    sum.updating += time_of([&] { site.update(index); });
+    feed.clear();
+    for (const Workload::Sample& sample : samples.first(kEventsInABatch)) {
+      const wire::Publication publication{"publisher", feed.count(), sample.event};
+      feed.add({1, publication, dictionary.of(publication)});
+    }
+    samples = samples.subspan(kEventsInABatch);
+    return flow::Batch{.to = 1, .events = feed.view(), .count = feed.count()};
+  };
+  while (samples.size() >= 2 * kEventsInABatch) {
+    if (samples.front().at < kTimeToLearn) sum = {};
+    decoded.clear();
+    decoded.add(next_batch());
+    sum.matching += time_of([&] { matcher.run(index, edge_count, nullptr, decoded.each(), [](auto&&...) {}); });
+    // These samples are a fiftieth of the feed, so the index gets the turns to adapt that the rest would give it.
+    for (int turn = 0; turn < 50; ++turn) matcher.report_to(index);
+    sum.selecting += time_of([&, batch = next_batch()] {
+      selection.make(index, {&batch, 1}, slots);
+      for (std::uint32_t slot = 0; slot < edge_count; ++slot) {
+        output.clear();
+        selection.append(0, slot, output);
+        sum.copies += output.count();
+      }
+    });
+    ++sum.batches;
+  }
+  const double events = sum.batches * kEventsInABatch;
+  fmt::print("{}\t{}\t{:.1f}\t{:.0f}\t{:.0f}\t{:.0f}\n", name, index.size(), sum.copies / events,
+             sum.updating / sum.updates, sum.matching / events, sum.selecting / events);
+}
+
+}  // namespace weir::summary_bench
