@@ -60,7 +60,7 @@ void EntryBuilder::append(std::function<void()> saved) {
 void EntryBuilder::work() {
   if (replica_.can_append() && (notes_.empty() || context_.clock.due(linger_.next()))) {
     if (!notes_.empty())
-      linger_.on_batch(context_.clock.now, writes_for_an_entry(context_.cluster.membership),
+      linger_.on_batch(context_.clock.now, context_.clock.slowdown * writes_for_an_entry(context_.cluster.membership),
                        context_.clock.is_in_burst);
     append();
   }
