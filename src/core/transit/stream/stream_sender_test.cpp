@@ -133,6 +133,17 @@ TEST_F(StreamSenderTest, AFlowResumesAfterItsCursor) {
   EXPECT_THAT(received(), ElementsAre(2, 3));
 }
 
+TEST_F(StreamSenderTest, SendsSeveralChunksInOneTurn) {
+  const Offset before = head();
+  const std::vector<std::int64_t> numbers(3 * primary.context().settings[setting::chunk_bytes] / 128, 1);
+  append(numbers);
+  run_for(50ms);
+  attach(before);
+  sender->work();
+  sender.reset();
+  EXPECT_EQ(received().size(), numbers.size());
+}
+
 TEST_F(StreamSenderTest, SendsNothingUntilItIsCommitted) {
   attach(head());
   backup.is_paused = true;
