@@ -3,6 +3,7 @@
 #include "tests/sim/nodes/status.h"
 
 #include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
 
 #include "admin/status/fields.h"
 #include "core/cluster/settings.h"
@@ -180,6 +181,15 @@ TEST_F(Status, ShowsAStallToThoseWhoDoNotWaitOnceItIsOverdue) {
   cluster->etcd().set_down(false);
   pass(2s);
   EXPECT_EQ(problems_scraped_from(edge()), 0);
+}
+
+TEST_F(Status, StillTellsOfALostPeerAfterMinutes) {
+  begin_healthy();
+  kill_for_good(primary());
+  pass(3min);
+  const boost::json::value report = boost::json::parse(cluster->ask(backup(), R"({"op":"report"})"));
+  EXPECT_THAT(boost::json::serialize(report.at("recent_notices")),
+              AllOf(HasSubstr("peer_down"), HasSubstr("took_over")));
 }
 
 TEST_F(Status, LeavesNothingInTheJournalThatARestartWouldTakeForALog) {
