@@ -1,10 +1,14 @@
 #include "matching/filter/like.h"
 
+#include <emmintrin.h>
 #include <string.h>
 
 #include <algorithm>
+#include <bit>
 #include <boost/container/small_vector.hpp>
 #include <cstdint>
+
+#include "base/same_bytes.h"
 
 namespace weir {
 namespace {
@@ -15,6 +19,23 @@ namespace {
 constexpr std::size_t kNone = Bytes::npos;
 
 bool continues_character(char byte) { return (byte & 0xc0) == 0x80; }
+
+/// The length of the pattern up to its first wildcard of either kind.
+std::size_t literal_bytes(Bytes pattern) {
+  constexpr std::uint64_t kOnes = 0x0101'0101'0101'0101;
+  if (pattern.size() < sizeof kOnes) {
+    std::size_t at = 0;
+    while (at < pattern.size() && char(pattern[at] | 1) != kAnyRun) ++at;
+    return at;
+  }
+  for (std::size_t next = 0; next < pattern.size(); next += sizeof kOnes) {
+    const std::size_t at = std::min(next, pattern.size() - sizeof kOnes);
+    // Wildcards become zero, and the first of those is the first byte to borrow.
+    const std::uint64_t word = ~(load<std::uint64_t>(pattern.data() + at) | kOnes);
+    if (const std::uint64_t zeros = (word - kOnes) & ~word & kOnes << 7) return at + std::countr_zero(zeros) / 8;
+  }
+  return pattern.size();
+}
 
 /// Where the piece ends if it starts at `at`.
 std::size_t end_of(Bytes piece, Bytes text, std::size_t at) {
@@ -60,12 +81,6 @@ std::size_t search_in_one_pass(Bytes piece, Bytes text, std::size_t from) {
 }
 
 std::size_t end_of_earliest(Bytes piece, Bytes text, std::size_t from) {
-  if (piece.empty()) return from;
-  if (from == text.size()) return kNone;  // An empty text may have no address.
-  if (piece.find(kAnyCharacter) == kNone) {
-    const void* found = memmem(text.data() + from, text.size() - from, piece.data(), piece.size());
-    return found ? static_cast<const char*>(found) - text.data() + piece.size() : kNone;
-  }
   // Trying each place in turn is quicker only while there are few.
   constexpr std::size_t kFewComparisons = 256;
   if ((text.size() - from) * piece.size() > kFewComparisons) return search_in_one_pass(piece, text, from);
@@ -98,15 +113,56 @@ std::size_t scans_for(Bytes pattern) {
   return scans;
 }
 
+// In a short text it finds the places at which the first and the last byte fit, 16 at a time, and tries each.
+std::size_t find_bytes(Bytes text, Bytes sought) {
+  constexpr std::size_t kAtOnce = sizeof(__m128i), kShortText = 256, kShortSought = 24;
+  if (sought.size() > text.size()) return kNone;
+  if (text.size() > kShortText || sought.size() > kShortSought) {
+    const void* found = memmem(text.data(), text.size(), sought.data(), sought.size());
+    return found ? static_cast<const char*>(found) - text.data() : kNone;
+  }
+  const auto places_of = [&](char byte, std::size_t from) -> unsigned {
+    if (text.size() >= kAtOnce) {
+      const std::size_t at = std::min(from, text.size() - kAtOnce);
+      return _mm_movemask_epi8(_mm_cmpeq_epi8(load<__m128i>(text.data() + at), _mm_set1_epi8(byte))) >> (from - at);
+    }
+    unsigned places = 0;
+    for (std::size_t at = text.size(); at-- > from;) places = 2 * places + (text[at] == byte);
+    return places;
+  };
+  for (std::size_t from = 0; from + sought.size() <= text.size(); from += kAtOnce)
+    for (unsigned places = places_of(sought.front(), from) & places_of(sought.back(), from + sought.size() - 1); places;
+         places &= places - 1)
+      if (const std::size_t at = from + std::countr_zero(places); same_bytes({&text[at], sought.size()}, sought))
+        return at;
+  return kNone;
+}
+
 bool like(Bytes text, Bytes pattern) {
-  std::size_t run = pattern.find(kAnyRun);
-  std::size_t at = end_of(pattern.substr(0, run), text, 0);
-  if (run == kNone) return at == text.size();
-  while (at != kNone) {
-    pattern.remove_prefix(run + 1);
-    run = pattern.find(kAnyRun);
-    if (run == kNone) return ends_with(pattern, text, at);
-    at = end_of_earliest(pattern.substr(0, run), text, at);
+  for (std::size_t at = 0, pieces = 0; at != kNone; ++pieces) {
+    // `%_` means the same as `_%`, and leaves a piece that is quicker to find.
+    while (pattern.size() > 1 && pattern[0] == kAnyCharacter && !continues_character(pattern[1])) {
+      at = end_of(pattern.substr(0, 1), text, at);
+      if (at == kNone) return false;
+      pattern.remove_prefix(1);
+    }
+    const std::size_t literal = literal_bytes(pattern);
+    const bool is_plain = literal == pattern.size() || pattern[literal] == kAnyRun;
+    const Bytes piece = pattern.substr(0, is_plain ? literal : pattern.find(kAnyRun)), rest = text.substr(at);
+    if (piece.size() == pattern.size()) {
+      if (pieces == 0) return end_of(piece, text, at) == text.size();
+      if (!is_plain) return ends_with(piece, text, at);
+      return literal <= rest.size() && same_bytes(rest.substr(rest.size() - literal), piece);
+    }
+    pattern.remove_prefix(piece.size() + 1);
+    if (!is_plain) {
+      at = pieces == 0 ? end_of(piece, text, at) : end_of_earliest(piece, text, at);
+    } else if (pieces == 0 || piece.empty()) {
+      at = same_bytes(rest.substr(0, literal), piece) ? at + literal : kNone;
+    } else {
+      const std::size_t found = find_bytes(rest, piece);
+      at = found == kNone ? kNone : at + found + literal;
+    }
   }
   return false;
 }

@@ -12,6 +12,9 @@ inline bool has_wildcard(Bytes pattern) {
   return pattern.find(kAnyRun) != Bytes::npos || pattern.find(kAnyCharacter) != Bytes::npos;
 }
 
+/// Where `sought`, which is not empty, first occurs in the text, or npos. It takes time in proportion to their lengths.
+std::size_t find_bytes(Bytes text, Bytes sought);
+
 /// Takes time in proportion to the length of the text, times search_words() of the longest piece between two kAnyRun.
 bool like(Bytes text, Bytes pattern);
 

@@ -7,41 +7,49 @@
 namespace weir::match {
 namespace {
 
-constexpr std::size_t kMaxInstructionBytes = 1008, kMaxResults = 32;
+constexpr std::size_t kMaxInstructionBytes = (Check::Instruction::kFail - 1) * sizeof(Check::Instruction);
+constexpr std::size_t kMostKeysInPairs = 8;
 constexpr Work kWorkOfALine = 10, kMostWorkOfSteps = 3000;
-
-/// Rounding never reverses two numbers, so only those that round to a bound are in doubt.
-Interval surely_passing(const Step& step) {
-  if (step.op != Op::range || step.type != Facet::number || step.negated) return {1, 0};
-  const Range range = Range::read(step);
-  Interval sure;
-  if (range.low_end != Range::End::none) sure.low = std::nextafter(range.low.nearest, sure.high);
-  if (range.high_end != Range::End::none) sure.high = std::nextafter(range.high.nearest, -Interval::kInfinity);
-  return sure;
-}
 
 }  // namespace
 
 bool CheckWriter::attempt(auto write) {
-  const std::size_t bytes = code_.size(), results = results_;
+  const std::size_t bytes = code_.size(), jumps = jumps_.size();
   fits_ = true;
   write();
   if (fits_ && code_.size() <= kMaxInstructionBytes) return true;
   code_.shrink_to(bytes);
-  results_ = results;
+  jumps_.resize(jumps);
   return false;
+}
+
+// One false part settles an AND, and one true part an OR. If none has, the last part's result is that of the whole.
+void CheckWriter::write_parts(Op all_or_any, std::size_t count, Jump jump, auto write_part) {
+  const bool settling = all_or_any == Op::any;
+  if (jump.when == settling || count == 1) {
+    for (; count > 0 && fits_; --count) write_part(jump);
+  } else if (count == 0) {
+    append(Instruction::Op::between, 0, {false, jump.label});
+    code_.append_fixed(Interval{1, 0});
+  } else {
+    const Jump to_end{settling, std::uint32_t(labels_.size())};
+    labels_.emplace_back();
+    for (; count > 0 && fits_; --count) write_part(count > 1 ? to_end : jump);
+    labels_[to_end.label] = code_.size() / sizeof(Instruction);
+  }
 }
 
 Link CheckWriter::write(Check check, const Filter& filter, const FilterReader& reader) {
   code_.clear();
-  results_ = scans_ = read_ahead_ = 0;
-  check.at_best = reader.is_complete() ? Check::Outcome::passes : Check::Outcome::needs_filter;
-  write_terms(reader, check);
+  jumps_.clear();
+  labels_.assign(1, Instruction::kFail);
+  scans_ = 0;
+  check.at_best = write_terms(reader) && reader.is_complete() ? Check::Outcome::passes : Check::Outcome::needs_filter;
   if (const Bytes remainder = reader.remainder(); !remainder.empty()) {
     const Footprint footprint = filter.footprint();
-    if (remainder.size() <= 4 * kMaxInstructionBytes &&
+    if (remainder.size() <= 2 * kMaxInstructionBytes &&
         footprint.work_to_check(kAssumedStringBytes) <= kMostWorkOfSteps &&
-        attempt([&] { write_steps(remainder, /*is_required=*/true); })) {
+        attempt([&] { write_steps(Op::all, remainder, {}); })) {
       check.work = footprint.work_to_check(0);
       scans_ = footprint.work_to_check(1) - check.work;
     } else {
@@ -57,11 +65,16 @@ Link CheckWriter::write(Check check, const Filter& filter, const FilterReader& r
     code_.append_fixed(attribute->id);
   }
   attributes_.clear();
+  for (const auto& [offset, label] : jumps_) {
+    auto instruction = load<Instruction>(code_.data() + offset);
+    instruction.target = labels_[label];
+    store(code_.data() + offset, instruction);
+  }
 
   const Pool::Line line = pool_.allocate(check.lines());
   store(pool_[line], check);
   store_bytes(pool_[line] + sizeof check, code_.view());
-  return link_to_check(line, sizeof check + std::max<std::size_t>(check.instruction_bytes, read_ahead_));
+  return link_to_check(line, sizeof check + check.instruction_bytes);
 }
 
 void CheckWriter::erase(Link link) {
@@ -70,157 +83,172 @@ void CheckWriter::erase(Link link) {
   pool_.free(line_of(link), check.lines());
 }
 
-// Here a term is a mask of the reader's conditions. Those that all terms have are required, and each of the others is
-// tested once.
-void CheckWriter::write_terms(const FilterReader& reader, Check& check) {
+bool CheckWriter::write_terms(const FilterReader& reader) {
   const std::span<const Condition> conditions = reader.conditions();
-  if (conditions.size() > 64) {
-    check.at_best = Check::Outcome::needs_filter;
-    return;
-  }
-  boost::container::static_vector<std::uint64_t, kMaxTerms> terms;
+  if (conditions.size() > 8 * sizeof(TermMasks::Mask)) return false;
+  TermMasks terms;
   for (std::size_t i = 0; i < reader.terms(); ++i) {
-    std::uint64_t term = 0;
-    for (const Condition* each : reader.term(i)) term |= std::uint64_t{!each->is_implied} << (each - conditions.data());
-    // A term that has all the conditions of another adds nothing.
-    if (std::ranges::any_of(terms, [&](std::uint64_t other) { return !(other & ~term); })) continue;
-    terms.erase(std::remove_if(terms.begin(), terms.end(), [&](std::uint64_t other) { return !(term & ~other); }),
-                terms.end());
-    terms.push_back(term);
+    TermMasks::Mask term = 0;
+    for (const Condition* each : reader.term(i))
+      term |= TermMasks::Mask{!each->is_implied} << (each - conditions.data());
+    terms.add(term);
   }
-  std::uint64_t in_all = ~0ull, in_any = 0;
-  for (const std::uint64_t term : terms) {
-    in_all &= term;
-    in_any |= term;
-  }
-
   bool is_whole = true;
-  for (std::uint64_t rest = in_all & in_any; rest; rest &= rest - 1)
-    is_whole &= attempt([&] { write_condition(conditions[std::countr_zero(rest)], /*is_required=*/true); });
-  is_whole &= terms.size() <= 1 || attempt([&] {
-                std::array<Results, kMaxTerms> choices{};
-                for (std::uint64_t rest = in_any & ~in_all; rest; rest &= rest - 1) {
-                  const int index = std::countr_zero(rest);
-                  const Results result = write_condition(conditions[index], /*is_required=*/false);
-                  for (std::size_t i = 0; i < terms.size(); ++i) choices[i] |= result * (terms[i] >> index & 1);
-                }
-                write_any_of(std::span(choices).first(terms.size()), /*is_required=*/true);
-              });
-  if (!is_whole) check.at_best = Check::Outcome::needs_filter;
+  for (TermMasks::Mask rest = terms.in_all(); rest; rest &= rest - 1)
+    is_whole &= attempt([&] { write_condition(conditions[std::countr_zero(rest)], {}); });
+  if (terms.size() > 1)
+    is_whole &= attempt([&] { write_alternatives(conditions, terms.restricted_to(~terms.in_all()), {}); });
+  return is_whole;
 }
 
-CheckWriter::Results CheckWriter::write_condition(const Condition& condition, bool is_required) {
+// Terms that have no factor are divided into those that have some condition, for which that is a factor, and the rest.
+void CheckWriter::write_alternatives(std::span<const Condition> conditions, const TermMasks& terms, Jump jump) {
+  if (terms.size() == 1) {
+    TermMasks::Mask rest = *terms.begin();
+    return write_parts(Op::all, std::popcount(rest), jump, [&](Jump each) {
+      write_condition(conditions[std::countr_zero(std::exchange(rest, rest & (rest - 1)))], each);
+    });
+  }
+  const TermMasks::Mask factor = terms.in_all() ? terms.in_all() : terms.factor();
+  std::array<TermMasks, 2> parts;
+  if (~factor)
+    parts = {terms.restricted_to(factor), terms.restricted_to(~factor)};
+  else
+    for (const int divider = std::countr_zero(*terms.begin()); const TermMasks::Mask term : terms)
+      parts[term >> divider & 1].add(term);
+  std::size_t next = 0;
+  write_parts(~factor ? Op::all : Op::any, parts.size(), jump,
+              [&](Jump each) { write_alternatives(conditions, parts[next++], each); });
+}
+
+void CheckWriter::write_condition(const Condition& condition, Jump jump) {
   using enum Instruction::Op;
   const Feature feature = condition.feature;
+  const EventReader::Source source = EventReader::source(feature.attribute, feature.facet);
   const std::size_t count = condition.size();
   if (Attribute& attribute = catalog_.attributes()[feature.attribute];
       !std::ranges::count(attributes_.all(), &attribute))
     attributes_.retain(attribute);
 
-  Instruction::Op op = constraint;
-  if (feature.facet == Facet::presence)
-    op = present;
-  else if (feature.is_of_integers())
-    op = integers;
-  else if (feature.facet == Facet::number && !feature.is_set)
-    op = condition.is_band() ? between : condition.has_high() ? at_most : at_least;
-  else if (feature.facet == Facet::text ? text_of(condition.key(count - 1)).has_value()
-                                        : feature.facet <= Facet::boolean)
-    op = among;
-  if (op == present && count == 2) return 0;
-
-  const bool is_negated = op == present ? condition.key(0) == 0 : condition.is_negated;
-  const Results result =
-      begin(op, is_required, is_negated, count, EventReader::source(feature.attribute, feature.facet));
-  if (!fits_ || op == present) return result;
-  if (op == constraint) code_.append_fixed(std::array{std::uint8_t(feature.facet), feature.length});
-  code_.append(condition.keys);
-  if (count == 0 && op != at_most) code_.append_fixed(condition.interval.low);
-  if (count == 0 && op != at_least) code_.append_fixed(condition.interval.high);
-  if (feature.facet == Facet::infix) scans_ += std::bit_width(count);
-  return result;
-}
-
-CheckWriter::Results CheckWriter::write_steps(Bytes steps, bool is_required) {
-  Results all = 0;
-  while (!steps.empty() && fits_) {
-    const Bytes from = steps;
-    const Step step = Step::take(steps);
-    if (step.op == Op::all) {
-      all |= write_steps(step.operand, is_required);
-    } else if (step.op == Op::any) {
-      boost::container::small_vector<Results, 8> choices;
-      for (Bytes rest = step.operand; !rest.empty();) {
-        const Bytes choice = rest;
-        Step::take(rest);
-        choices.push_back(write_steps(choice.substr(0, choice.size() - rest.size()), /*is_required=*/false));
-      }
-      all |= write_any_of({choices.data(), choices.size()}, is_required);
-    } else {
-      all |= write_test(step, from.substr(0, from.size() - steps.size()), is_required);
-    }
-  }
-  return all;
-}
-
-CheckWriter::Results CheckWriter::write_test(const Step& step, Bytes encoded, bool is_required) {
-  const bool has_name = !is_expression(step.attribute);
-  if (const auto result = has_name ? std::nullopt : write_arithmetic(step, is_required)) return *result;
-  const EventReader::Source source = has_name ? EventReader::source(number_for(step.attribute), step.type) : 0;
-  const auto write_text = [&](Bytes text) {
-    fits_ &= text.size() <= UINT8_MAX;
-    code_.append_fixed<std::uint8_t>(text.size());
-    code_.append(text);
-  };
-  Results result = 0;
-  if (has_name && step.op == Op::present) {
-    result = begin(Instruction::Op::present, is_required, step.negated, 0, source);
-  } else if (has_name && step.op == Op::like) {
-    result = begin(Instruction::Op::like, is_required, step.negated, 0, source);
-    write_text(step.operand);
-    read_ahead_ = code_.size() + 32;
-  } else if (const Members members(step); has_name && step.op == Op::member && step.type == Facet::text) {
-    result = begin(Instruction::Op::texts, is_required, step.negated, members.size(), source);
-    for (std::size_t i = 0; i < members.size(); ++i) write_text(members[i].text);
+  if (feature.facet == Facet::number && !feature.is_set) {
+    append(between, source, jump);
+    code_.append_fixed(condition.interval);
+  } else if (feature.facet == Facet::presence) {
+    write_parts(Op::all, count == 1, jump, [&](Jump each) { append(present, source, each, 0, !condition.key(0), {}); });
+  } else if (feature.is_of_integers()) {
+    append(integers, source, jump, count, false, condition.keys);
+  } else if (feature.facet == Facet::text ? text_of(condition.key(count - 1)).has_value()
+                                          : feature.facet <= Facet::boolean) {
+    write_keys(source, condition.keys, condition.is_negated, jump);
+  } else if (count > UINT8_MAX) {
+    fits_ = false;
   } else {
-    result = begin(Instruction::Op::step, is_required, false, 0, source);
-    code_.append_fixed(has_name ? surely_passing(step) : Interval{1, 0});
-    code_.append_fixed<std::uint16_t>(encoded.size());
-    code_.append(encoded);
+    operand_.clear();
+    operand_.append_fixed(std::array{std::uint8_t(feature.facet), feature.length});
+    operand_.append(condition.keys);
+    if (count == 0) operand_.append_fixed(condition.interval);
+    append(constraint, source, jump, count, false, operand_.view());
+    if (feature.facet == Facet::infix) scans_ += std::bit_width(count);
   }
-  return result;
 }
 
-CheckWriter::Results CheckWriter::write_any_of(std::span<const Results> choices, bool is_required) {
-  const Results result = begin(Instruction::Op::any_of, is_required, false, choices.size(), 0);
-  for (const Results choice : choices) code_.append_fixed(choice);
-  return result;
+void CheckWriter::write_keys(EventReader::Source source, Bytes keys, bool is_negated, Jump jump) {
+  const std::size_t count = keys.size() / sizeof(Key);
+  if (count > kMostKeysInPairs) return append(Instruction::Op::keys, source, jump, count, is_negated, keys);
+  write_parts(is_negated ? Op::all : Op::any, (count + 1) / 2, jump, [&](Jump each) {
+    const std::size_t bytes = std::min(keys.size(), 2 * sizeof(Key));
+    append(is_negated ? Instruction::Op::neither : Instruction::Op::either, source, each);
+    code_.append_fixed(std::array{load<Key>(keys.data()), load<Key>(keys.data() + bytes - sizeof(Key))});
+    keys.remove_prefix(bytes);
+  });
 }
 
-std::optional<CheckWriter::Results> CheckWriter::write_arithmetic(const Step& step, bool is_required) {
+void CheckWriter::write_steps(Op all_or_any, Bytes steps, Jump jump) {
+  std::size_t count = 0;
+  for (Bytes rest = steps; !rest.empty(); ++count) Step::take(rest);
+  write_parts(all_or_any, count, jump, [&](Jump each) {
+    const Step step = Step::take(steps);
+    if (step.op == Op::all || step.op == Op::any)
+      write_steps(step.op, step.operand, each);
+    else if (!write_test(step, each))
+      append(Instruction::Op::unknown, 0, each, 0, false, {});
+  });
+}
+
+// An expression that the catalog has is computed for every event anyway, and can be read as an attribute is.
+bool CheckWriter::write_test(const Step& step, Jump jump) {
+  const std::optional<Interval> exact = step.type == Facet::number ? exact_interval(step) : std::nullopt;
+  if (is_expression(step.attribute) && !(exact && catalog_.attributes().find(step.attribute)))
+    return write_arithmetic(step, jump);
+  const EventReader::Source source = EventReader::source(number_for(step.attribute), step.type);
+  if (exact) {
+    append(step.negated ? Instruction::Op::outside : Instruction::Op::between, source, jump);
+    code_.append_fixed(*exact);
+  } else if (step.op == Op::member) {
+    return write_members(step, source, jump);
+  } else if (step.op != Op::range) {
+    const auto op = step.op == Op::like ? Instruction::Op::like : Instruction::Op::present;
+    append(op, source, jump, 0, step.negated, step.operand);
+  } else if (step.type == Facet::number) {
+    operand_.clear();
+    operand_.append_fixed(rounded_interval(Range::read(step)));
+    append(Instruction::Op::rounded, source, jump, 0, step.negated, operand_.view());
+  } else {
+    append(Instruction::Op::range, source, jump, 0, step.negated, step.operand);
+  }
+  return true;
+}
+
+bool CheckWriter::write_members(const Step& step, EventReader::Source source, Jump jump) {
+  const Members members(step);
+  const auto list_keys = [&](auto key_of) {
+    operand_.clear();
+    for (std::size_t i = 0; i < members.size(); ++i) {
+      if (key_of(members[i]) == kAbsentKey) return false;
+      operand_.append_fixed(key_of(members[i]));
+    }
+    return true;
+  };
+  if (list_keys(own_key)) {
+    write_keys(source, operand_.view(), step.negated, jump);
+  } else if (step.type == Facet::number) {
+    if (!list_keys(own_integer_key)) return false;
+    append(Instruction::Op::integers, source, jump, members.size(), step.negated, operand_.view());
+  } else {
+    operand_.clear();
+    std::size_t offset = members.size() + (members.size() + 1) * sizeof(std::uint16_t);
+    for (std::size_t i = 0; i < members.size(); ++i) operand_.append_fixed(Check::fingerprint(members[i].text));
+    operand_.append_fixed<std::uint16_t>(offset);
+    for (std::size_t i = 0; i < members.size(); ++i)
+      operand_.append_fixed<std::uint16_t>(offset += members[i].text.size());
+    for (std::size_t i = 0; i < members.size(); ++i) operand_.append(members[i].text);
+    append(Instruction::Op::texts, source, jump, members.size(), step.negated, operand_.view());
+  }
+  return true;
+}
+
+bool CheckWriter::write_arithmetic(const Step& step, Jump jump) {
   const std::optional<Interval> interval = exact_interval(step);
   const char* node = step.attribute.data() + kExpressionMark.size();
   std::size_t count = 0;
-  operations_.clear();
-  if (!interval || !write_operations(node, 0, count)) return std::nullopt;
+  operand_.clear();
+  if (!interval || !write_operations(node, 0, count)) return false;
   if (ExpressionNode::root_of(step.attribute).opcode() >= Opcode::order) {
     unsigned passing = 0;
     for (const int order : {-1, 0, 1}) passing |= unsigned{interval->contains(order) != step.negated} << (order + 1);
-    const Results result = begin(Instruction::Op::comparison, is_required, false, count, passing);
-    code_.append(operations_.view());
-    return result;
+    append(Instruction::Op::comparison, passing, jump, count, false, operand_.view());
+  } else {
+    operand_.append_fixed(*interval);
+    append(Instruction::Op::arithmetic, 0, jump, count, step.negated, operand_.view());
   }
-  const Results result = begin(Instruction::Op::arithmetic, is_required, step.negated, count, 0);
-  code_.append(operations_.view());
-  code_.append_fixed(*interval);
-  return result;
+  return true;
 }
 
 /// Writes one node and steps past it. `depth` values are on the stack. Fails if more than numbers may be involved.
 bool CheckWriter::write_operations(const char*& node, std::size_t depth, std::size_t& count) {
   const auto write = [&](Opcode opcode, AttributeId attribute) {
-    operations_.append_fixed(Check::Operation{static_cast<std::uint8_t>(opcode), attribute});
-    return ++count <= Instruction::kMaxCount;
+    operand_.append_fixed(Check::Operation{static_cast<std::uint8_t>(opcode), attribute});
+    return ++count <= UINT8_MAX;
   };
   const auto opcode = static_cast<Opcode>(*node++);
   if (depth == Check::Operation::kMaxDepth) return false;
@@ -231,12 +259,12 @@ bool CheckWriter::write_operations(const char*& node, std::size_t depth, std::si
   }
   if (opcode == Opcode::integer || opcode == Opcode::real) {
     write(opcode, 0);
-    operations_.append({std::exchange(node, node + sizeof(double)), sizeof(double)});
+    operand_.append({std::exchange(node, node + sizeof(double)), sizeof(double)});
     return true;
   }
   if (opcode == Opcode::negate) {
     write(Opcode::integer, 0);
-    operations_.append_fixed(std::int64_t{0});
+    operand_.append_fixed(std::int64_t{0});
     return write_operations(node, depth + 1, count) && write(Opcode::subtract, 0);
   }
   if (opcode < Opcode::add || opcode > Opcode::equality) return false;
@@ -246,12 +274,20 @@ bool CheckWriter::write_operations(const char*& node, std::size_t depth, std::si
   return write_operations(node, depth + 1, count) && write(opcode, 0);
 }
 
-CheckWriter::Results CheckWriter::begin(Instruction::Op op, bool is_required, bool is_negated, std::size_t count,
-                                        EventReader::Source source) {
-  code_.append_fixed(Instruction{op, is_required, is_negated, static_cast<std::uint32_t>(count), source});
-  fits_ &=
-      count <= Instruction::kMaxCount && source <= Instruction::kMaxSource && (is_required || results_ < kMaxResults);
-  return is_required || !fits_ ? 0 : 1u << results_++;
+void CheckWriter::append(Instruction::Op op, EventReader::Source source, Jump jump) {
+  fits_ &= source <= Instruction::kMaxSource && code_.size() < kMaxInstructionBytes;
+  if (jump.label != 0) jumps_.emplace_back(code_.size(), jump.label);
+  code_.append_fixed(Instruction{jump.when, op, Instruction::kFail, source});
+}
+
+void CheckWriter::append(Instruction::Op op, EventReader::Source source, Jump jump, std::size_t count, bool is_negated,
+                         Bytes operand) {
+  fits_ &= count <= UINT8_MAX && operand.size() <= kMaxInstructionBytes;
+  if (!fits_) return;
+  append(op, source, jump);
+  code_.append_fixed(Check::Details{std::uint8_t(count), is_negated, std::uint16_t(operand.size())});
+  code_.append(operand);
+  code_.append(Bytes("\0\0\0", -operand.size() % sizeof(Instruction)));
 }
 
 AttributeId CheckWriter::number_for(Bytes name) {

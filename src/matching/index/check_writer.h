@@ -17,28 +17,40 @@ class CheckWriter {
 
  private:
   using Instruction = Check::Instruction;
-  /// A set of the results of instructions. It is empty for those that are required.
-  using Results = std::uint32_t;
+  /// What the code for a condition does: if its result is `when` it jumps to a label, and otherwise it goes on.
+  struct Jump {
+    bool when = false;
+    std::uint32_t label = 0;  ///< Label zero fails the check.
+  };
 
   /// Takes back what `write` wrote if it did not all fit, and says whether it did.
   bool attempt(auto write);
-  void write_terms(const FilterReader& reader, Check& check);
-  Results write_condition(const Condition& condition, bool is_required);
-  Results write_steps(Bytes steps, bool is_required);
-  Results write_test(const Step& step, Bytes encoded, bool is_required);
-  Results write_any_of(std::span<const Results> choices, bool is_required);
-  std::optional<Results> write_arithmetic(const Step& step, bool is_required);
+  /// Writes an AND or an OR. write_part(jump) writes the next of its parts.
+  void write_parts(Op all_or_any, std::size_t count, Jump jump, auto write_part);
+  /// Says whether all of them fitted.
+  bool write_terms(const FilterReader& reader);
+  void write_alternatives(std::span<const Condition> conditions, const TermMasks& terms, Jump jump);
+  void write_condition(const Condition& condition, Jump jump);
+  void write_keys(EventReader::Source source, Bytes keys, bool is_negated, Jump jump);
+  void write_steps(Op all_or_any, Bytes steps, Jump jump);
+  /// These fail if only the remainder can make the test.
+  bool write_test(const Step& step, Jump jump);
+  bool write_members(const Step& step, EventReader::Source source, Jump jump);
+  bool write_arithmetic(const Step& step, Jump jump);
   bool write_operations(const char*& node, std::size_t depth, std::size_t& count);
-  /// The caller appends what follows the instruction.
-  Results begin(Instruction::Op op, bool is_required, bool is_negated, std::size_t count, EventReader::Source source);
+
+  void append(Instruction::Op op, EventReader::Source source, Jump jump);
+  void append(Instruction::Op op, EventReader::Source source, Jump jump, std::size_t count, bool is_negated,
+              Bytes operand);
   AttributeId number_for(Bytes name);
 
   Pool& pool_;
   Catalog& catalog_;
   Holder<Attribute> attributes_;
-  Buffer code_, operations_;
-  std::size_t results_ = 0, scans_ = 0;
-  std::size_t read_ahead_ = 0;  ///< How far memchr() may read, which is beyond the end of a pattern.
+  Buffer code_, operand_;
+  std::vector<std::uint32_t> labels_;                           ///< The target of each.
+  std::vector<std::pair<std::uint32_t, std::uint32_t>> jumps_;  ///< Each instruction's offset and label.
+  std::size_t scans_ = 0;
   bool fits_ = true;
 };
 

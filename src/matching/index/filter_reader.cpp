@@ -4,6 +4,7 @@
 
 #include "base/same_bytes.h"
 #include "matching/filter/expression.h"
+#include "matching/filter/like.h"
 #include "matching/filter/loosening.h"
 #include "matching/filter/program.h"
 
@@ -15,10 +16,19 @@ constexpr std::size_t kMostFromRemainder = 8, kMaxListedKeys = 48;
 constexpr std::size_t kManyConditions = 24;
 constexpr std::size_t kMostConditionsCompared = 64;
 
-/// A key that stands for nothing else, or kAbsentKey. Only such keys can rule an event out, or decide a match.
-Key exact_key(const Literal& member, bool is_negated) {
-  if (is_negated) return member.has_own_key() ? member.key() : kAbsentKey;
-  return integer_key(member.residual ? Number::of(member.integer()) : Number::of(member.nearest));
+/// Whether an event that passes the step surely meets the condition, which is on the same attribute.
+bool implies(const Step& step, const Condition& condition) {
+  const Facet facet = condition.feature.facet;
+  if (step.op == Op::range)
+    return step.type == Facet::number && facet == Facet::number && !condition.feature.is_set &&
+           condition.interval.contains(rounded_interval(Range::read(step)));
+  if (condition.size() != 1 || facet < Facet::prefix) return false;
+  const Key key = condition.key(0);
+  const std::optional<Bytes> part = text_of(key);
+  if (!part || has_wildcard(*part)) return false;
+  return facet == Facet::prefix   ? step.operand.starts_with(*part)
+         : facet == Facet::suffix ? step.operand.ends_with(*part)
+                                  : step.operand.find(*part) != Bytes::npos;
 }
 
 /// Whether it can only have come from a test that the compiler also kept in the remainder.
@@ -46,7 +56,19 @@ std::optional<Interval> exact_interval(const Step& step) {
                   bound(range.high_end, range.high.nearest, Interval::kInfinity)};
 }
 
+Interval rounded_interval(const Range& range) {
+  return {range.low_end == Range::End::none ? -Interval::kInfinity : range.low.nearest,
+          range.high_end == Range::End::none ? Interval::kInfinity : range.high.nearest};
+}
+
+Key own_key(const Literal& literal) { return literal.has_own_key() ? literal.key() : kAbsentKey; }
+
+Key own_integer_key(const Literal& number) {
+  return integer_key(number.residual ? Number::of(number.integer()) : Number::of(number.nearest));
+}
+
 void FilterReader::clear() {
+  required_.clear();
   attributes_.clear();
   conditions_.clear();
   encoded_.clear();
@@ -75,6 +97,9 @@ void FilterReader::read_remainder(Bytes remainder) {
     const Bytes from = remainder;
     const Step step = Step::take(remainder);
     has_inexact_terms_ |= step.op != Op::member || !step.negated;
+    if (step.op >= Op::range && !step.negated && !is_expression(step.attribute) &&
+        required_.size() < required_.capacity())
+      required_.push_back(step);
     if (conditions_.size() == kMostFromRemainder ||
         !(is_expression(step.attribute) ? take_arithmetic(step) : take_list(step)))
       shorter_remainder_.append(from.substr(0, from.size() - remainder.size()));
@@ -90,7 +115,7 @@ bool FilterReader::take_list(const Step& step) {
   const std::size_t start = listed_keys_.size();
   Key previous = kAbsentKey;
   for (std::size_t i = 0; i < members.size(); ++i) {
-    const Key key = exact_key(members[i], step.negated);
+    const Key key = step.negated ? own_key(members[i]) : own_integer_key(members[i]);
     if (key == kAbsentKey) {
       listed_keys_.shrink_to(start);
       return false;
@@ -149,6 +174,7 @@ void FilterReader::add_to_term(const ConstraintView& constraint, Bytes encoded) 
   added.interval = interval;
   added.is_exception = keys.empty() && is_exception(name, interval);
   added.is_implied = has_inexact_terms_ && is_inexact(added, attribute);
+  for (const Step& step : required_) added.is_implied |= same_bytes(step.attribute, name) && implies(step, added);
   // A term asks for a value of the type that a negation needs anyway.
   for (const Condition& negation : std::span(conditions_).first(from_remainder_))
     added.is_implied |= keys.empty() && interval == Interval{} && negation.is_negated &&

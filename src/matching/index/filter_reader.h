@@ -6,11 +6,17 @@
 #include "matching/filter/filter.h"
 #include "matching/filter/program.h"
 #include "matching/index/catalog.h"
+#include "matching/index/term_masks.h"
 
 namespace weir::match {
 
 /// The interval that holds the nearest doubles of just those numbers that the step names, if there is one.
 std::optional<Interval> exact_interval(const Step& step);
+/// The interval that holds the nearest doubles of all the numbers in the range, and perhaps those of a few more.
+Interval rounded_interval(const Range& range);
+/// A key that stands for nothing else, or kAbsentKey. The second is on Feature::of_integers().
+Key own_key(const Literal& literal);
+Key own_integer_key(const Literal& number);
 
 /// Reads a Filter as the index sees it: conditions, terms that are lists of them, and a remainder. What it returns is
 /// valid until the next read() or clear(), while the filter lives.
@@ -50,6 +56,7 @@ class FilterReader {
   std::vector<const Condition*> members_;
 
   Bytes whole_remainder_;
+  boost::container::static_vector<Step, 8> required_;  ///< Some of the remainder's patterns and ranges.
   Buffer shorter_remainder_, listed_keys_;
   bool is_complete_ = true, has_inexact_terms_ = false;
 };

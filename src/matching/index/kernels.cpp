@@ -94,18 +94,17 @@ struct TestedRows {
 
 [[gnu::target("avx2,popcnt")]] void scan_with_avx2(std::span<const Visit> visits, const Signature* signatures,
                                                    Candidates& candidates, Candidates& matches) {
-  constexpr std::size_t kAhead = 64, kAtOnce = 512;
-  const auto prefetch_rows = [](const Visit& visit) {
-    prefetch_line_far(first_half(visit));
-    prefetch_line_far(second_half(visit));
-  };
-  for (const Visit& visit : visits.first(std::min(kAhead, visits.size()))) prefetch_rows(visit);
+  constexpr std::size_t kAtOnce = 512;
+  Bursts bursts;
   for (std::size_t at = 0; at < visits.size();) {
     const std::size_t end = std::min(at + kAtOnce, visits.size());
     Link* links = candidates.links.room((end - at) * Visit::kMaxRows);
     std::uint8_t* events = candidates.events.room((end - at) * Visit::kMaxRows);
     for (; at < end; ++at) {
-      prefetch_rows(visits[std::min(at + kAhead, visits.size() - 1)]);
+      bursts.advance(at, visits.size(), [&](std::size_t later) {
+        prefetch_line(first_half(visits[later]));
+        prefetch_line(second_half(visits[later]));
+      });
       const Visit visit = visits[at];
       const auto [all, passed, with_tags] = test_rows(visit, signatures[visit.signature]);
       append(all, passed & ~with_tags, visit.event, links, events);

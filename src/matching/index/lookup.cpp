@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "matching/index/bursts.h"
 #include "matching/index/infixes.h"
 
 namespace weir::match {
@@ -12,7 +13,6 @@ using Verdict = CheckObserver::Verdict;
 
 static_assert(Matches::kMaxEvents == kGroupSize);
 
-constexpr std::size_t kChecksAhead = 24;
 constexpr std::size_t kMaxObservedCandidates = 1 << 18;
 /// The checks of a group run without asking the observer until they have taken this much.
 constexpr Work kMostWorkUnasked = 400'000;
@@ -297,27 +297,39 @@ void Lookup::write_signatures(const Table& table, KeyLookups lookups) {
 // observer must hear of them event by event, which collect() sees to.
 void Lookup::run_checks() {
   const std::span<const Link> links(candidates_.links.begin(), candidates_.links.end());
-  for (const Link link : links.first(std::min(kChecksAhead, links.size()))) prefetch_check(pool_, link);
+  Bursts bursts;
+  repeats_.begin(links.size());
   const Work most_work = observer_ && observer_->wants_only_some ? 0 : kMostWorkUnasked;
   std::uint32_t* tags = search_.matches.links.room(links.size());
   std::uint8_t* events = search_.matches.events.room(links.size());
   Work work = 0;
   std::array<std::uint64_t, kGroupSize> low_tags_found{};  // By event.
   for (std::size_t i = 0; i < links.size(); ++i) {
-    if (i + kChecksAhead < links.size()) prefetch_check(pool_, links[i + kChecksAhead]);
+    bursts.advance(i, links.size(), [&](std::size_t later) { prefetch_check(pool_, links[later]); });
     const Check& check = check_at(pool_, links[i]);
     Finding finding{.link = links[i], .event = candidates_.events[i]};
     const std::uint64_t bit = is_for_routing_ && check.tag < 64 ? std::uint64_t{1} << check.tag : 0;
     if (low_tags_found[finding.event] & bit) continue;
-    if (work < most_work) run_check(check, finding);
+    if (check.may_repeat && repeats_.has_come(std::uint64_t{finding.link} * kGroupSize + finding.event)) {
+      finding.has_run = true;
+      finding.work_to_report = observer_ ? work_to_report(kWorkOfAVisit) : 0;
+    } else if (work < most_work) {
+      run_check(check, finding);
+    }
     work += finding.work_to_report;
-    if (finding.has_run && finding.outcome == Check::Outcome::fails && finding.work_to_report == 0) continue;
-    const bool is_settled = finding.outcome == Check::Outcome::passes && !check.may_repeat &&
-                            finding.work_to_report == 0 && check.tag < kUndecided;
-    if (bit && is_settled) low_tags_found[finding.event] |= bit;
-    *events++ = finding.event;
-    *tags++ = is_settled ? check.tag : kUndecided + findings_.size();
-    if (!is_settled) findings_.push(finding);
+    *events = finding.event;
+    *tags = check.tag;
+    bool is_listed = finding.outcome == Check::Outcome::passes;
+    if (!finding.has_run || finding.outcome > Check::Outcome::passes || finding.work_to_report > 0 ||
+        check.tag >= kUndecided) [[unlikely]] {
+      is_listed = true;
+      *tags = kUndecided + findings_.size();
+      findings_.push(finding);
+    } else if (is_for_routing_) {
+      low_tags_found[finding.event] |= bit * is_listed;
+    }
+    events += is_listed;
+    tags += is_listed;
   }
   search_.matches.links.commit_to(tags);
   search_.matches.events.commit_to(events);
@@ -360,7 +372,6 @@ void Lookup::collect(Matches& matches) {
       tags[to] = check_at(pool_, finding.link).tag;
       to += verdict == Verdict::accept;
     }
-    decided_.clear();
     matches.starts_[event + 1] = to;
   }
   matches.tags_.commit_to(tags + matches.starts_[count_]);
@@ -369,8 +380,7 @@ void Lookup::collect(Matches& matches) {
 
 Verdict Lookup::settle(Finding& finding) {
   const Check& check = check_at(pool_, finding.link);
-  const bool is_repeated = check.may_repeat && decided_.contains(check.handle);
-  if (!finding.has_run && !is_repeated) {
+  if (!finding.has_run) {
     if (observer_->wants_only_some && !observer_->wants(check.tag))
       finding.work_to_report = work_to_report(kWorkOfAMatch);
     else
@@ -379,8 +389,7 @@ Verdict Lookup::settle(Finding& finding) {
   // A check is so short that it can be charged for afterwards.
   if (finding.work_to_report > 0 && !observer_->on_check(check.tag, finding.work_to_report, finding.event))
     return Verdict::stop;
-  if (is_repeated || finding.outcome == Check::Outcome::fails) return Verdict::reject;
-  if (check.may_repeat) decided_.add(check.handle);
+  if (finding.outcome == Check::Outcome::fails) return Verdict::reject;
   if (finding.outcome == Check::Outcome::passes) return Verdict::accept;
   return run_filter(check, finding.outcome == Check::Outcome::needs_remainder, finding.event);
 }

@@ -4,9 +4,9 @@
 
 #include "base/split_mix.h"
 #include "matching/index/check.h"
-#include "matching/index/handle_set.h"
 #include "matching/index/matches.h"
 #include "matching/index/records.h"
+#include "matching/index/repeats.h"
 #include "matching/index/walk_meter.h"
 
 namespace weir::match {
@@ -96,7 +96,7 @@ class Lookup {
   Search search_;
   Candidates candidates_;
   WorkList<Finding> findings_;
-  HandleSet decided_;  ///< For the event being matched.
+  Repeats repeats_;
 };
 
 }  // namespace weir::match

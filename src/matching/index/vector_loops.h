@@ -8,6 +8,7 @@
 #include <cmath>
 #include <cstring>
 
+#include "matching/index/bursts.h"
 #include "matching/index/kernels.h"
 
 namespace weir::match {
@@ -38,12 +39,12 @@ struct VectorLoops {
   }
 
   static void sift(Search& search, const Digest* digests) {
-    constexpr std::size_t kAhead = 96, kInALine = Pool::kLineBytes / sizeof(Digest);
+    constexpr std::size_t kInALine = Pool::kLineBytes / sizeof(Digest);
     const std::span<const DigestVisit> lines(search.digest_visits.begin(), search.digest_visits.end());
-    for (const DigestVisit& line : lines.first(std::min(kAhead, lines.size()))) prefetch_line_far(line.digests);
+    Bursts bursts;
     Visit* visit = search.visits.room(2 * lines.size());
     for (std::size_t at = 0; at < lines.size(); ++at) {
-      prefetch_line_far(lines[std::min(at + kAhead, lines.size() - 1)].digests);
+      bursts.advance(at, lines.size(), [&](std::size_t later) { prefetch_line(lines[later].digests); });
       const DigestVisit line = lines[at];
       unsigned passed = 0;
 #pragma GCC unroll 4
