@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/split_mix.h"
+#include "matching/filter/constraint_view.h"
 
 namespace weir::match {
 
@@ -48,6 +49,14 @@ void Axis::locate(Condition& condition) {
   constexpr float kMostShare = 0.95F;
   const bool names_values = feature.is_set || condition.has_low() || condition.has_high();
   condition.share = std::min(share_passing(condition.test), names_values ? kMostShare : 1);
+}
+
+bool Axis::has_exact_words(const Condition& range) const {
+  const auto is_exact = [&](double bound, bool is_high) {
+    return std::isfinite(bound) && word_of(next_double(bound, is_high)) != word_of(bound);
+  };
+  return (!range.has_low() || is_exact(range.interval.low, false)) &&
+         (!range.has_high() || is_exact(range.interval.high, true));
 }
 
 Test Axis::test_of_set(const Condition& set) const {

@@ -45,6 +45,8 @@ class EventReader {
   const Key* keys(const Axis& axis, Events events);
   const Place* places(const Axis& axis, Events events) { return encode(axis, events).places.data(); }
   const std::uint8_t* bytes(const Axis& axis, Events events) { return encode(axis, events).bytes.data(); }
+  /// An absent number's word is NaN.
+  const Word* words(const Axis& axis, Events events);
 
   Number number(AttributeId attribute, std::size_t event) const {
     const Values& values = values_for(attribute, Facet::number);
@@ -75,9 +77,10 @@ class EventReader {
     std::array<ValuePlace, kGroupSize> places;
   };
   struct AxisValues {
-    std::size_t derived, encoded;  ///< How many events have been asked for so far.
+    std::size_t derived, encoded, worded;  ///< How many events have been asked for so far.
     std::array<std::uint8_t, kGroupSize> bytes;
     std::array<Place, kGroupSize> places;
+    std::array<Word, kGroupSize> words;
     std::array<Key, kGroupSize> own_keys;  ///< If they are not those of the attribute.
   };
   /// A name and a type, as they begin in an event, and their Source.

@@ -21,19 +21,26 @@ struct Selectivity {
   Box loosest;
   std::array<float, kMaxSides> steepness;
 
-  /// Works on one box or on a vector of them.
+  /// Works on one box or on a vector of them. read(side, words) supplies their sides.
   template <class Words>
-  [[gnu::always_inline]] void estimate(const std::array<Words, kMaxSides>& box, Words& chance) const {
+  [[gnu::always_inline]] void estimate(auto read, Words& chance) const {
     // This keeps a band of one value from hiding the other sides.
-    constexpr Word kLeastWidth = 1e-9F;
-    Words width = Words{} + 1, distance = width;
-    for (std::size_t s = 0; s < first_threshold; s += 2) width *= -box[s + 1] - box[s] + kLeastWidth;
-    for (std::size_t s = first_threshold; s < sides; ++s) distance *= 1 + (box[s] - loosest[s]) * steepness[s];
+    constexpr Word kLeastWidth = 1e-6F;
+    Words width = Words{} + 1, distance = width, low, high;
+    for (std::size_t s = 0; s < first_threshold; s += 2) {
+      read(s, low);
+      read(s + 1, high);
+      width *= -high - low + kLeastWidth;
+    }
+    for (std::size_t s = first_threshold; s < sides; ++s) {
+      read(s, low);
+      distance *= 1 + (low - loosest[s]) * steepness[s];
+    }
     chance = width / (distance * distance);
   }
   float of(const Box& box) const {
     float chance;
-    estimate(box, chance);
+    estimate([&](std::size_t side, float& word) { word = box[side]; }, chance);
     return chance;
   }
 };

@@ -37,7 +37,7 @@ struct Candidates {
 };
 
 /// One event's search of one tree.
-struct alignas(32) Probe {
+struct alignas(16) Probe {
   Box words;
   std::uint32_t signature;
   std::uint8_t event, sides, capacity;

@@ -243,29 +243,26 @@ void Lookup::list_probes(const Table& table, KeyLookups lookups) {
   Probe* const probes = search_.probes.room(lookups.size());
   for (std::size_t c = 0, side = 0; side < table.geometry.sides; side += table.cuts[c++].sides()) {
     if (table.cuts[c].sides() == 0) continue;
-    const Axis& axis = *table.axes[c];
-    const Key* keys = reader_.keys(axis, lookups.events);
-    // The word goes to this side and to all later ones, and is negated where it meets an upper bound.
-    constexpr FourWords kSides{0, 1, 2, 3};
-    constexpr Word kIfAbsent[] = {0, -kUnusedWord};
-    const auto is_earlier = kSides < Word(side);
-    const auto is_upper =
-        kSides >= Word(table.cuts[c].kind == Cut::Kind::low ? kMaxSides : side + table.cuts[c].sides() - 1);
+    const Word* words = reader_.words(*table.axes[c], lookups.events);
+    // A word is negated where it meets an upper bound.
+    const std::size_t last = side + table.cuts[c].sides() - 1;
+    const Word last_sign = table.cuts[c].kind == Cut::Kind::low ? 1 : -1;
+    const auto or_failing = [](Word word) { return _mm_cvtss_f32(_mm_max_ss(_mm_set_ss(word), _mm_set_ss(-kUnusedWord))); };
     for (std::size_t i = 0; i < lookups.size(); ++i) {
-      const Key key = keys[lookups.events[i]];
-      const FourWords word = FourWords{} + axis.word_of(number_of(key));
-      const FourWords words = (is_upper ? -word : word) + kIfAbsent[key == kAbsentKey];
-      probes[i].words = std::bit_cast<Box>(is_earlier ? std::bit_cast<FourWords>(probes[i].words) : words);
+      const Word word = words[lookups.events[i]];
+      probes[i].words[side] = or_failing(word);
+      probes[i].words[last] = or_failing(word * last_sign);
     }
   }
   NodeVisit *inner = search_.inner.room(lookups.size()), *leaves = search_.leaves.room(lookups.size());
   for (std::size_t i = 0; i < lookups.size(); ++i) {
     const Tree tree = lookups.cursors[i].finish().tree;
     Probe& probe = probes[i];
-    probe = {probe.words, std::uint32_t(signatures_.size() + i), lookups.events[i], table.geometry.sides,
-             std::uint8_t(tree.capacity)};
-    const int failed =
-        _mm_movemask_ps(_mm_cmpgt_ps(std::bit_cast<__m128>(tree.box), std::bit_cast<__m128>(probe.words)));
+    probe.signature = signatures_.size() + i;
+    probe.event = lookups.events[i];
+    probe.sides = table.geometry.sides;
+    probe.capacity = tree.capacity;
+    const int failed = _mm_movemask_ps(_mm_cmpgt_ps(std::bit_cast<__m128>(tree.box), _mm_load_ps(probe.words.data())));
     const bool is_inside = ((failed & ((1 << probe.sides) - 1)) == 0) & (tree.root != 0);
     *inner = *leaves = {tree.root, std::uint32_t(search_.probes.size() + i)};
     inner += is_inside & !is_leaf(tree.root);

@@ -12,7 +12,7 @@
 
 namespace weir::match {
 
-inline constexpr std::size_t kFanout = 16, kMaxSides = 4;
+inline constexpr std::size_t kFanout = 16, kMaxSides = 8;
 
 /// A number, rounded. An upper bound is negated, and compared with the negated value, so an event passes any side of a
 /// box if its word is at least the box's. Only a tie leaves that in doubt.
@@ -37,6 +37,8 @@ inline bool is_leaf(NodeId id) { return id & 1; }
 
 /// Stands for the tag of a filter that its key and box do not decide.
 inline constexpr std::uint32_t kUndecided = 1u << 31;
+/// Is added to the tag of a filter that they decide unless a word of the event equals the box's.
+inline constexpr std::uint32_t kUnlessTied = 1u << 30;
 
 /// Whose row a leaf's slot holds: the handle, and the index of the row's Location in its Record.
 struct Owner {
@@ -47,7 +49,7 @@ struct Owner {
 struct Slot {
   Box box;
   std::uint32_t target;  ///< A child's id, or in a leaf a tag or kUndecided.
-  Row row;
+  Row row;               ///< Only if the tag can be in doubt.
   Owner owner;
 };
 
@@ -83,22 +85,23 @@ struct Node {
   void set_box(std::size_t at, const Box& box) {
     for (std::size_t s = 0, end = sides; s < end; ++s) side(s)[at] = box[s];
   }
+  bool has_row(std::size_t at) { return targets()[at] >= kUnlessTied; }
   Slot read(std::size_t at) {
     if (!is_leaf(id)) return {box(at), targets()[at]};
-    return {box(at), targets()[at], rows()[at], {handles()[at], indexes()[at]}};
+    return {box(at), targets()[at], has_row(at) ? rows()[at] : Row(), {handles()[at], indexes()[at]}};
   }
   void write(std::size_t at, const Slot& slot) {
     set_box(at, slot.box);
     targets()[at] = slot.target;
     if (!is_leaf(id)) return;
-    rows()[at] = slot.row;
+    if (has_row(at)) rows()[at] = slot.row;
     handles()[at] = slot.owner.handle;
     indexes()[at] = slot.owner.index;
   }
   void append(const Slot& slot) { write(count++, slot); }
   void remove(std::size_t at) {
     write(at, read(--count));
-    set_box(count, {kUnusedWord, kUnusedWord, kUnusedWord, kUnusedWord});
+    for (std::size_t s = 0, end = sides; s < end; ++s) side(s)[count] = kUnusedWord;
   }
   void clear() {
     count = 0;
@@ -124,7 +127,10 @@ enum class Sparse : std::uint8_t {
 struct Tree {
   NodeId root;
   std::uint32_t capacity;  ///< Of every node. A root that is a leaf may be smaller than kFanout.
-  Box box;                 ///< Covers all of the tree's.
+  std::array<Word, 4> box;  ///< The first sides of one that covers all of the tree's.
+
+  void set_box(const Box& whole) { std::copy_n(whole.begin(), box.size(), box.begin()); }
+  Box wide_box() const { return {box[0], box[1], box[2], box[3]}; }
 };
 
 }  // namespace weir::match

@@ -84,7 +84,7 @@ void Placer::prefetch_rows(std::span<const Location> locations) const {
   for (const Location& location : locations) {
     if (!catalog_.tables()[location.table].has_trees()) continue;
     Node& leaf = node_at(pool_, location.position);
-    prefetch_line(leaf.rows() + leaf.count - 1);
+    if (leaf.has_row(leaf.count - 1)) prefetch_line(leaf.rows() + leaf.count - 1);
     if (leaf.parent) prefetch_node(pool_, leaf.parent, leaf.sides);
   }
 }
@@ -102,8 +102,11 @@ void Placer::place(std::uint32_t handle, Filter filter, std::uint32_t similar) {
 
   const auto prefetch_bucket = [&](std::size_t i) { placings_[i].table->keys.prefetch(placings_[i].key); };
   for (std::size_t i = 0; i < std::min(kRowsAtOnce, placings_.size()); ++i) prefetch_bucket(i);
-  const std::uint32_t target = note_what_rows_decide() ? std::min(record.tag, kUndecided) : kUndecided;
-  const bool needs_check = target == kUndecided || placings_[0].table->has_trees();
+  const bool is_decided = note_what_rows_decide() && record.tag < kUnlessTied;
+  const auto can_tie = [](const Condition& each) { return !each.feature.is_set && !each.axis->has_exact_words(each); };
+  const std::uint32_t target =
+      is_decided ? record.tag + kUnlessTied * std::ranges::any_of(reader_.conditions(), can_tie) : kUndecided;
+  const bool needs_check = target >= kUnlessTied;
   if (needs_check)
     record.check =
         checks_.write({.tag = record.tag, .handle = handle, .may_repeat = may_repeat()}, record.filter, reader_);

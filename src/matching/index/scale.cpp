@@ -26,7 +26,8 @@ Scale::Scale(std::span<const double> bounds) : fitted_to_(bounds.size()) {
   const double least = bound_at(kQuantiles[0]), most = bound_at(std::end(kQuantiles)[-1]);
   const double width = std::max({most - least, std::abs(most) * 1e-12, kLeastWidth});
 
-  if (least < most && 64 * (bound_at(0.9) - bound_at(0.1)) < std::abs(bound_at(0.5))) origin_ = bound_at(0.5);
+  if (least < most && bound_at(0.9) - bound_at(0.1) < 2 * std::abs(bound_at(0.5))) origin_ = bound_at(0.5);
+  find_step(bounds);
   from_.fill(NAN);
   from_[0] = least - 2 * kSpansBeyond * width;
   start_[0] = kSpanStart - Place(kSpansBeyond * kSpan);
@@ -41,6 +42,23 @@ Scale::Scale(std::span<const double> bounds) : fitted_to_(bounds.size()) {
   }
   length_[last] = kSpansBeyond * kSpan;
   slope_[last] = slope_[0];
+}
+
+// The bound of `x > 0.5` is the double after 0.5.
+void Scale::find_step(std::span<const double> bounds) {
+  constexpr std::size_t kTried = 64, kMostDecimals = 12;
+  double steps_in_one = 1;
+  for (std::size_t decimals = 0; decimals <= kMostDecimals; ++decimals, steps_in_one *= 10) {
+    std::size_t others = 0;
+    for (std::size_t i = 0; i < kTried; ++i) {
+      const double steps = std::abs(bounds[i * bounds.size() / kTried] * steps_in_one);
+      others += steps > kMostSteps / 1024 || std::abs(steps - std::round(steps)) > 1e-15 * steps + 1e-300;
+    }
+    if (others > kTried / 8) continue;
+    steps_in_one_ = steps_in_one;
+    origin_ = std::round(origin_ * steps_in_one);
+    return;
+  }
 }
 
 bool Scale::serves_as_well_as(const Scale& fresh) const {

@@ -3,6 +3,7 @@
 #include <emmintrin.h>
 
 #include <array>
+#include <cmath>
 #include <cstdint>
 #include <span>
 
@@ -25,8 +26,16 @@ class Scale {
   explicit Scale(std::span<const double> bounds);
 
   bool is_fitted() const { return fitted_to_ > 0; }
-  /// Numbers that crowd far from zero, such as times, are measured from here, so that floats can tell them apart.
-  double origin() const { return origin_; }
+  /// A number as an R-tree measures it, before it is rounded to a float. This too never reverses the order of two.
+  /// Bounds tend to be multiples of a *step* such as 0.01. Just those multiples become whole numbers, which floats hold
+  /// exactly. Numbers that lie close together far from zero, such as times, are measured from their middle.
+  double in_steps(double number) const {
+    if (steps_in_one_ == 0) return number - origin_;
+    constexpr double kRounder = 0x1.8p52, kLeastFraction = 0x1p-20;
+    const double steps = clamp(number * steps_in_one_, -kMostSteps, kMostSteps), whole = steps + kRounder - kRounder;
+    const double multiple = whole / steps_in_one_;
+    return whole - origin_ + ((number > multiple) - (number < multiple)) * clamp(std::abs(steps - whole), kLeastFraction, 1);
+  }
   /// Whether it is nearly as good as one that has just been fitted.
   bool serves_as_well_as(const Scale& fresh) const;
 
@@ -43,18 +52,22 @@ class Scale {
 
  private:
   static constexpr std::size_t kPieces = 32;
+  static constexpr double kMostSteps = 0x1p50;
 
+  /// The compiler would make std::clamp() two branches.
+  static double clamp(double number, double low, double high) {
+    return _mm_cvtsd_f64(_mm_min_sd(_mm_max_sd(_mm_set_sd(number), _mm_set_sd(low)), _mm_set_sd(high)));
+  }
   static Place logarithmic_place(double number);
   Place place_on(std::size_t at, double number) const {
-    // The compiler would make std::clamp() two branches.
-    const __m128d along = _mm_max_sd(_mm_set_sd((number - from_[at]) * slope_[at]), _mm_setzero_pd());
-    return start_[at] + _mm_cvttsd_si64(_mm_min_sd(along, _mm_set_sd(length_[at])));
+    return start_[at] + std::int64_t(clamp((number - from_[at]) * slope_[at], 0, length_[at]));
   }
+  void find_step(std::span<const double> bounds);
 
   // The straight pieces. Unused ones begin at NaN.
   std::array<double, kPieces> from_{}, slope_{}, length_{};
   std::array<Place, kPieces> start_{};
-  double origin_ = 0;
+  double origin_ = 0, steps_in_one_ = 0;  ///< The second is zero if there is no step.
   std::size_t fitted_to_ = 0;  ///< How many bounds.
 };
 

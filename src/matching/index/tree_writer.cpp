@@ -27,12 +27,14 @@ std::size_t TreeWriter::slot_of_child(Node& parent, NodeId child) const {
 
 bool TreeWriter::covers(Node& node, const Box& box) const {
   const Box hull = kernels_.hull(node);
-  return (hull[0] <= box[0]) & (hull[1] <= box[1]) & (hull[2] <= box[2]) & (hull[3] <= box[3]);
+  int beyond = 0;
+  for (std::size_t s = 0; s < kMaxSides; ++s) beyond |= hull[s] > box[s];
+  return !beyond;
 }
 
 // Starts from the given leaf or its parent if the box fits inside, and otherwise from the root.
 void TreeWriter::insert(const Slot& slot, NodeId beside, Owner similar) {
-  tree_.box = tree_.root ? united(tree_.box, slot.box) : slot.box;
+  tree_.set_box(tree_.root ? united(tree_.wide_box(), slot.box) : slot.box);
   if (!tree_.root) set_root(make_node(kSmallestRoot, /*leaf=*/true));
   NodeId start = tree_.root;
   if (beside && beside != tree_.root && belongs_beside(at(beside), slot.box, similar)) {
@@ -57,10 +59,11 @@ bool TreeWriter::belongs_beside(Node& leaf, const Box& box, Owner similar) {
 
 Selectivity TreeWriter::selectivity_for(const Box& box) {
   constexpr float kMemory = 64;
-  Selectivity selectivity{geometry_.sides, geometry_.first_threshold, tree_.box};
+  const Box loosest = geometry_.sides <= tree_.box.size() ? tree_.wide_box() : united(kernels_.hull(at(tree_.root)), box);
+  Selectivity selectivity{geometry_.sides, geometry_.first_threshold, loosest};
   for (std::size_t s = geometry_.first_threshold; s < geometry_.sides; ++s) {
     float& spread = geometry_.spread[s];
-    if (box[s] > tree_.box[s]) spread += (box[s] - tree_.box[s] - spread) / kMemory;
+    if (box[s] > loosest[s]) spread += (box[s] - loosest[s] - spread) / kMemory;
     selectivity.steepness[s] = 2 / (spread + 1e-9F);
   }
   return selectivity;
@@ -140,7 +143,7 @@ void TreeWriter::tighten(Node* node) {
     parent.write(slot, slot_for(*node));
     if (covers(parent, before)) return;
   }
-  tree_.box = kernels_.hull(*node);
+  tree_.set_box(kernels_.hull(*node));
 }
 
 Row TreeWriter::erase(NodeId id, Owner owner, Sparse sparse) {

@@ -67,17 +67,22 @@ struct VectorLoops {
   }
 
   static Box hull(Node& node) {
-    __m128 sides[kMaxSides];
+    Box box{};
     const std::size_t last = node.capacity - 4;
+    for (std::size_t first = 0; first < node.sides; first += 4) {
+      __m128 sides[4];
 #pragma GCC unroll 4
-    for (std::size_t s = 0; s < kMaxSides; ++s) {
-      const Word* words = node.side(std::min<std::size_t>(s, node.sides - 1));
-      const auto part = [&](std::size_t first) { return _mm_load_ps(words + (first & last)); };
-      sides[s] = _mm_min_ps(_mm_min_ps(part(0), part(4)), _mm_min_ps(part(8), part(12)));
+      for (std::size_t s = 0; s < 4; ++s) {
+        const Word* words = node.side(std::min<std::size_t>(first + s, node.sides - 1));
+        const auto part = [&](std::size_t slot) { return _mm_load_ps(words + (slot & last)); };
+        sides[s] = _mm_min_ps(_mm_min_ps(part(0), part(4)), _mm_min_ps(part(8), part(12)));
+      }
+      _MM_TRANSPOSE4_PS(sides[0], sides[1], sides[2], sides[3]);
+      const __m128 least = _mm_min_ps(_mm_min_ps(sides[0], sides[1]), _mm_min_ps(sides[2], sides[3]));
+      const __m128 is_used = _mm_cmplt_ps(_mm_setr_ps(0, 1, 2, 3), _mm_set1_ps(int(node.sides - first)));
+      _mm_storeu_ps(&box[first], _mm_and_ps(least, is_used));
     }
-    _MM_TRANSPOSE4_PS(sides[0], sides[1], sides[2], sides[3]);
-    const __m128 least = _mm_min_ps(_mm_min_ps(sides[0], sides[1]), _mm_min_ps(sides[2], sides[3]));
-    return std::bit_cast<Box>(_mm_and_ps(least, _mm_cmplt_ps(_mm_setr_ps(0, 1, 2, 3), _mm_set1_ps(node.sides))));
+    return box;
   }
 
   // An event that enters a child pays for the new row, and one that enters only because the child was stretched pays
@@ -88,17 +93,16 @@ struct VectorLoops {
     std::array<Integers, kParts> costs;
 #pragma GCC unroll 4
     for (std::size_t part = 0; part < kParts; ++part) {
-      std::array<Words, kMaxSides> boxes, stretched;
-#pragma GCC unroll 4
-      for (std::size_t s = 0; s < kMaxSides; ++s) {
-        load_part(node.side(std::min(s, selectivity.sides - 1)), part, kFanout, boxes[s]);
-        const Words added = Words{} + box[s];
-        stretched[s] = boxes[s] < added ? boxes[s] : added;
-      }
-      Words before, after;
-      selectivity.estimate(boxes, before);
+      const auto held = [&](std::size_t s, Words& words) { load_part(node.side(s), part, kFanout, words); };
+      const auto stretched = [&](std::size_t s, Words& words) {
+        held(s, words);
+        words = words < box[s] ? words : box[s];
+      };
+      Words before, after, first_side;
+      selectivity.estimate(held, before);
       selectivity.estimate(stretched, after);
-      costs[part] = (Integers(after + (after - before) * kRowsBefore) | (boxes[0] == kUnusedWord)) & INT32_MAX;
+      held(0, first_side);
+      costs[part] = (Integers(after + (after - before) * kRowsBefore) | (first_side == kUnusedWord)) & INT32_MAX;
     }
     std::int32_t least = INT32_MAX;
     for (const std::int32_t cost : std::bit_cast<std::array<std::int32_t, kFanout>>(costs))
@@ -108,25 +112,26 @@ struct VectorLoops {
 
   struct Comparison {
     unsigned passed;
-    unsigned in_doubt;  ///< The slots that have a tie, or no tag.
+    unsigned in_doubt;  ///< The slots whose rows must decide.
   };
 
-  /// A probe repeats its last word, and this reads the last side again, so that all trees take the same branches.
   static Comparison compare(const Word* words, const Probe& probe, std::size_t capacity) {
+    Integers fails[kParts]{}, ties[kParts]{};
+    for (std::size_t s = 0; s < probe.sides; ++s, words += capacity)
+#pragma GCC unroll 4
+      for (std::size_t part = 0; part < kParts; ++part) {
+        Words side;
+        load_part(words, part, capacity, side);
+        fails[part] |= side > probe.words[s];
+        ties[part] |= side == probe.words[s];
+      }
     unsigned failed = 0, in_doubt = 0;
 #pragma GCC unroll 4
     for (std::size_t part = 0; part < kParts; ++part) {
-      Integers fails{}, doubts;
-      Words side;
-      load_part(words + probe.sides * capacity, part, capacity, doubts);
-#pragma GCC unroll 4
-      for (std::size_t s = 0; s < kMaxSides; ++s) {
-        load_part(words + std::min<std::size_t>(s, probe.sides - 1) * capacity, part, capacity, side);
-        fails |= side > probe.words[s];
-        doubts |= side == probe.words[s];
-      }
-      failed |= signs_of(fails) << part * kLanes;
-      in_doubt |= signs_of(doubts) << part * kLanes;
+      Integers targets;
+      load_part(words, part, capacity, targets);
+      failed |= signs_of(fails[part]) << part * kLanes;
+      in_doubt |= signs_of(targets | (targets << 1 & ties[part])) << part * kLanes;
     }
     return {~failed & ((1u << capacity) - 1), in_doubt};
   }
@@ -134,19 +139,17 @@ struct VectorLoops {
   /// Prefetches the nodes in a queue some way ahead of the one being read.
   struct Prefetcher {
     void advance(const WorkList<NodeVisit>& queue, std::size_t reading) {
-      constexpr std::size_t kAhead = 32;
-      for (const std::size_t end = std::min(queue.size(), reading + kAhead); next < end; ++next) {
-        const Probe& probe = probes[queue[next].probe];
-#pragma GCC unroll 5
-        for (std::size_t s = 0; s <= kMaxSides; ++s)
-          prefetch_line_far(pool[queue[next].node / 2] +
-                            std::min<std::size_t>(s, probe.sides) * probe.capacity * sizeof(Word));
-      }
+      bursts.advance(reading, queue.size(), [&](std::size_t later) {
+        const Probe& probe = probes[queue[later].probe];
+        const char* words = pool[queue[later].node / 2];
+        for (std::size_t s = 0, sides = probe.sides, step = probe.capacity * sizeof(Word); s <= sides; ++s)
+          prefetch_line(words + s * step);
+      });
     }
 
     const Pool& pool;
     const Probe* probes;
-    std::size_t next = 0;
+    Bursts bursts;
   };
 
   // The search is breadth first, so that the cache misses of many trees overlap.
@@ -178,7 +181,7 @@ struct VectorLoops {
     if (search.has_too_many_visits()) return;
     for (std::size_t next = 0; next < search.leaves.size(); ++next) {
       ahead.advance(search.leaves, next);
-      const Probe probe = search.probes[search.leaves[next].probe];
+      const Probe& probe = search.probes[search.leaves[next].probe];
       const auto* words = reinterpret_cast<const Word*>(pool[search.leaves[next].node / 2]);
       const auto* tags = reinterpret_cast<const std::uint32_t*>(words + std::size_t{probe.sides} * probe.capacity);
       const auto [passed, in_doubt] = compare(words, probe, probe.capacity);
@@ -198,7 +201,7 @@ struct VectorLoops {
       search.matches.events.commit_to(events + __builtin_popcount(slots));
       do {
 #pragma GCC unroll 4
-        for (int i = 0; i < 4; ++i, slots &= slots - 1) *out++ = tags[std::countr_zero(slots) % kFanout];
+        for (int i = 0; i < 4; ++i, slots &= slots - 1) *out++ = tags[std::countr_zero(slots) % kFanout] % kUnlessTied;
       } while (slots);
     }
   }

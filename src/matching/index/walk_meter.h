@@ -37,26 +37,26 @@ class WalkMeter {
     left_ -= work;
     sample(work, [&] {
       const Bucket& bucket = table.keys.near(random_.next());
-      if (table.has_trees()) return some_row_below(bucket.tree.root);
+      if (table.has_trees()) return some_tag_below(bucket.tree.root);
       const std::span<const Page> pages = table.pages.of(bucket);
       const Page& page = pages[random_.next() % pages.size()];
-      return page.size > 0 ? &std::as_const(page.rows(pool_)[random_.next() % page.size]) : nullptr;
+      return page.size > 0 ? tag_of(page.rows(pool_)[random_.next() % page.size]) : std::nullopt;
     });
   }
   void add_visits(const Search& search) {
     for (const WorkList<NodeVisit>* visits : {&search.inner, &search.leaves})
       sample(kWorkOfAVisit * visits->size(),
-             [&] { return some_row_below((*visits)[random_.next() % visits->size()].node); });
+             [&] { return some_tag_below((*visits)[random_.next() % visits->size()].node); });
     sample(kWorkOfAVisit * search.digest_visits.size(), [&] {
       const DigestVisit& visit = search.digest_visits[random_.next() % search.digest_visits.size()];
-      return visit.rows() + random_.next() % visit.count;
+      return tag_of(visit.rows()[random_.next() % visit.count]);
     });
     sample(kWorkOfAVisit * search.visits.size(), [&] {
       const Visit& visit = search.visits[random_.next() % search.visits.size()];
       std::size_t row = 0;
       do row = random_.next() % Visit::kMaxRows;
       while (!(visit.wanted >> row & 1));
-      return visit.rows + row;
+      return tag_of(visit.rows[row]);
     });
   }
 
@@ -66,24 +66,27 @@ class WalkMeter {
   static constexpr std::int64_t kWorkBetweenSamples = 20'000;
 
   /// The gaps and the places are random, so that no order of filters can get one tenant's work charged to another.
-  void sample(std::int64_t work, auto some_row) {
+  void sample(std::int64_t work, auto some_tag) {
     if (!observer_) return;
     until_sample_ -= work;
     while (until_sample_ < 0) {
       until_sample_ += kWorkBetweenSamples / 2 + random_.next() % kWorkBetweenSamples;
-      if (const Row* row = some_row(); row && !row->is_hole())
-        observer_->on_walk(row->has_tag() ? row->link : check_at(pool_, row->link).tag, kWorkBetweenSamples);
+      if (const std::optional<std::uint32_t> tag = some_tag()) observer_->on_walk(*tag, kWorkBetweenSamples);
     }
   }
 
-  const Row* some_row_below(NodeId id) {
+  std::optional<std::uint32_t> tag_of(const Row& row) const {
+    if (row.is_hole()) return std::nullopt;
+    return row.has_tag() ? row.link : check_at(pool_, row.link).tag;
+  }
+  std::optional<std::uint32_t> some_tag_below(NodeId id) {
     while (id != 0) {
       Node& node = node_at(pool_, id);
       const std::size_t slot = random_.next() % node.count;
-      if (is_leaf(id)) return node.rows() + slot;
+      if (is_leaf(id)) return node.has_row(slot) ? tag_of(node.rows()[slot]) : node.targets()[slot];
       id = node.targets()[slot];
     }
-    return nullptr;
+    return std::nullopt;
   }
 
   const Pool& pool_;
