@@ -166,6 +166,7 @@ class Holder {
     if (options.verify) filters_ = script.standing;
     for (std::uint32_t place = 0; place < options.filters; ++place)
       watch.time(totals.load, [&] { handles_[place] = index.add(script.standing[place], place); });
+    while (index.is_adapting()) watch.time(totals.load, [&] { index.adapt(); });
   }
 
   void apply(std::span<const Script::Change> changes) {
@@ -192,6 +193,7 @@ class Holder {
       const std::span<const Bytes> rest = events.subspan(done % events.size());
       index.match(rest.first(std::min(options_.batch, rest.size())), tags, scratch);
       watch_.time(totals_.adapt, [&] { index.absorb(scratch); });
+      watch_.time(totals_.adapt, [&] { index.adapt(); });
     }
     totals_.warm_up_events = done;
     scratch = {};

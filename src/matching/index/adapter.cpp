@@ -54,10 +54,12 @@ void Adapter::watch_for_shifts(std::size_t matched, Work work) {
 void Adapter::on_added(std::size_t rows, bool is_unplanned) {
   ++added_;
   unplanned_ += is_unplanned;
-  const Work credit = 2 * (kWorkToMoveAFilter + std::min<std::size_t>(rows, 16) * kWorkToMoveARow);
+  const Work credit = 2 * (2 * kWorkToMoveAFilter + std::min<std::size_t>(rows, 16) * kWorkToMoveARow);
   const bool is_growing = records_.size() > size_at_planning_ + size_at_planning_ / 16;
   spend(planner_ || is_growing || is_unplanned ? credit : Work(credit * saving_ / 8));
 }
+
+void Adapter::use_spare_time() { spend(kLongestSlice); }
 
 // A plan keeps names in the catalog, and the samples take memory.
 void Adapter::on_removed() {
@@ -89,7 +91,7 @@ void Adapter::spend(Work credit) {
     size_at_planning_ = records_.size();
   }
   if (!is_adapting()) return;
-  credit_ = std::min<std::int64_t>(credit_ + credit, kLongestSlice);
+  credit_ = std::min<std::int64_t>(credit_ + credit, std::max<std::int64_t>(kLongestSlice, credit / 2));
   if (credit_ < kShortestSlice) return;
   while (credit_ > 0 && is_adapting()) credit_ -= planner_ ? plan() : move_some();
 }
@@ -111,21 +113,26 @@ Work Adapter::plan() {
 
 Work Adapter::move_some() {
   constexpr std::uint32_t kAtOnce = 16, kManyRows = 128;
-  boost::container::static_vector<std::uint32_t, kAtOnce> misplaced;
+  boost::container::static_vector<std::uint32_t, kAtOnce> doubted;
   std::size_t rows = 0;
   for (std::size_t read = 0; read < kAtOnce && rows < kManyRows && unmoved_ > 0; ++read) {
     if (!records_.is_live(--unmoved_) || records_[unmoved_].rows.size() > kMostRowsMoved ||
-        placer_.is_as_planned(unmoved_))
+        placer_.is_surely_as_planned(unmoved_))
       continue;
-    misplaced.push_back(unmoved_);
+    doubted.push_back(unmoved_);
+    records_[unmoved_].filter.prefetch();
     rows += records_[unmoved_].rows.size();
   }
-  placer_.prefetch({misplaced.data(), misplaced.size()});
+  const auto end = std::remove_if(doubted.begin(), doubted.end(), std::bind_front(&Placer::is_as_planned, &placer_));
+  const std::span<const std::uint32_t> misplaced(doubted.data(), end - doubted.begin());
+  placer_.prefetch(misplaced);
+  Work work = 20 * kAtOnce + (doubted.size() + misplaced.size()) * kWorkToMoveAFilter;
   for (const std::uint32_t handle : misplaced) {
+    rows = records_[handle].rows.size();
     placer_.replace(handle, std::move(records_[handle].filter));
-    rows += records_[handle].rows.size();
+    work += (rows + records_[handle].rows.size()) * kWorkToMoveARow / 2;
   }
-  return 10 * kAtOnce + misplaced.size() * kWorkToMoveAFilter + rows * kWorkToMoveARow / 2;
+  return work;
 }
 
 }  // namespace weir::match

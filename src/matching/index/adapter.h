@@ -23,6 +23,7 @@ class Adapter {
   void on_matched(std::vector<std::string>& sampled, std::size_t matched, Work work);
   void on_added(std::size_t rows, bool is_unplanned);
   void on_removed();
+  void use_spare_time();
 
   bool is_adapting() const { return planner_ || unmoved_ > 0; }
 

@@ -68,8 +68,7 @@ Table& Catalog::acquire(Cuts cuts, Conditions term, std::uint32_t generation) {
     table.geometry.sides += cut.sides();
     if (cut.kind == Cut::Kind::band) table.geometry.first_threshold += 2;
   }
-  table.has_only_sets = std::ranges::none_of(
-      cuts, [](const Cut& cut) { return cut.kind == Cut::Kind::grid || cut.feature.facet == Facet::infix; });
+  table.has_only_sets = has_only_sets(cuts);
   for (const bool is_set : {false, true})
     for (const Condition* each : term)
       if (each->feature.is_set == is_set && each->feature.facet != Facet::infix)

@@ -51,8 +51,9 @@ struct Table : Registered {
   Pages pages;
   Geometry geometry;
   std::size_t rows = 0;
-  Cuts cuts;                   ///< In the order of their kinds, but with an infix last.
-  bool has_only_sets = false;  ///< In its keys. Then the key and all but one of its values determine that one.
+  Cuts cuts;  ///< In the order of their kinds, but with an infix last.
+  bool has_only_sets = false;
+  std::uint32_t oldest_plan = 0;  ///< Filters that an earlier plan put here may now belong elsewhere.
   std::vector<Screen> screens;
   /// By column, for the first terms, after which the digester gets its bits. Each that has tests is a use of its
   /// column.

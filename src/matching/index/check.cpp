@@ -90,7 +90,8 @@ struct DetailedTests {
       case constraint:
         return passes_constraint(attribute, details.count, at);
       case range:
-        return unless_negated(Range::read({.operand = {at, details.bytes}}).contains({.text = reader.text(attribute, event)}));
+        return unless_negated(
+            Range::read({.operand = {at, details.bytes}}).contains({.text = reader.text(attribute, event)}));
       case rounded: {
         const auto interval = load<Interval>(at);
         if (number_of(key) != interval.low && number_of(key) != interval.high)

@@ -4,6 +4,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "matching/index/condition.h"
+#include "matching/index/node.h"
 
 namespace weir::match {
 
@@ -54,10 +55,29 @@ struct Cut {
   }
 };
 
-/// A plan uses one fewer, which leaves room for Placer::with_room_for().
-inline constexpr std::size_t kMaxCuts = 9;
+inline constexpr std::size_t kMaxHashedCuts = 7;
+/// The last is for Placer::with_room_for().
+inline constexpr std::size_t kMaxCuts = kMaxHashedCuts + kMaxSides + 1;
 /// What defines a table. Each is on a different feature, and at most one on an infix.
 using Cuts = boost::container::static_vector<Cut, kMaxCuts>;
+
+std::size_t sides_of(const Cuts& cuts);
+/// Whether only whole values go in the key. Then the key and all but one of them determine that one.
+bool has_only_sets(const Cuts& cuts);
+/// It does not depend on their order.
+std::uint64_t hash_of(const Cuts& cuts);
+inline const Cut* cut_taking(const Cuts& cuts, const Condition& condition) {
+  for (const Cut& cut : cuts)
+    if (cut.takes(condition)) return &cut;
+  return nullptr;
+}
+
+/// Of the events that reach a row in such a table, about what share would pass its test of the condition.
+float share_within(const Cuts& cuts, const Condition& condition);
+/// For each of a row's tests, its condition or null.
+using Tested = std::array<const Condition*, Row::kTests>;
+/// The conditions that rule out most of the events that reach the term's rows, the best first.
+Tested most_selective(const Cuts& cuts, Conditions term);
 
 /// Counts the rows that a table's cuts make of one term.
 struct Copies {
@@ -67,13 +87,8 @@ struct Copies {
   double rows = 1, largest_set = 1;
   double exposure = 1;  ///< How often events meet them, compared with other terms in the same table.
 
-  Copies with(const Cut& cut, const Condition& taken) const {
-    constexpr double kLeastShare = 0.002;
-    const auto factor = double(std::int64_t(cut.copies_of(taken)));
-    return {rows * factor, cut.kind == Cut::Kind::set ? std::max(largest_set, factor) : largest_set,
-            exposure * (cut.kind == Cut::Kind::grid ? factor : taken.share + kLeastShare)};
-  }
-  bool are_too_many() const { return rows > std::max(kMost, largest_set); }
+  /// There is nothing if the term lacks a condition for some cut, or would have too many rows.
+  static std::optional<Copies> of(Conditions term, const Cuts& cuts);
   /// Rises steeply before there are too many, because rows take memory as well as time.
   double weight() const {
     const double excess = std::min((rows - largest_set) * 3 / kMost, 30.0);

@@ -118,6 +118,8 @@ void Index::absorb(Scratch& scratch) {
   parts_->adapter.on_matched(state->events, now.events - before.events, work_of(now) - work_of(before));
 }
 
+void Index::adapt() { parts_->adapter.use_spare_time(); }
+
 std::string Index::describe_plan() const { return parts_->placer.plan().describe(); }
 
 bool Index::is_adapting() const { return parts_->adapter.is_adapting(); }

@@ -81,9 +81,11 @@ class Index {
   void match(std::span<const Bytes> events, Matches& matches, Scratch& scratch,
              CheckObserver* observer = nullptr) const;
 
-  /// Takes the events that `scratch` has sampled, and adapts for at most about a quarter of a millisecond. Call it
+  /// Takes the events that `scratch` has sampled, and adapts for a share of the time that they took to match. Call it
   /// between rounds of matching. Adding a filter adapts a little too.
   void absorb(Scratch& scratch);
+  /// Adapts for about a fifth of a millisecond. Call it while is_adapting(), when there is time to spare.
+  void adapt();
   /// Whether it is making a plan, or moving filters to where the plan wants them.
   bool is_adapting() const;
   /// For people to read: a line for each way in which the plan stores terms.

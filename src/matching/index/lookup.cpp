@@ -247,7 +247,9 @@ void Lookup::list_probes(const Table& table, KeyLookups lookups) {
     // A word is negated where it meets an upper bound.
     const std::size_t last = side + table.cuts[c].sides() - 1;
     const Word last_sign = table.cuts[c].kind == Cut::Kind::low ? 1 : -1;
-    const auto or_failing = [](Word word) { return _mm_cvtss_f32(_mm_max_ss(_mm_set_ss(word), _mm_set_ss(-kUnusedWord))); };
+    const auto or_failing = [](Word word) {
+      return _mm_cvtss_f32(_mm_max_ss(_mm_set_ss(word), _mm_set_ss(-kUnusedWord)));
+    };
     for (std::size_t i = 0; i < lookups.size(); ++i) {
       const Word word = words[lookups.events[i]];
       probes[i].words[side] = or_failing(word);

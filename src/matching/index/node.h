@@ -126,7 +126,7 @@ enum class Sparse : std::uint8_t {
 /// An R-tree. This lies in the hash table itself, so that its box rejects most events at the cost of one cache miss.
 struct Tree {
   NodeId root;
-  std::uint32_t capacity;  ///< Of every node. A root that is a leaf may be smaller than kFanout.
+  std::uint32_t capacity;   ///< Of every node. A root that is a leaf may be smaller than kFanout.
   std::array<Word, 4> box;  ///< The first sides of one that covers all of the tree's.
 
   void set_box(const Box& whole) { std::copy_n(whole.begin(), box.size(), box.begin()); }

@@ -8,36 +8,6 @@ namespace {
 /// The cache misses of this many rows are made to overlap.
 constexpr std::size_t kRowsAtOnce = 32;
 
-const Cut* cut_taking(const Table& table, const Condition& condition) {
-  for (const Cut& cut : table.cuts)
-    if (cut.takes(condition)) return &cut;
-  return nullptr;
-}
-
-/// Of the events that reach a row in the table, about what share would pass its test of the condition.
-float share_within(const Table& table, const Condition& condition) {
-  const Cut* cut = cut_taking(table, condition);
-  if (!cut || cut->kind == Cut::Kind::gate) return condition.share;
-  if (cut->kind != Cut::Kind::grid) return 1;
-  const auto steps = std::int64_t((condition.last - condition.first) >> (cut->level - Cut::kBitsInACell));
-  return float(steps + 1) / float(std::int64_t(cut->copies_of(condition) << Cut::kBitsInACell));
-}
-
-/// The conditions that rule out most of the events that reach the term's rows, the best first.
-std::array<const Condition*, Row::kTests> most_selective(const Table& table, Conditions term) {
-  // Positive floats sort as integers do. The lowest byte says which condition it is.
-  constexpr auto kUseless = std::bit_cast<std::uint32_t>(0.97F);
-  std::array<std::uint32_t, Row::kTests> best{kUseless, kUseless, kUseless, kUseless};
-  for (std::uint32_t index = 0; index < term.size(); ++index) {
-    std::uint32_t rank = (std::bit_cast<std::uint32_t>(share_within(table, *term[index])) & ~0xffu) | index;
-#pragma GCC unroll 4
-    for (std::uint32_t& held : best) rank = std::max(rank, std::exchange(held, std::min(held, rank)));
-  }
-  std::array<const Condition*, Row::kTests> conditions{};
-  for (std::size_t i = 0; i < Row::kTests && best[i] < kUseless; ++i) conditions[i] = term[best[i] & 0xff];
-  return conditions;
-}
-
 std::uint64_t key_of_gate(Table& table, Interval gate) {
   const std::size_t index = std::ranges::find(table.gates, gate) - table.gates.begin();
   if (index == table.gates.size()) table.gates.push_back(gate);
@@ -45,11 +15,41 @@ std::uint64_t key_of_gate(Table& table, Interval gate) {
 }
 
 std::uint8_t level_of(const Table& table, const Condition& condition) {
-  const Cut* cut = cut_taking(table, condition);
+  const Cut* cut = cut_taking(table.cuts, condition);
   return cut ? cut->level : 0;
 }
 
 }  // namespace
+
+void Placer::adopt(std::unique_ptr<Plan> plan) {
+  const bool has_same_axes = plan->generation == plan_->generation;
+  plan_ = std::move(plan);
+  ++plan_number_;
+  for (TableId id = 0; id < catalog_.tables().limit(); ++id)
+    if (catalog_.tables().has(id) && !(has_same_axes && plan_->keeps_terms_in(catalog_.tables()[id].cuts)))
+      catalog_.tables()[id].oldest_plan = plan_number_;
+}
+
+bool Placer::is_surely_as_planned(std::uint32_t handle) const {
+  Record& record = records_[handle];
+  return std::ranges::all_of(
+      record.rows.all(), [&](const Location& row) { return record.plan >= catalog_.tables()[row.table].oldest_plan; });
+}
+
+bool Placer::is_as_planned(std::uint32_t handle) {
+  Record& record = records_[handle];
+  reader_.read(record.filter);
+  plan_->locate(reader_.conditions(), unplanned_axes_);
+  boost::container::static_vector<TableId, kMaxTerms> wanted;
+  for (std::size_t i = 0; i < reader_.terms(); ++i) wanted.push_back(table_for(reader_.term(i)).id);
+  forget_filter();
+  const std::span<const Location> rows = record.rows.all();
+  if (!std::ranges::all_of(wanted, [&](TableId id) { return std::ranges::count(rows, id, &Location::table); }) ||
+      !std::ranges::all_of(rows, [&](const Location& row) { return std::ranges::count(wanted, row.table); }))
+    return false;
+  record.plan = plan_number_;
+  return true;
+}
 
 // Each pass reads the memory that the pass before it prefetched.
 void Placer::prefetch(std::span<const std::uint32_t> handles) {
@@ -117,6 +117,10 @@ void Placer::place(std::uint32_t handle, Filter filter, std::uint32_t similar) {
     if (!needs_check) placings_[i].row = Row::of_tag(target);
     insert(placings_[i], {handle, i}, target, similar);
   }
+  forget_filter();
+}
+
+void Placer::forget_filter() {
   unplanned_tables_.clear();
   unplanned_axes_.clear();
   reader_.clear();
@@ -129,7 +133,7 @@ bool Placer::note_what_rows_decide() {
   Condition* largest_key = nullptr;
   std::size_t boxed = 0;
   for (Condition& condition : reader_.conditions()) {
-    const Cut* cut = cut_taking(table, condition);
+    const Cut* cut = cut_taking(table.cuts, condition);
     boxed += cut && cut->sides() > 0;
     if (cut && cut->is_hashed() && table.has_only_sets && cut->find_in(reader_.term(0)) == &condition &&
         (!largest_key || condition.size() > largest_key->size()))
@@ -160,16 +164,21 @@ void Placer::insert(const Placing& placing, Owner owner, std::uint32_t target, s
       .insert({placing.box, target, placing.row, owner}, beside, {similar, owner.index});
 }
 
-void Placer::list_rows(Conditions term) {
+Table& Placer::table_for(Conditions term) {
   const Plan::Offer* offer = plan_->choose(term);
-  Table* table = offer ? &plan_->table_of(*offer, term)
-                       : &unplanned_tables_.acquire(Plan::improvise(term), term, plan_->generation);
-  const Tested tested = most_selective(*table, term);
+  plan_->note(term, offer);
+  return offer ? plan_->table_of(*offer, term)
+               : unplanned_tables_.acquire(Plan::improvise(term), term, plan_->generation);
+}
+
+void Placer::list_rows(Conditions term) {
+  Table* table = &table_for(term);
+  const Tested tested = most_selective(table->cuts, term);
   if (table->columns.size() == sizeof(Signature) && tested[0]) table = &with_room_for(*table, term, *tested[0]);
   catalog_.widen_screens(*table, term);
   Listed listed{table, {}, tested, placings_.size()};
   for (std::size_t c = 0; c < table->cuts.size(); ++c) listed.taken[c] = table->cuts[c].find_in(term);
-  const Digest digest = table->has_trees() || table->has_gates() ? 0 : digest_of(*table, term);
+  const Digest digest = table->has_trees() ? 0 : digest_of(*table, term);
   for (Listed& earlier : listed_) {
     if (earlier.table != table || earlier.taken != listed.taken || !merge(earlier, listed)) continue;
     for (std::size_t i = earlier.first; i < earlier.end; ++i) placings_[i].digest &= digest | ~earlier.digest;
@@ -217,7 +226,7 @@ void Placer::note_usage(Table& table, Conditions term) {
   constexpr std::size_t kTermsSeen = 128, kMostColumnsKept = 20;
   if (table.terms_seen == kTermsSeen) return;
   for (const Condition* condition : term) {
-    const float share = share_within(table, *condition);
+    const float share = share_within(table.cuts, *condition);
     if (share > 0.9F || table.columns.size() >= kMostColumnsKept) continue;
     const std::uint8_t level = level_of(table, *condition);
     const std::size_t column = Catalog::acquire_column(table, *condition->axis, level);
@@ -247,7 +256,7 @@ bool Placer::merge(Listed& earlier, const Listed& added) {
     if (!std::has_single_bit(lost) || !std::has_single_bit(gained)) return false;
     const std::size_t index = std::countr_zero(lost);
     const Condition &one = *earlier.tested[index], &other = *added.tested[std::countr_zero(gained)];
-    if (cut_taking(*added.table, one) || cut_taking(*added.table, other)) return false;
+    if (cut_taking(added.table->cuts, one) || cut_taking(added.table->cuts, other)) return false;
     const Test held = placings_[earlier.first].row.test(index);
     if (one.axis != other.axis || one.feature.is_set || held != one.test) return false;
     retest(earlier, index, Test::of_both_ranges(held, other.test));
@@ -270,7 +279,7 @@ void Placer::retest(Listed& listed, std::size_t index, std::optional<Test> test)
 Table& Placer::with_room_for(Table& table, Conditions term, const Condition& tested) {
   const Cut cut = tested.feature.is_set ? Cut{tested.feature} : Cut::boxing(tested);
   const auto is_usable = [&](const Column& column) { return !column.axis || column.axis == tested.axis; };
-  if (std::any_of(table.columns.begin() + 1, table.columns.end(), is_usable) || cut_taking(table, tested) ||
+  if (std::any_of(table.columns.begin() + 1, table.columns.end(), is_usable) || cut_taking(table.cuts, tested) ||
       !cut.takes(tested) || cut.copies_of(tested) > 1 || table.has_gates() ||
       table.geometry.sides + cut.sides() > kMaxSides)
     return table;

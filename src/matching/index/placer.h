@@ -20,11 +20,10 @@ class Placer {
 
   Plan& plan() { return *plan_; }
   /// Filters stay where they are until they are replaced.
-  void adopt(std::unique_ptr<Plan> plan) {
-    plan_ = std::move(plan);
-    ++plan_number_;
-  }
-  bool is_as_planned(std::uint32_t handle) const { return records_[handle].plan == plan_number_; }
+  void adopt(std::unique_ptr<Plan> plan);
+  /// The first is quick, and is false for many filters of which the second is true.
+  bool is_surely_as_planned(std::uint32_t handle) const;
+  bool is_as_planned(std::uint32_t handle);
 
   void prefetch(std::span<const std::uint32_t> handles);
   /// The rows of `similar` are likely to be much like the new ones, so its leaves are tried first.
@@ -42,8 +41,6 @@ class Placer {
     Digest digest;
     Box box;
   };
-  /// For each of a row's tests, its condition or null.
-  using Tested = std::array<const Condition*, Row::kTests>;
   /// The rows of one term, or of several that have been merged.
   struct Listed {
     const Table* table;
@@ -53,6 +50,7 @@ class Placer {
     Digest digest;
   };
 
+  Table& table_for(Conditions term);
   void list_rows(Conditions term);
   /// Leaves out the bands that the table is cut by, whose tests differ from cell to cell.
   Digest digest_of(Table& table, Conditions term);
@@ -66,6 +64,7 @@ class Placer {
   /// Spares the check the sets that keys and tests decide. Returns whether keys and boxes decide everything.
   bool note_what_rows_decide();
   void insert(const Placing& placing, Owner owner, std::uint32_t target, std::uint32_t similar);
+  void forget_filter();
   void erase(Owner owner, Sparse sparse);
   void prefetch_rows(std::span<const Location> locations) const;
 
@@ -74,7 +73,7 @@ class Placer {
   Records& records_;
   const Kernels& kernels_;
   std::unique_ptr<Plan> plan_ = std::make_unique<Plan>(catalog_);
-  std::uint16_t plan_number_ = 0;
+  std::uint32_t plan_number_ = 0;
   FilterReader reader_{catalog_};
   CheckWriter checks_{pool_, catalog_};
 

@@ -8,26 +8,27 @@
 #include "matching/filter/expression.h"
 
 namespace weir::match {
-namespace {
 
-std::uint64_t bit_of(Feature feature) { return std::uint64_t{1} << (feature.bits() * SplitMix::kStep >> 58); }
-
-}  // namespace
+Plan::FormKey Plan::form_of(Conditions term) {
+  FormKey form = 0;
+  for (const Condition* each : term) {
+    const unsigned kind = each->has_low() + 2 * each->has_high() + 4 * each->can_be_key() + 8 * each->is_exception;
+    if (kind != 0) form += SplitMix::scramble(each->feature.bits() ^ FormKey{kind} << 60);
+  }
+  return form;
+}
 
 void Plan::add(Axis& axis) {
   held_axes_.retain(axis);
   axes_.emplace(axis.feature.bits(), &axis);
 }
 
-void Plan::set_offers(std::vector<Offer> offers) {
-  offers_ = std::move(offers);
-  std::erase_if(offers_, [&](const Offer& offer) {
-    return std::ranges::any_of(offer.cuts, [&](const Cut& cut) { return !axis_of(cut.feature); });
-  });
-  for (Offer& offer : offers_) {
-    offer.table = nullptr;
-    for (const Cut& cut : offer.cuts) offer.features |= bit_of(cut.feature);
-  }
+std::size_t Plan::add_offer(Offer offer, Price price) {
+  price.offer = offers_.size();
+  if (offer.keeps_its_terms) kept_.insert(hash_of(offer.cuts));
+  offers_.push_back(std::move(offer));
+  usual_prices_.push_back(price);
+  return price.offer;
 }
 
 Axis* Plan::axis_of(Feature feature) const {
@@ -44,24 +45,19 @@ void Plan::locate(std::span<Condition> conditions, Holder<Axis>& unplanned) {
   unplanned_ += !unplanned.all().empty();
 }
 
+void Plan::note(Conditions term, const Offer* offer) { unplanned_ += !offer && form_of(term) != 0; }
+
 const Plan::Offer* Plan::choose(Conditions term) const {
-  std::uint64_t features = 0;
-  for (const Condition* condition : term) features |= bit_of(condition->feature);
+  const auto own = prices_.find(form_of(term));
   const Offer* best = nullptr;
-  double least = INFINITY;
-  for (const Offer& offer : offers_) {
-    if ((offer.features & ~features) || offer.is_withdrawn) continue;
-    Copies copies;
-    const bool fits = std::ranges::all_of(offer.cuts, [&](const Cut& cut) {
-      const Condition* taken = cut.find_in(term);
-      if (taken) copies = copies.with(cut, *taken);
-      return taken != nullptr;
-    });
-    if (!fits || copies.are_too_many()) continue;
-    const double price = offer.price_of_a_row * copies.rows + offer.price_of_exposure * copies.exposure;
-    if (price >= least) continue;
-    least = price;
-    best = &offer;
+  // A form that the sample missed is rare or new. Past this price it is worth a table of its own.
+  constexpr double kMostPriceOfAnUnknownForm = 40;
+  double least = own == prices_.end() ? kMostPriceOfAnUnknownForm : INFINITY;
+  for (const Price& price : own == prices_.end() ? usual_prices_ : own->second) {
+    const std::optional<Copies> copies = Copies::of(term, offers_[price.offer].cuts);
+    if (!copies || price.of(*copies) >= least) continue;
+    least = price.of(*copies);
+    best = &offers_[price.offer];
   }
   return best;
 }
@@ -72,12 +68,11 @@ Table& Plan::table_of(const Offer& offer, Conditions term) {
   return *table;
 }
 
-// The term is cut by its most selective set. Its ranges go in boxes if it has no set, or if nothing is known of them
+// The term is cut by its most selective set. Its ranges go in boxes if that is weak, or if nothing is known of them
 // and so no test can serve.
 Cuts Plan::improvise(Conditions term) {
   const Condition* set = nullptr;
   const auto rank = [](const Condition* each) {
-    constexpr float kShareOfAnInfix = 0.02F;
     return std::pair(each->feature.facet == Facet::boolean,
                      each->feature.facet == Facet::infix ? kShareOfAnInfix : each->share);
   };
@@ -88,10 +83,12 @@ Cuts Plan::improvise(Conditions term) {
 
   Cuts cuts;
   if (set) cuts.push_back({set->feature, Cut::Kind::set});
+  const bool has_strong_set = set && set->share < 0.01F;
   std::size_t sides = 0;
   for (const Condition* range : term) {
     const Cut cut = Cut::boxing(*range);
-    if (!cut.takes(*range) || (set && range->axis->scale.is_fitted()) || sides + cut.sides() > kMaxSides) continue;
+    if (!cut.takes(*range) || (has_strong_set && range->axis->scale.is_fitted()) || sides + cut.sides() > kMaxSides)
+      continue;
     sides += cut.sides();
     cuts.push_back(cut);
   }

@@ -14,25 +14,39 @@ class Plan {
   /// A table that terms may go in.
   struct Offer {
     Cuts cuts;
-    double price_of_a_row = 0, price_of_exposure = 0;  ///< See Copies.
-    bool is_withdrawn = false;
-
-    std::uint64_t features = 0;  ///< A Bloom filter of those of the cuts.
-    Table* table = nullptr;      ///< Once it has been needed.
+    bool keeps_its_terms = false;  ///< Those that the plan before put there need not move.
+    Table* table = nullptr;        ///< Once it has been needed.
   };
+  /// What a term pays in one offer. See Copies.
+  struct Price {
+    std::size_t offer;
+    double of_a_term, of_a_row, of_exposure;
+
+    double of(const Copies& copies) const {
+      return of_a_term + of_a_row * copies.weight() + of_exposure * copies.exposure;
+    }
+  };
+  /// Terms have the same *form* if the same cuts can take them.
+  using FormKey = std::uint64_t;
+  static FormKey form_of(Conditions term);
+
+  static constexpr float kShareOfAnInfix = 0.02F;
 
   explicit Plan(Catalog& catalog) : catalog_(catalog), held_axes_(catalog), held_tables_(catalog) {}
 
   void add(Axis& axis);
-  void set_offers(std::vector<Offer> offers);
-  std::span<Offer> offers() { return offers_; }
-  std::span<const Offer> offers() const { return offers_; }
+  /// Returns the offer's number. The price is for forms that have none of their own.
+  std::size_t add_offer(Offer offer, Price price);
+  void add_price(FormKey form, Price price) { prices_[form].push_back(price); }
+  bool keeps_terms_in(const Cuts& cuts) const { return kept_.contains(hash_of(cuts)); }
 
   /// Null for a feature that was not in the sample.
   Axis* axis_of(Feature feature) const;
   /// See Axis::locate(). `unplanned` keeps the axes that are not the plan's.
   void locate(std::span<Condition> conditions, Holder<Axis>& unplanned);
-  /// How many filters have had a condition on such an axis.
+  /// Call it for each term that is stored, with what choose() returned.
+  void note(Conditions term, const Offer* offer);
+  /// About how many filters have had a condition on such an axis, or a term that the plan did not foresee.
   std::size_t unplanned() const { return unplanned_; }
 
   /// The offer in which the term's rows would cost least, if it fits any.
@@ -52,6 +66,9 @@ class Plan {
   Holder<Table> held_tables_;
   boost::unordered_flat_map<std::uint64_t, Axis*, KeyedHash> axes_;  ///< By Feature::bits().
   std::vector<Offer> offers_;
+  boost::unordered_flat_map<FormKey, std::vector<Price>, KeyedHash> prices_;
+  std::vector<Price> usual_prices_;
+  std::set<std::uint64_t> kept_;
   std::size_t unplanned_ = 0;
 };
 

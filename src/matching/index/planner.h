@@ -2,26 +2,26 @@
 
 #include <memory>
 
-#include "matching/index/kernels.h"
-#include "matching/index/sample.h"
+#include "matching/index/cost_model.h"
+#include "matching/index/facility_location.h"
 
 namespace weir::match {
 
-/// Makes a Plan from a Sample, in slices. All terms begin in one table without cuts. It adds the cut that saves most,
-/// which splits off the terms that can take it, adjusts the new table's other cuts, and goes on with both parts. At the
-/// end each term chooses among all the tables, and those that save less than a lookup costs are dropped.
+/// Makes a Plan from a Sample, in slices. It searches for the cuts that suit each form of term, which gives it many
+/// candidate tables. It prices every term in every candidate that it fits. Then it chooses the tables that save more
+/// than their lookups cost.
 class Planner {
  public:
   /// The arguments must outlive it. `events` and `current` must not change meanwhile.
   Planner(Catalog& catalog, const Kernels& kernels, const Records& records, std::span<const std::string> events,
           const Plan& current, SplitMix& random)
-      : kernels_(kernels),
-        sample_(catalog),
+      : sample_(catalog),
+        model_(sample_, kernels),
         plan_(std::make_unique<Plan>(catalog)),
         task_(run(records, events, current, random)) {}
 
   Sliced& task() { return task_; }
-  /// Once the task is done. Null if the current plan is nearly as good, since moving filters has its cost too.
+  /// Once the task is done. Null if the current plan is nearly as good.
   std::unique_ptr<Plan> take_plan() { return std::move(plan_); }
   /// The share of the current plan's cost that the new one saves.
   double saving() const { return saving_; }
@@ -29,73 +29,45 @@ class Planner {
   Work expected_work() const { return expected_work_; }
 
  private:
-  /// What some sampled terms cost in one table.
-  struct Tally {
-    double terms = 0, copies = 0, exposure = 0;  ///< The second sums Copies::weight().
-    /// Pairs of a term and an event, in which the event reaches the term's bucket, its row, and its check.
-    double reached = 0, tested = 0, checked = 0;
-
-    void add(const Tally& other, double sign = 1);
-  };
-  /// A sampled term in a table.
-  struct Member {
-    const Sample::Term* term;
-    Copies copies;
-    SampledEvents reaching, tested, checked;
-    std::size_t undecided;  ///< How many conditions need the check, or more than all if something else does.
-  };
-  struct Draft {
-    Cuts cuts;
+  struct Form {
+    Plan::FormKey key;
     std::vector<const Sample::Term*> terms;
-    /// Grids start coarse and may be finer in each stage, or the first would use up all the copies that a term can
-    /// afford.
-    std::size_t stage = 0;
-    double cost_before = INFINITY;  ///< If it is an earlier draft with one more cut, what that cost.
+    std::size_t priced = 0;  ///< How many of the candidates it has been tried in.
+    double least_cost_of_reading = INFINITY;
   };
-  /// One more cut for a draft, and the terms that can take it, without it and with it.
-  struct Option {
-    Tally before, after;
+  /// The terms of one form in one candidate.
+  struct Quote {
+    const Form* form;
+    double cost_of_reading, exposure, cost_of_a_term;
+    std::vector<std::pair<const Sample::Term*, Copies>> terms;
   };
-  /// A dimension's options are its set or its levels of grid, and then the other kinds of cut in their order.
-  static constexpr std::size_t kLevels = Scale::kSpanBits + 1 - Cut::kBitsInACell;
-  using Options = std::array<Option, kLevels + std::size_t(Cut::Kind::set)>;
-  /// Where a plan puts the sampled terms. These are by offer, with one more for the terms that fit none.
-  struct Assignment {
-    std::vector<Tally> tallies;
-    std::vector<std::vector<const Sample::Term*>> terms;
+  struct Candidate {
+    Cuts cuts;
+    Tally tally;
+    std::vector<Quote> quotes;
+    double usual_price = 0;  ///< Of exposure.
   };
 
   Sliced run(const Records& records, std::span<const std::string> events, const Plan& current, SplitMix& random);
-  Sliced adjust(Draft& draft);
-  Sliced split(Draft& draft);
-  Sliced offer_deciding_tables();
-  Sliced assign(const Plan& plan, Assignment& assignment) const;
-  Sliced prune();
+  void find_forms();
+  /// Returns the candidate's number.
+  std::size_t propose(Cuts cuts);
+  Sliced search(const Form& form);
+  Sliced price(Form& form);
+  double price_of_exposure(const Candidate& candidate, const Quote& quote) const;
+  Sliced list_bids(FacilityLocation& problem, double& old_cost);
+  void write_plan(const FacilityLocation& solution);
+  std::size_t number_of(const Sample::Term* term) const { return term - sample_.terms().data(); }
 
-  Member member_of(const Cuts& cuts, const Sample::Term& term) const;
-  Tally tally_of(const Member& member) const;
-  void tally_options(const Cuts& cuts, const Member& member, const Sample::Trial& trial, double sign,
-                     Options& options) const;
-  /// Calls visit(cuts, option) for each option on the dimension that some term can take.
-  void for_each_option(const Cuts& cuts, std::size_t stage, std::size_t dimension, const Options& options,
-                       auto visit) const;
-
-  std::size_t dimension_of(const Cut& cut) const;
-  /// The share of events that pass the gates and have a value for every cut.
-  double open_share(const Cuts& cuts) const;
-  double cost(const Cuts& cuts, const Tally& tally) const { return cost(cuts, open_share(cuts), tally); }
-  double cost(const Cuts& cuts, double open, const Tally& tally) const;
-  double cost(const Plan& plan, const Assignment& assignment) const;
-  Plan::Offer offer(const Cuts& cuts, const Tally& tally) const;
-  /// Turns a count of sampled pairs into how many an event has.
-  double for_each_event(double pairs) const { return pairs * sample_.weight() / kSampledEvents; }
-  std::size_t count(const SampledEvents& events) const { return kernels_.count_bits(events.words); }
-
-  const Kernels& kernels_;
   Sample sample_;
+  CostModel model_;
   std::unique_ptr<Plan> plan_;
-  std::deque<Draft> drafts_;  ///< Those that have yet to be adjusted and split.
-  std::vector<Plan::Offer> offers_;
+  std::vector<Form> forms_;  ///< The commonest first.
+  std::deque<Candidate> candidates_;
+  boost::unordered_flat_map<std::uint64_t, std::size_t, KeyedHash> candidates_by_hash_;
+  // By term, where the current plan has it, and at what cost.
+  std::vector<std::size_t> current_candidates_;
+  std::vector<double> current_costs_;
   double saving_ = 0;
   Work expected_work_ = 0;
   Sliced task_;

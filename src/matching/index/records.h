@@ -64,7 +64,7 @@ struct alignas(Pool::kLineBytes) Record {
   [[no_unique_address]] Locations rows;
   Link check = 0;
   std::uint32_t tag = 0;   ///< In a free record, the next free handle.
-  std::uint16_t plan = 0;  ///< The number of the plan by which it was stored.
+  std::uint32_t plan = 0;  ///< The number of the plan by which it was stored.
   bool is_live = false;
 };
 

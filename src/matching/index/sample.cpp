@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::size_t kFewestFilters = 128, kMostFilters = 2048, kMostTerms = 3072, kMostTrials = 12'288;
 constexpr std::size_t kMostDimensions = 200, kLikelySize = 100'000;
-constexpr std::size_t kMostKeysTried = 256, kMostBytesSearched = 128, kMostValuesFitted = 2048;
+constexpr std::size_t kMostKeysTried = 256, kMostBytesSearched = 128, kMostValuesFitted = 2048, kFewBands = 12;
 
 /// As std::partition_point(), without a branch to mispredict.
 template <class Value>
@@ -24,13 +24,34 @@ std::size_t count_while(const std::vector<Value>& sorted, auto is_before) {
   return first + is_before(sorted[first]);
 }
 
+/// The mean and the variance of the logarithms of the bands' widths. They are NaN if there are few bands.
+std::pair<double, double> log_widths(std::span<Sample::Trial* const> trials, const Scale& scale) {
+  double count = 0, sum = 0, squares = 0;
+  for (const Condition* band : trials.first(std::min(trials.size(), kMostValuesFitted / 4))) {
+    const Place width = band->is_band() ? scale(band->interval.high) - scale(band->interval.low) : 0;
+    count += width > 0;
+    sum += std::bit_width(width);
+    squares += std::bit_width(width) * std::bit_width(width);
+  }
+  if (count < kFewBands) return {NAN, NAN};
+  return {sum / count, squares / count - sum * sum / (count * count)};
+}
+
+// Thresholds gather at the ends, and must not take the cells that bands need. Narrow bands will go in grids, which do
+// best on the scale that makes their widths most alike.
 Scale fit_scale(std::span<Sample::Trial* const> trials) {
   std::vector<double> bounds;
-  for (const Condition* range : trials)
-    for (const double bound : {range->interval.low, range->interval.high})
-      if (std::abs(bound) < 1e100 && bounds.size() < kMostValuesFitted) bounds.push_back(bound);
+  for (const bool is_band : {true, false}) {
+    const std::size_t most = bounds.size() < 2 * kFewBands ? kMostValuesFitted : bounds.size() * 4 / 3;
+    for (const Condition* range : trials)
+      for (const double bound : {range->interval.low, range->interval.high})
+        if (range->is_band() == is_band && std::abs(bound) < 1e100 && bounds.size() < most) bounds.push_back(bound);
+  }
   std::ranges::sort(bounds);
-  return Scale(bounds);
+  const Scale even(bounds, Scale::Shape::even), straight(bounds, Scale::Shape::straight);
+  const auto [mean, variance] = log_widths(trials, even);
+  const bool are_narrow = mean < Scale::kSpanBits - Cut::kBitsInACell;
+  return are_narrow && log_widths(trials, straight).second < variance - 0.5 ? straight : even;
 }
 
 }  // namespace
@@ -57,7 +78,7 @@ Sliced Sample::draw(const Records& records, std::span<const std::string> events,
                     SplitMix& random) {
   // A large prime steps through all handles in a scattered order.
   constexpr std::uint64_t kStep = 2'654'435'761;
-  const std::size_t wanted = std::min(kMostFilters, kFewestFilters + records.size() / 32), handles = records.issued();
+  const std::size_t wanted = std::min(kMostFilters, kFewestFilters + records.size() / 16), handles = records.issued();
   FilterReader reader(catalog_);
   terms_.reserve(std::min(kMostTerms + kMaxTerms, 2 * records.size()));
   std::vector<Filter> drawn;
@@ -101,10 +122,21 @@ Sliced Sample::draw(const Records& records, std::span<const std::string> events,
   for (Term& term : terms_) {
     term.events = SampledEvents::all();
     term.events -= made_from_[term.filter];
-    term.passing_tests = term.events;
-    for (const Condition* condition : term.conditions) term.passing_tests &= trial_of(condition).passing_test;
+    term.passing_all = term.events;
+    for (const Condition* each : term.conditions)
+      term.passing_all &=
+          each->feature.is_set && !each->can_be_key() ? trial_of(each).passing_test : trial_of(each).passing;
     co_yield 50 + 30 * term.conditions.size();
   }
+}
+
+const SampledEvents& Sample::reaching(const Condition& condition, const Cut& cut) const {
+  const Trial& trial = trial_of(&condition);
+  if (cut.kind != Cut::Kind::grid) return trial.passing;
+  const Place inside = (Place{1} << cut.level) - 1;
+  if (std::exchange(trial.level, cut.level) != cut.level)
+    trial.in_cells = dimensions_[trial.dimension].within(trial.first & ~inside, trial.last | inside);
+  return trial.in_cells;
 }
 
 void Sample::count_expressions(const Filter& filter, std::size_t enough) {
@@ -175,30 +207,37 @@ Sliced Sample::read_points(const Dimension& dimension, std::span<const std::stri
 }
 
 // An event takes all the values that it can from one filter, so that attributes depend on each other as they do in
-// filters. It lies in the middle of a band. Most events fail a threshold, so it lies at the loosest of a few of those.
+// filters. It lies in the middle of a band, if there are bands. Thresholds say less. Many events are taken to fail
+// nearly all of them, and the others to lie at one, but time passes them all.
 std::vector<Sample::Point> Sample::invent_points(const Dimension& dimension, std::uint64_t seed) {
-  constexpr int kThresholdsCompared = 3;
+  constexpr int kThresholdsCompared = 16;
   std::vector<const Trial*> donors;
   for (const Trial* trial : dimension.trials)
     if (!trial->is_exception) donors.push_back(trial);
+  if (std::size_t(std::ranges::count_if(donors, &Trial::is_band)) >= kFewBands)
+    std::erase_if(donors, std::not_fn(&Trial::is_band));
+  const bool are_times = std::ranges::all_of(donors, [&](const Trial* trial) {
+    const double low = trial->interval.low;
+    return !trial->has_high() && low > 1e9 && std::abs(low - donors.front()->interval.low) < low / 1000;
+  });
   std::vector<Point> points;
   SplitMix filters(seed), random(seed + dimension.feature.bits());
   for (std::uint32_t event = 0; event < kSampledEvents; ++event) {
-    if (donors.empty()) {
-      points.push_back({number_key(0x1p-64), event});
+    if (donors.empty() || are_times) {
+      points.push_back({number_key(donors.empty() ? 0x1p-64 : donors.front()->interval.low * 1.001), event});
       continue;
     }
     const std::size_t filter = filters.next() % filters_.size();
     const std::size_t own = count_while(donors, [&](const Trial* trial) { return trial->filter < filter; });
     const Trial* donor =
         donors[own < donors.size() && donors[own]->filter == filter ? own : random.next() % donors.size()];
-    for (int i = 0; i < kThresholdsCompared && donor->has_low() != donor->has_high(); ++i)
+    const bool fails_most = random.next() % 5 < 2;
+    for (int i = 0; fails_most && i < kThresholdsCompared && donor->has_low() != donor->has_high(); ++i)
       if (const Trial* other = donors[random.next() % donors.size()]; other->interval.contains(donor->interval))
         donor = other;
     const auto [low, high] = donor->interval;
     double number = donor->is_band() ? low / 2 + high / 2 : donor->has_low() ? low : high;
-    if (!donor->is_band() && random.next() % 2)
-      number = std::nextafter(number, donor->has_low() ? -INFINITY : INFINITY);
+    if (!donor->is_band() && fails_most) number = std::nextafter(number, donor->has_low() ? -INFINITY : INFINITY);
     points.push_back(
         {dimension.feature.is_set ? donor->key(random.next() % donor->size()) : number_key(number), event});
     made_from_[donor->filter].add(event);

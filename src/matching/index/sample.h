@@ -23,6 +23,9 @@ class Sample {
     std::size_t dimension = 0, filter = 0;
     SampledEvents passing;
     SampledEvents passing_test;  ///< Those that its Test lets through.
+    // What reaching() last found for a grid.
+    mutable std::uint8_t level = 0;
+    mutable SampledEvents in_cells;
   };
   static const Trial& trial_of(const Condition* condition) { return *static_cast<const Trial*>(condition); }
 
@@ -30,8 +33,8 @@ class Sample {
     std::vector<const Condition*> conditions;  ///< Each is a Trial.
     std::size_t filter;
     bool is_whole_filter;
-    SampledEvents events;         ///< Those that count for it: all but any that were made up from its own filter.
-    SampledEvents passing_tests;  ///< Those of `events` that all its conditions' tests let through.
+    SampledEvents events;       ///< Those that count for it: all but any that were made up from its own filter.
+    SampledEvents passing_all;  ///< Those of `events` that no table could rule out.
   };
 
   /// The events, as they lie on one axis.
@@ -67,6 +70,8 @@ class Sample {
 
   const std::vector<Term>& terms() const { return terms_; }
   const std::vector<Dimension>& dimensions() const { return dimensions_; }
+  /// The events that get past the cut to a trial's rows. It is valid until the next call for that trial.
+  const SampledEvents& reaching(const Condition& condition, const Cut& cut) const;
   /// Whether more than a few filters would get an axis that the current plan lacks.
   bool has_new_axes() const { return 100 * on_new_axes_ > filters_.size(); }
 

@@ -19,7 +19,7 @@ Place place_of_quantile(double quantile) { return Scale::kSpanStart + Place(kSpa
 
 }  // namespace
 
-Scale::Scale(std::span<const double> bounds) : fitted_to_(bounds.size()) {
+Scale::Scale(std::span<const double> bounds, Shape shape) : fitted_to_(bounds.size()) {
   constexpr double kSpansBeyond = 1024, kLeastWidth = 1e-200;
   if (bounds.empty()) return;
   const auto bound_at = [&](double quantile) { return bounds[quantile * bounds.size()]; };
@@ -35,10 +35,11 @@ Scale::Scale(std::span<const double> bounds) : fitted_to_(bounds.size()) {
   for (const double quantile : kQuantiles) {
     const double to = bound_at(quantile);
     if (to - from_[last] < kLeastWidth) continue;
-    length_[last] = place_of_quantile(quantile) - start_[last];
+    const Place place = place_of_quantile(shape == Shape::even ? quantile : (to - least) / width);
+    length_[last] = place - start_[last];
     slope_[last] = length_[last] / (to - from_[last]);
     from_[++last] = to;
-    start_[last] = place_of_quantile(quantile);
+    start_[last] = place;
   }
   length_[last] = kSpansBeyond * kSpan;
   slope_[last] = slope_[0];

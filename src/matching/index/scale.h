@@ -20,10 +20,13 @@ class Scale {
   static constexpr unsigned kSpanBits = 32;
   static constexpr Place kSpanStart = Place{1} << 44;
 
+  /// A straight scale has the same ends as an even one, and the same slope everywhere between.
+  enum class Shape { even, straight };
+
   /// A scale that has not been fitted is logarithmic.
   Scale() = default;
   /// `bounds` must be ascending and finite.
-  explicit Scale(std::span<const double> bounds);
+  Scale(std::span<const double> bounds, Shape shape);
 
   bool is_fitted() const { return fitted_to_ > 0; }
   /// A number as an R-tree measures it, before it is rounded to a float. This too never reverses the order of two.
@@ -34,7 +37,8 @@ class Scale {
     constexpr double kRounder = 0x1.8p52, kLeastFraction = 0x1p-20;
     const double steps = clamp(number * steps_in_one_, -kMostSteps, kMostSteps), whole = steps + kRounder - kRounder;
     const double multiple = whole / steps_in_one_;
-    return whole - origin_ + ((number > multiple) - (number < multiple)) * clamp(std::abs(steps - whole), kLeastFraction, 1);
+    return whole - origin_ +
+           ((number > multiple) - (number < multiple)) * clamp(std::abs(steps - whole), kLeastFraction, 1);
   }
   /// Whether it is nearly as good as one that has just been fitted.
   bool serves_as_well_as(const Scale& fresh) const;
@@ -68,7 +72,7 @@ class Scale {
   std::array<double, kPieces> from_{}, slope_{}, length_{};
   std::array<Place, kPieces> start_{};
   double origin_ = 0, steps_in_one_ = 0;  ///< The second is zero if there is no step.
-  std::size_t fitted_to_ = 0;  ///< How many bounds.
+  std::size_t fitted_to_ = 0;             ///< How many bounds.
 };
 
 }  // namespace weir::match

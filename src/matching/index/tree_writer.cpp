@@ -59,7 +59,8 @@ bool TreeWriter::belongs_beside(Node& leaf, const Box& box, Owner similar) {
 
 Selectivity TreeWriter::selectivity_for(const Box& box) {
   constexpr float kMemory = 64;
-  const Box loosest = geometry_.sides <= tree_.box.size() ? tree_.wide_box() : united(kernels_.hull(at(tree_.root)), box);
+  const Box loosest =
+      geometry_.sides <= tree_.box.size() ? tree_.wide_box() : united(kernels_.hull(at(tree_.root)), box);
   Selectivity selectivity{geometry_.sides, geometry_.first_threshold, loosest};
   for (std::size_t s = geometry_.first_threshold; s < geometry_.sides; ++s) {
     float& spread = geometry_.spread[s];

@@ -1,0 +1,123 @@
+#include "matching/index/cost_model.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace weir::match {
+namespace {
+
+// journal/index-by-forms.md says where these come from.
+constexpr double kCostOfARow = 0.9, kCostOfARowInATree = 2, kCostOfACheck = 35, kCostOfABucket = 50, kCostOfANode = 20;
+/// Of one more row for every filter.
+constexpr double kCostOfACopy = 25, kCostOfACopyInATree = 70;
+/// For every event, for one that passes the gates, and for each of that one's cuts.
+constexpr double kCostOfATable = 4, kCostOfAKey = 7, kCostOfACut = 1.5;
+/// Matches are too rare for a sample to show. Each term is taken to have this many.
+constexpr double kUnseenMatches = 0.012;
+
+double cost_of_key(const Cut& cut) {
+  const Facet facet = cut.feature.facet;
+  if (facet == Facet::infix) return cut.feature.length > kMaxPlainKeyBytes ? 120 : 60;
+  return kCostOfACut + (facet >= Facet::prefix ? 5 : 0);
+}
+
+/// How many nodes an event reads in a tree of so many rows, of which it lies in the boxes of so many. The more
+/// conditions it takes to rule a row out, the more leaves overlap.
+double nodes_read(const Cuts& cuts, double rows, double inside) {
+  constexpr double kRowsInALeaf = 11, kUntidinessOfABand = 1.4, kWeightOfAThreshold = 0.5;
+  const double untidiness = 1.5 * std::pow(kUntidinessOfABand, std::ranges::count(cuts, Cut::Kind::band, &Cut::kind));
+  double conditions = 0;
+  for (const Cut& cut : cuts) conditions += cut.sides() == 2 ? 1 : cut.sides() * kWeightOfAThreshold;
+  conditions = std::max(conditions, 1.0);
+  const double leaves = rows / kRowsInALeaf, levels = std::log(1 + leaves) / std::log(kRowsInALeaf);
+  const double overlapping = std::pow(std::pow((inside + 0.5) / kRowsInALeaf, 1 / conditions) + 1, conditions);
+  return levels * std::sqrt(conditions) + std::min(untidiness * (overlapping - 1), leaves);
+}
+
+}  // namespace
+
+Tally CostModel::tally(const Cuts& cuts, Terms terms) const {
+  Tally tally;
+  std::array<float, kMaxCuts> loosest{};
+  for (const Sample::Term* term : terms) {
+    const std::optional<Copies> copies = Copies::of(term->conditions, cuts);
+    if (!copies) continue;
+    ++tally.terms;
+    tally.copies += copies->weight();
+    tally.exposure += copies->exposure;
+    for (std::size_t c = 0; c < cuts.size(); ++c)
+      loosest[c] = cuts[c].sides() == 1 ? std::max(loosest[c], cuts[c].find_in(term->conditions)->share) : 1;
+    SampledEvents events = term->events;
+    for (const Cut& cut : cuts)
+      if (cut.sides() == 0) events &= sample_.reaching(*cut.find_in(term->conditions), cut);
+    const std::size_t reached = count(events);
+    if (reached == 0) continue;
+    tally.reached += reached;
+    for (const Cut& cut : cuts)
+      if (cut.sides() > 0) events &= sample_.reaching(*cut.find_in(term->conditions), cut);
+    tally.inside += count(events);
+    events -= term->passing_all;
+    for (const Condition* tested : most_selective(cuts, term->conditions))
+      if (tested)
+        events &= cut_taking(cuts, *tested) ? Sample::trial_of(tested).passing : Sample::trial_of(tested).passing_test;
+    tally.checked += count(events);
+  }
+  // Terms that were not sampled are looser still.
+  tally.screened = 1;
+  for (std::size_t c = 0; c < cuts.size(); ++c) tally.screened *= std::min(loosest[c] * (1.1 + 1 / tally.terms), 1.0);
+  return tally;
+}
+
+double CostModel::open_share(const Cuts& cuts) const {
+  SampledEvents open = SampledEvents::all();
+  for (const Cut& cut : cuts) {
+    const auto dimension = std::ranges::find(sample_.dimensions(), cut.feature, &Sample::Dimension::feature);
+    open &= cut.kind == Cut::Kind::gate ? dimension->exceptional : dimension->present;
+  }
+  return double(count(open)) / kSampledEvents;
+}
+
+double CostModel::buckets_found(const Cuts& cuts, const Tally& tally) const {
+  const double rows = for_each_event(tally.reached), open = open_share(cuts) * tally.screened;
+  return rows * open / (rows + open + 1e-9);
+}
+
+double CostModel::cost_of_lookups(const Cuts& cuts, const Tally& tally) const {
+  double of_a_key = kCostOfAKey;
+  for (const Cut& cut : cuts) of_a_key += cost_of_key(cut);
+  return kCostOfATable + open_share(cuts) * tally.screened * of_a_key + kCostOfABucket * buckets_found(cuts, tally);
+}
+
+double CostModel::cost_of_reading(const Cuts& cuts, const Tally& tally) const {
+  const double rows = for_each_event(tally.reached), inside = for_each_event(tally.inside);
+  const double of_checks = kCostOfACheck * for_each_event(tally.checked);
+  if (sides_of(cuts) == 0 || rows == 0) return kCostOfARow * rows + of_checks;
+  const double buckets = buckets_found(cuts, tally) + 1e-9, of_a_node = kCostOfANode * (sides_of(cuts) + 4) / 8;
+  return of_a_node * buckets * nodes_read(cuts, rows / buckets, inside / buckets) + kCostOfARowInATree * inside +
+         of_checks;
+}
+
+// A band that moves in a grid changes its tree, and so cannot start from its old leaf.
+double CostModel::cost_of_a_copy(const Cuts& cuts) const {
+  const bool has_grid = std::ranges::count(cuts, Cut::Kind::grid, &Cut::kind) > 0;
+  return (sides_of(cuts) > 0 ? kCostOfACopyInATree * (has_grid ? 1.4 : 1) : kCostOfACopy) / sample_.filters();
+}
+
+double CostModel::cost_of_a_term(const Cuts& cuts, const Sample::Term& term) const {
+  constexpr double kCostOfWritingChecks = 15;
+  const bool is_decided = term.is_whole_filter && cuts.size() == term.conditions.size() && has_only_sets(cuts) &&
+                          std::ranges::count_if(cuts, &Cut::is_hashed) <= 1;
+  return is_decided ? 0 : kCostOfACheck * for_each_event(kUnseenMatches) + kCostOfWritingChecks / sample_.filters();
+}
+
+double CostModel::cost_to_search_by(const Cuts& cuts, Terms terms) const {
+  constexpr double kShareOfAllFilters = 0.5, kLeastFitting = 0.45, kCostOfMisfits = 500;
+  Tally all = tally(cuts, terms);
+  const double fitting = all.terms / terms.size();
+  if (fitting < kLeastFitting) return INFINITY;
+  all.scale(kShareOfAllFilters * sample_.filters() / all.terms);
+  return cost_of_lookups(cuts, all) + cost_of_reading(cuts, all) + all.copies * cost_of_a_copy(cuts) +
+         all.terms * cost_of_a_term(cuts, *terms.front()) + kCostOfMisfits * (1 - fitting);
+}
+
+}  // namespace weir::match
