@@ -24,6 +24,7 @@ class NativeClient {
   virtual std::size_t arriving_bytes() const { return 0; }
   virtual std::size_t dedup_table_bytes() const { return 0; }
   virtual void ask_before_reading(std::function<bool()> /*may_read*/) {}
+  virtual void after_each_turn(std::function<void()> /*callback*/) {}
 };
 
 /// The metrics that a ProtocolHandler increments.
@@ -54,6 +55,8 @@ class Environment {
   virtual Error check_room_to_keep(std::size_t /*bytes*/) { return {}; }
   /// While the tenant's buffers are full, its connections finish what they have begun, and take in little else.
   virtual bool are_buffers_full() const { return false; }
+  /// Whether they could hold twice as much without being full.
+  virtual bool has_ample_buffers() const { return true; }
 
   virtual void count(Counter) {}
   /// The connection has ended with this many SENDs unanswered. Its client may have gone, and so never hear of that.
@@ -105,6 +108,7 @@ class StompClient {
   void fail(const Error& error, const Receipt& receipt = {});
   /// As fail(), but `frame` was not at fault. It only goes unanswered, and so no later one gets a RECEIPT.
   void interrupt(const Error& error, FrameNumber frame);
+  void stop_receipts_at(FrameNumber frame) { first_refused_ = std::min(first_refused_, frame); }
   const std::optional<Frame>& failure() const { return failure_; }
   bool has_refused_a_frame() const { return has_refused_a_frame_; }
 
@@ -119,6 +123,7 @@ class StompClient {
   wire::Rank rank = wire::kNoRank;  ///< Its place among the connections of its client-id, if it has one.
   /// The memory reserved for subscriptions, and for pending receipts.
   std::uint64_t kept_bytes = 0, receipt_bytes = 0;
+  std::uint64_t session_buffer_bytes = 0;  ///< What its SessionAdapters have buffered.
   /// Where in the transport's output the last frame ends. Only heartbeats follow it.
   std::uint64_t end_of_frames = 0;
 

@@ -27,111 +27,107 @@ void join_bodies(std::size_t count, SliceScratch& scratch) {
 
 /// Looks up the versions that the matcher has found, keeps those whose sessions are to get the event, and counts them
 /// for each event. It is one loop over all the events, since no branch could predict how many matches each has.
-template <class IsServed>
-std::span<const Match> look_up_matches(SliceScratch& scratch, CountsOfAGroup& counts, IsServed is_served) {
-  using Phase = FilterTable::Phase;
-  constexpr std::size_t kVersionsAhead = 48, kSessionsAhead = 20;
+template <bool kIsLive, class IsServed>
+std::span<Match> look_up_matches(SliceScratch& scratch, CountsOfAGroup& counts, IsServed is_served) {
+  constexpr std::size_t kAddressesAhead = 48, kRoutesAhead = 16;
   const FilterTable& filters = scratch.matcher.filters();
+  const AddressTable& addresses = filters.addresses();
   const Matches& found = scratch.matcher.found();
   const Matches::Tags versions = found.all();
-  for (const Version version : versions.first(std::min(versions.size(), kVersionsAhead))) prefetch(&filters[version]);
+  for (const Version version : versions.first(std::min(versions.size(), kAddressesAhead)))
+    prefetch(addresses.place_of(version));
   scratch.event_starts.assign(versions.size() + 1, 0);
   std::uint8_t* const event_starts = scratch.event_starts.data();
   for (std::size_t event = 0; event < found.events(); ++event)
     event_starts[found[event].data() - versions.data()] = event;
-  for (const Version version : versions.first(std::min(versions.size(), kSessionsAhead)))
-    prefetch(filters[version].session);
 
   Match *const matches = scratch.matches.room(versions.size()), *end = matches;
   std::uint32_t event = 0;
   for (std::size_t at = 0; at < versions.size(); ++at) {
-    prefetch(&filters[versions[std::min(at + kVersionsAhead, versions.size() - 1)]]);
-    prefetch(filters[versions[std::min(at + kSessionsAhead, versions.size() - 1)]].session);
+    prefetch(addresses.place_of(versions[std::min(at + kAddressesAhead, versions.size() - 1)]));
+    const Route& coming = addresses.route_of(addresses[versions[std::min(at + kRoutesAhead, versions.size() - 1)]]);
+    prefetch(kIsLive ? static_cast<const void*>(&coming) : coming.session);
     event = std::max<std::uint32_t>(event, event_starts[at]);
-    const FilterTable::Entry& entry = filters[versions[at]];
-    if (entry.phase == Phase::waiting || entry.phase == Phase::retired || !is_served(*entry.session, event)) continue;
-    Session& session = *entry.session;
-    *end++ = {event,
-              session.connection_slot,
-              session.channel,
-              entry.phase,
-              session.is_holding() || session.is_diverted(),
-              entry.id,
-              &session};
+    const Address address = addresses[versions[at]];
+    if (!address.may_match()) continue;
+    const Route route = addresses.route_of(address);
+    if (!is_served(route, event)) continue;
+    if (address.encoded_id_bytes() == 0) prefetch(&filters[versions[at]]);
+    const bool is_holding = !route.is_direct && (route.session->is_holding() || route.session->is_diverted());
+    *end++ = {event, route.connection, route.channel, is_holding, address, route.session};
     ++counts[event];
   }
+  // One sample is enough to find a caller that has not updated a route.
+  WEIR_CHECK(end == matches || addresses.route_of(matches->address).is_direct == matches->session->is_direct());
   return {matches, end};
 }
 
 }  // namespace
 
-bool Slice::must_stop(const Plan& plan, const Matcher& matcher) const {
-  return !matcher.must_match_one() && (matcher.is_out_of_time() || kept_ > plan.most_matches || is_out_of_bytes_);
+bool Slice::must_stop(const Matcher& matcher) const {
+  return !matcher.must_match_one() && (matcher.is_out_of_time() || matches_left_ < 0 || is_out_of_bytes_);
 }
 
-template <class IsServed>
+template <bool kIsLive, class IsServed>
 bool Slice::deliver(const Plan& plan, std::size_t index_of_first, std::size_t count, SliceScratch& scratch,
                     IsServed is_served) {
   Matcher& matcher = scratch.matcher;
-  bool may_go_on = !must_stop(plan, matcher);
+  bool may_go_on = !must_stop(matcher);
   for (std::size_t first = 0, group = 0; first < count && may_go_on; first += group) {
     group = matcher.match(std::span(scratch.bodies).subspan(first, count - first), index_of_first + first);
     if (group == 0) return false;
     CountsOfAGroup counts{};
-    std::array<RecipientEncoder::Event, SliceScratch::kGroup> events;
-    const auto gets = [&](const Session& session, std::size_t event) { return is_served(session, first + event); };
-    const auto gets_unless_replaced = [&](const Session& session, std::size_t event) {
-      return ((session.is_diverted() && session.wants_sources) || !is_replaced(scratch.events[first + event])) &&
-             gets(session, event);
+    const auto gets = [&](const Route& route, std::size_t event) { return is_served(route, first + event); };
+    const auto gets_unless_replaced = [&](const Route& route, std::size_t event) {
+      return (!is_replaced(scratch.events[first + event]) ||
+              (route.session->is_diverted() && route.session->wants_sources)) &&
+             gets(route, event);
     };
-    const std::span<const Match> matches =
-        std::ranges::any_of(std::span(scratch.events).subspan(first, group), is_replaced)
-            ? look_up_matches(scratch, counts, gets_unless_replaced)
-            : look_up_matches(scratch, counts, gets);
+    const std::span<Match> matches = std::ranges::any_of(std::span(scratch.events).subspan(first, group), is_replaced)
+                                         ? look_up_matches<kIsLive>(scratch, counts, gets_unless_replaced)
+                                         : look_up_matches<kIsLive>(scratch, counts, gets);
 
-    const std::size_t kept_before = kept_;
-    wire::SplitPublication* listed = deliveries_.events.room(group);
-    std::size_t at = 0;
+    std::size_t at = 0, kept = 0;
     for (; at < group && may_go_on; ++at) {
       const Matches::Tags versions = matcher.found()[at];
       costs_.work.add_matches(versions.size(),
                               [&](std::size_t one) { return matcher.filters().account_of(versions[one]); });
       const wire::SplitPublication& event = scratch.events[first + at];
-      events[at] = {counts[at], static_cast<std::uint32_t>(listed - deliveries_.events.begin()),
-                    static_cast<std::uint32_t>(event.size())};
-      *listed = event;
-      listed += counts[at] > 0;
       wanted_ += !versions.empty();
-      kept_ += counts[at];
+      kept += counts[at];
+      matches_left_ -= counts[at];
       bytes_ += counts[at] * (event.size() + kBytesOfAMatch);
       is_out_of_bytes_ = bytes_ > plan.most_bytes;
       // An event that nobody wants has been dealt with already.
-      if (must_stop(plan, matcher)) may_go_on = versions.empty();
+      if (must_stop(matcher)) may_go_on = versions.empty();
     }
-    may_go_on = !must_stop(plan, matcher);
+    if (plan.matches_left) matches_left_ = plan.matches_left->fetch_sub(kept, std::memory_order_relaxed) - kept;
+    may_go_on = !must_stop(matcher);
     matched_ += at;
     costs_.work.count_undelivered(group - at);
-    deliveries_.events.commit_to(listed);
-    scratch.encoder.add(matches.first(kept_ - kept_before), std::span(events).first(at), deliveries_);
+    scratch.encoder.add(matches.first(kept), std::span(scratch.events).subspan(first, at), counts.data(), deliveries_);
     if (matcher.found().all().size() * sizeof(Match) > kMostBytesKeptBetweenRounds) scratch.matches = {};
   }
   return may_go_on;
 }
 
-void Slice::run_live(const Plan& plan, std::size_t first, SliceScratch& scratch) {
-  const auto is_served = [](const Session& session, std::size_t) { return session.state == Session::State::live; };
-  for (GatheredBatches::Cursor cursor(*plan.live, first, first + size_); cursor.left() > 0;) {
+void Slice::run_live(const Plan& plan, SliceScratch& scratch) {
+  const auto is_served = [](const Route& route, std::size_t) {
+    return route.is_direct || route.session->state == Session::State::live;
+  };
+  for (GatheredBatches::Cursor cursor(events_); cursor.left() > 0;) {
     const std::size_t count = cursor.read(scratch.events);
     size_ = matched_ + count + cursor.left();  // Duplicates do not count.
     join_bodies(count, scratch);
-    if (!deliver(plan, 0, count, scratch, is_served)) break;
+    if (!deliver</*kIsLive=*/true>(plan, 0, count, scratch, is_served)) break;
   }
   if (scratch.joined.capacity() > kMostBytesKeptBetweenRounds) scratch.joined.release();
 }
 
-void Slice::run_replay(const Plan& plan, std::size_t first, SliceScratch& scratch) {
+void Slice::run_replay(const Plan& plan, SliceScratch& scratch) {
   std::array<Offset, SliceScratch::kGroup> offsets;
-  const auto is_served = [&](const Session& session, std::size_t event) {
+  const auto is_served = [&](const Route& route, std::size_t event) {
+    const Session& session = *route.session;
     return session.is_active() && session.progress().replayed == plan.job.replay->cursor &&
            offsets[event] > (*session.progress().sent)[plan.stream] &&
            (!session.earlier_entitlements ||
@@ -140,17 +136,22 @@ void Slice::run_replay(const Plan& plan, std::size_t first, SliceScratch& scratc
   while (matched_ < size_) {
     const std::size_t count = std::min(size_ - matched_, SliceScratch::kGroup);
     for (std::size_t at = 0; at < count; ++at) {
-      const flow::Event event = (*plan.replayed)[first + matched_ + at];
+      const flow::Event event = (*plan.replayed)[events_.first + matched_ + at];
       offsets[at] = event.offset;
       scratch.events[at] = wire::SplitPublication::of(event.publication, event.dictionary_ids.shape_bytes);
       scratch.bodies[at] = event.publication.event;
     }
-    if (!deliver(plan, first + matched_, count, scratch, is_served)) break;
+    if (!deliver</*kIsLive=*/false>(plan, events_.first + matched_, count, scratch, is_served)) break;
   }
 }
 
-void Slice::run(const Plan& plan, std::size_t first, std::size_t end, bool is_first, SliceScratch& scratch,
-                WorkClock* clock) {
+void Slice::assign(const GatheredBatches* live, std::size_t first, std::size_t end) {
+  size_ = end - first;
+  events_.first = first;
+  if (live) live->copy_range(first, end, events_);
+}
+
+void Slice::run(const Plan& plan, bool is_first, SliceScratch& scratch, WorkClock* clock) {
   costs_.long_searches = plan.job.costs->long_searches;
   Matcher::Job job = plan.job;
   job.costs = &costs_;
@@ -159,18 +160,20 @@ void Slice::run(const Plan& plan, std::size_t first, std::size_t end, bool is_fi
     job.replay->must_match_one = false;
   }
   scratch.matcher.begin(job, clock);
-  size_ = end - first;
-  if (plan.live)
-    run_live(plan, first, scratch);
+  matches_left_ = plan.matches_left ? plan.matches_left->load(std::memory_order_relaxed) : PTRDIFF_MAX;
+  deliveries_.shards = plan.shards;
+  if (plan.replayed)
+    run_replay(plan, scratch);
   else
-    run_replay(plan, first, scratch);
+    run_live(plan, scratch);
+  scratch.encoder.finish(deliveries_);
 }
 
 void Slice::clear() {
   deliveries_.clear();
   costs_.clear();
   long_searches_.clear();
-  size_ = matched_ = wanted_ = kept_ = bytes_ = 0;
+  size_ = matched_ = wanted_ = bytes_ = 0;
   is_out_of_bytes_ = false;
 }
 
