@@ -90,7 +90,7 @@ inline void prefetch_check(const Pool& pool, Link link) {
   const std::size_t last = kLinesOfALink[link & 7] - 1;
 #pragma GCC unroll 4
   for (std::size_t line = 0; line < 4; ++line) prefetch_line(check + std::min(line, last) * Pool::kLineBytes);
-  for (std::size_t line = 4; line <= last; ++line) prefetch_line_far(check + line * Pool::kLineBytes);
+  for (std::size_t line = 4; line <= last; ++line) prefetch_line(check + line * Pool::kLineBytes);
 }
 
 }  // namespace weir::match

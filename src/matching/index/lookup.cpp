@@ -166,7 +166,7 @@ void Lookup::start_key_lookups(const Table& table, const Open& open) {
     events[kept] = open.events[i];
     kept += cursor.passes_sieve();
   }
-  for (const KeyTable::Cursor& cursor : std::span(cursors, kept)) prefetch_line_far(cursor.slots + cursor.home());
+  for (const KeyTable::Cursor& cursor : std::span(cursors, kept)) prefetch_line(cursor.slots + cursor.home());
   cursors_.commit_to(cursors + kept);
   events_of_cursors_.commit_to(events + kept);
 }
@@ -200,7 +200,7 @@ void Lookup::start_infix_lookups(const Table& table, const Open& open) {
     }
     for (const std::uint64_t key : infixes_) {
       const KeyTable::Cursor cursor = directory.cursor_for(key);
-      prefetch_line_far(cursor.slots + cursor.home());
+      prefetch_line(cursor.slots + cursor.home());
       cursors_.push(cursor);
       events_of_cursors_.push(open.events[i]);
     }

@@ -44,9 +44,10 @@ class WalkMeter {
     });
   }
   void add_visits(const Search& search) {
+    if (!observer_) return;
     for (const WorkList<NodeVisit>* visits : {&search.inner, &search.leaves})
-      sample(kWorkOfAVisit * visits->size(),
-             [&] { return some_tag_below((*visits)[random_.next() % visits->size()].node); });
+      for (const NodeVisit& visit : *visits)
+        sample(kWorkOfALine * (search.probes[visit.probe].sides + 1), [&] { return some_tag_below(visit.node); });
     sample(kWorkOfAVisit * search.digest_visits.size(), [&] {
       const DigestVisit& visit = search.digest_visits[random_.next() % search.digest_visits.size()];
       return tag_of(visit.rows()[random_.next() % visit.count]);
@@ -61,7 +62,7 @@ class WalkMeter {
   }
 
  private:
-  static constexpr std::int64_t kWorkOfATable = 20, kWorkOfAKey = 2;
+  static constexpr std::int64_t kWorkOfATable = 20, kWorkOfAKey = 2, kWorkOfALine = 3;
   static constexpr std::int64_t kMostWork = 2'000'000;
   static constexpr std::int64_t kWorkBetweenSamples = 20'000;
 
