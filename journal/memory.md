@@ -90,6 +90,7 @@ sessions and most of the summaries. With no allowance for it, a copy costs 870 b
 
 ## Wrong guesses
 
+- **That only giving back had to be hidden from the count of memory in use.** The reserve is allocated while it is faulted in, so one reading in many was 24 MiB or more too high.
 - **That it was enough to touch the journal's pages ahead.** It removed three quarters of the time spent in faults, and not the stalls.
 - **That `oversize_threshold:0` did what it says.** Our first arena went on giving back at once any 8 MiB that came free
   together, until it was told separately. So the thread faulted its reserve in again twenty times a second, which took 4 cores

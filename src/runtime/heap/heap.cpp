@@ -45,8 +45,8 @@ constexpr std::int64_t kNoLimit = std::int64_t{1} << 60;
 std::atomic<std::int64_t> most_spare = kNoLimit;
 /// How much more may be freed and stay resident. Each free lowers it, and each measurement sets it afresh.
 std::atomic<std::int64_t> room_for_spare = kNoLimit;
-/// Held while give_back_spare() has allocated free memory, which would pass for memory in use.
-std::mutex giving_back;
+/// Held while prefault() or give_back_spare() has allocated free memory, which would pass for memory in use.
+std::mutex borrowing;
 /// What this thread allocates and frees is free memory that it has only borrowed.
 thread_local bool is_borrowing = false;
 /// It may not add to the heap's address space, which counts towards `ulimit -v` and `-d` and is never given back.
@@ -84,6 +84,7 @@ void prefault() {
   const std::size_t wanted =
       std::min<std::size_t>(os::allocated_bytes() / 8, std::max<std::int64_t>(room_for_spare, 0) / 2);
   std::vector<void*> blocks(std::clamp(wanted / kPrefaultBlockBytes, kPrefaultBlocks, kMostPrefaultBlocks));
+  const std::lock_guard lock(borrowing);
   for (void*& block : blocks) block = mallocx(kPrefaultBlockBytes, kFlags);
   for (void*& block : blocks)
     if (block && is_resident(block)) dallocx(std::exchange(block, nullptr), kFlags);
@@ -122,7 +123,7 @@ void drop_whole_huge_pages(void* block, std::size_t bytes) {
 // recently freed memory to that range. These hooks make it keep all free memory in one list, and purge it only beyond
 // limit_spare().
 void keep_what_is_freed() {
-  if (!mallctl) return;
+  if (!mallctl || grow) return;
   static extent_hooks_t ours;
   extent_hooks_t* hooks = nullptr;
   std::size_t size = sizeof(void*);
@@ -152,7 +153,7 @@ void limit_spare(std::uint64_t bytes) {
 /// Pages that are partly in use cannot be given back, so they have to be counted.
 std::uint64_t bytes_in_use() {
   static std::atomic<std::uint64_t> last = 0;
-  const std::unique_lock lock(giving_back, std::try_to_lock);
+  const std::unique_lock lock(borrowing, std::try_to_lock);
   if (!lock) return last;
   const std::int64_t beyond_limit = std::int64_t(os::resident_bytes()) - most_spare;
   return last = std::max<std::int64_t>(os::memory_in_use(), beyond_limit);
@@ -163,7 +164,7 @@ void give_back_spare() {
   if (!mallocx || os::resident_bytes() < allocated + allocated / 4 + kSpareBlocksKept * kSpareBlockBytes) return;
   // Allocate as many blocks as the heap has room for, up to its peak size.
   std::vector<void*> blocks((std::max(os::peak_resident_bytes(), allocated) - allocated) / kSpareBlockBytes);
-  const std::lock_guard lock(giving_back);
+  const std::lock_guard lock(borrowing);
   may_not_grow = true;
   for (void*& block : blocks) block = mallocx(kSpareBlockBytes, kFlags);
   may_not_grow = false;

@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <cstdlib>
 #include <fstream>
-#include <mutex>
 #include <string>
 #include <thread>
 #include <vector>
@@ -22,8 +21,7 @@ class Heap : public testing::Test {
  protected:
   void SetUp() override {
     if (os::allocated_bytes() == 0) GTEST_SKIP() << "a sanitizer has brought its own allocator";
-    static std::once_flag once;
-    std::call_once(once, keep_what_is_freed);
+    keep_what_is_freed();
   }
 
   /// Frees all but one in every so many of the blocks, so that no long range is free.
@@ -47,6 +45,19 @@ TEST_F(Heap, CountsWhatIsAllocated) {
   const std::size_t before = os::allocated_bytes();
   const std::string block(10 * kMiB - 1, 'x');
   EXPECT_NEAR(os::allocated_bytes() - before, block.size(), kMiB);
+}
+
+TEST_F(Heap, DoesNotCountWhatIsBeingFaultedInAhead) {
+  expect_in_new_process([] {
+    const std::size_t in_use = bytes_in_use(), resident = os::resident_bytes();
+    start_prefaulting();
+    alarm(60);
+    for (bool has_faulted = false; !has_faulted;) {
+      has_faulted = os::resident_bytes() > resident + 20 * kMiB;
+      if (bytes_in_use() > in_use + 3 * kMiB) return false;
+    }
+    return true;
+  });
 }
 
 TEST_F(Heap, MakesLargeBlocksOutOfSmallOnesThatWereFreed) {

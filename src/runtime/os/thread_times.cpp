@@ -15,7 +15,7 @@ Descriptor open_times_of(const std::filesystem::path& thread) {
 
 bool read_times(const Descriptor& file, ThreadTimes& times) {
   char text[80] = {}, *next = text;
-  if (!file || pread(*file, text, sizeof text - 1, 0) <= 0) return false;
+  if (!file || lseek(*file, 0, SEEK_SET) != 0 || ::read(*file, text, sizeof text - 1) <= 0) return false;
   for (Duration* time : {&times.ran, &times.queued}) *time = std::strtoll(next, &next, 10) * 1ns;
   return true;
 }

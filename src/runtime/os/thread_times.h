@@ -17,7 +17,7 @@ struct ThreadTimes {
 /// The totals of each of this process's threads, by its number. It is empty if the kernel does not keep them.
 std::map<int, ThreadTimes> read_thread_times();
 
-/// Reads the totals of the thread that made it, with one system call and without the name. They are zero if the kernel
+/// Reads the totals of the thread that made it, cheaply and without the name. They are zero if the kernel
 /// does not keep them.
 class OwnThreadTimes {
  public:
