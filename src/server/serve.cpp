@@ -161,6 +161,7 @@ BrokerOptions broker_options(const Config& config, loop::EventLoop& loop, Worker
           .founders = config.founders,
           .settings = with_memory_limit(config.tuning)
                           .with(setting::linger, linger_of(config.tuning))
+                          .with(setting::checkpoint, checkpoint_of(config.tuning))
                           .with(setting::relay_work, relay_work_of(config.tuning)),
           .seed = random_number(),
           .notice = os::log,

@@ -37,6 +37,14 @@ inline Duration time_between_client_writes(const Settings& tuning) {
   return std::chrono::duration_cast<Duration>(120us / cores_of(tuning));
 }
 
+/// Each checkpoint wakes the client and both holders, and costs two flushes. It only shortens the replay after a
+/// failure.
+inline Duration checkpoint_of(const Settings& tuning) {
+  constexpr double kEnoughCores = 0.25, kMostFactor = 8;
+  return std::chrono::duration_cast<Duration>(tuning[setting::checkpoint] *
+                                              std::clamp(kEnoughCores / cores_of(tuning), 1.0, kMostFactor));
+}
+
 /// Where brokers outnumber their machine's cores, another relay brings no processor with it, and repeats the upkeep of
 /// every summary. So a relay there sheds streams only when it needs a whole core (journal/relays-follow-the-load.md).
 inline Duration relay_work_of(const Settings& tuning) {

@@ -100,6 +100,8 @@ void FailureDetector::note_heard(PathState& state) {
 }
 
 void FailureDetector::discount_own_delay(Duration lateness) {
+  if (lateness > context_.settings[setting::heartbeat] / 3)
+    often_late_until_ = context_.clock.now + 4 * context_.settings[setting::heartbeat_timeout];
   const bool was_stall = lateness > context_.settings[setting::heartbeat];
   if (was_stall) redial_on_close_until_ = context_.clock.now + context_.settings[setting::heartbeat_timeout];
   const auto discount = [&](PathState& state) {
@@ -120,10 +122,6 @@ void FailureDetector::discount_own_delay(Duration lateness) {
 
 void FailureDetector::work(const PathCheck& check_identity) {
   if (!context_.clock.housekeeping && !context_.clock.due(next_timeout_)) return;
-  if (context_.clock.housekeeping) {
-    is_busy_ = frames_since_housekeeping_ > links_.connections.size();
-    frames_since_housekeeping_ = 0;
-  }
   next_timeout_ = kNever;
   bool has_link_in_site = false;
   for (const BrokerId peer : links_.met) {
@@ -131,6 +129,7 @@ void FailureDetector::work(const PathCheck& check_identity) {
     check_path(PeerPath{peer, true}, links_.proxied[raw(peer)], check_identity);
     has_link_in_site |= raw(links_.direct[raw(peer)].established) && links_.is_in_our_site(peer);
   }
+  links_.forget_unused();
   is_alone_in_site_ = !has_link_in_site && links_.linked_peers() > 0;
   context_.clock.wake_at(next_timeout_);
 }
@@ -190,13 +189,13 @@ void FailureDetector::ask_if_fallen_silent(PeerPath path, PathState& state) {
   send_heartbeat(path, /*is_answer=*/false);
 }
 
-/// Heartbeats are the only work of an idle broker. It has no long turns that could delay them, so it sends half as
+/// Heartbeats are most of a lightly loaded broker's work, so one whose turns are on time sends half as
 /// many. A broker answers a heartbeat at once, in place of its own next one, because it is awake anyway. The sender
 /// then gets all its answers together, and wakes less often too.
 void FailureDetector::send_heartbeat(PeerPath path, bool is_answer) {
   PathState& state = links_.state_of(path);
-  const Duration period =
-      context_.settings[setting::heartbeat] * (!is_busy_ && has_heartbeats_to_spare(context_.settings) ? 2 : 1);
+  const bool may_skip = context_.clock.now >= often_late_until_ && has_heartbeats_to_spare(context_.settings);
+  const Duration period = context_.settings[setting::heartbeat] * (may_skip ? 2 : 1);
   if (context_.clock.now - state.heartbeat_sent_at < (is_answer ? period / 2 : period)) return;
   state.heartbeat_sent_at = context_.clock.now;
   // A heartbeat that has to queue measures nothing. Otherwise a replay on a narrow link would take its own queue for a

@@ -41,8 +41,6 @@ class FailureDetector {
   void note_heard(PathState& state);
   void send_heartbeat(PeerPath path, bool is_answer);
   void on_heartbeat(PeerPath path, const Heartbeat& heartbeat);
-  /// Call it for each frame that is not a heartbeat.
-  void count_frame() { ++frames_since_housekeeping_; }
   /// Closes the connection, and counts that against its peer unless another is being made.
   void fail(ConnectionId connection, std::string_view why);
   void note_failure(PathState& state);
@@ -63,11 +61,10 @@ class FailureDetector {
   Network& network_;
   LinkTable& links_;
   PeerGossip& gossip_;
-  std::size_t frames_since_housekeeping_ = 0;  ///< Other than heartbeats.
   /// When the next peer times out unless it is heard from. A turn is taken then, so failover need not wait for
   /// housekeeping.
   Instant next_timeout_ = kNever;
-  bool is_busy_ = true;
+  Instant often_late_until_;       ///< This broker has lately been late, so it sends every heartbeat until then.
   bool is_alone_in_site_ = false;  ///< Whether all its direct links are to other sites.
   Instant redial_on_close_until_;  ///< Peers may have timed us out during a stall.
 };

@@ -20,6 +20,17 @@ PathState& LinkTable::state_of(PeerPath path) {
   return path.is_proxied ? proxied[raw(path.peer)] : direct_path;
 }
 
+void LinkTable::forget_unused() {
+  const auto is_unused = [this](const PathState& state) {
+    return !raw(state.established) && state.handshakes.empty() && context_.clock.now - state.wanted_at > kIdleTimeout;
+  };
+  std::erase_if(met, [&](BrokerId peer) {
+    PathState& state = direct[raw(peer)];
+    state.is_met = !is_unused(state) || !is_unused(proxied[raw(peer)]);
+    return !state.is_met;
+  });
+}
+
 std::size_t LinkTable::linked_peers() const {
   return std::ranges::count_if(met, [this](BrokerId peer) { return raw(direct[raw(peer)].established) != 0; });
 }

@@ -100,9 +100,11 @@ class LinkTable {
   /// How many have a proxied link to it.
   std::size_t proxied_links() const;
   void close(ConnectionId connection);
+  /// Takes out of `met` the peers that have no connection, and have not been wanted for long.
+  void forget_unused();
 
   std::vector<PathState> direct, proxied;  ///< By peer. The two are always the same size.
-  std::set<BrokerId> met;  ///< The other brokers whose state has ever been used. In a large cluster they are few.
+  std::set<BrokerId> met;  ///< The other brokers whose state is in use. In a large cluster they are few.
   boost::unordered_flat_map<ConnectionId, PeerPath> connections;
 
  private:

@@ -147,7 +147,7 @@ void MembershipWatcher::give_up_challenge(const Membership& membership, const Me
 /// A holder that cannot use etcd is answered for by its peers. They first wait until a link to a dead one has failed.
 void MembershipWatcher::answer_challenges() {
   const std::vector<Member>& members = context_.cluster.membership.members;
-  if (std::ranges::none_of(members, &Member::is_challenged)) return;
+  if (!has_challenges_) return;
   // The wait begins again for a flag that may be new, and after a pause, during which no link can fail.
   const Instant now = context_.clock.now;
   const Directory::Revision revision = context_.cluster.membership_revision;
@@ -227,6 +227,7 @@ void MembershipWatcher::apply(const Directory::Value& value) {
   } else if ((*membership)[id].is_stopped) {
     return owner.on_enrolment_lost("it was recorded as stopped, but is running");
   }
+  has_challenges_ = std::ranges::any_of(membership->members, &Member::is_challenged);
   context_.cluster.membership = std::move(*membership);
   context_.cluster.membership_revision = value.revision;
   context_.cluster.membership_bytes = value.bytes;

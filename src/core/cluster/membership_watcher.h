@@ -69,7 +69,7 @@ class MembershipWatcher {
   Membership founders_;
   bool is_recording_configuration_ = false;
   HolderProbe probe_;
-  bool enrolling_ = false, is_answering_ = false, has_won_ = false, has_reported_wait_ = false;
+  bool enrolling_ = false, is_answering_ = false, has_won_ = false, has_reported_wait_ = false, has_challenges_ = false;
   Directory::Revision flag_set_at_ = 0;         ///< The write with which this process challenged the holder, if it has.
   Directory::Revision challenge_revision_ = 0;  ///< Of the last membership in which a challenge was seen to stand.
   Instant challenge_won_at_ = kNever, challenge_seen_at_;

@@ -5,7 +5,8 @@
 
 namespace weir::setting {
 
-/// An idle link is closed after 5 s, unless a heartbeat says that it is wanted. Idle brokers skip every other one.
+/// An idle link is closed after 5 s, unless a heartbeat says that it is wanted. Brokers that are on time skip every
+/// other one.
 inline const Time heartbeat("heartbeat", 150ms, {1ms, 1s},
                             "How often brokers send each other a heartbeat. Give all brokers the same.");
 

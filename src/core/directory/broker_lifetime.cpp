@@ -38,8 +38,9 @@ bool BrokerLifetime::finish_stepping_aside() {
 }
 
 void BrokerLifetime::report_joining() {
-  if (local_.is_any_membership_on_disk() && !std::exchange(has_reported_joining_, true))
-    runtime_.on_joined(local_.header().identity);
+  if (has_reported_joining_ || !local_.is_any_membership_on_disk()) return;
+  has_reported_joining_ = true;
+  runtime_.on_joined(local_.header().identity);
 }
 
 }  // namespace weir::directory

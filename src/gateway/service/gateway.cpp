@@ -13,7 +13,8 @@ namespace weir::gateway {
 namespace {
 
 constexpr int kAcceptsPerRound = 32;
-constexpr Duration kStopCheck = 200ms;
+/// Credentials are checked again between polls.
+constexpr Duration kLongestPollWithClients = 200ms;
 
 std::string tls_required_reply() {
   return stomp::encode(stomp::error_frame({Code::unauthenticated, "this port needs TLS"}, stomp::Version::v1_0),
@@ -56,6 +57,7 @@ class Gateway::Loop final : public client::Reactor::Actor {
   void run(std::stop_token stop) {
     os::name_this_thread("weir-stomp");
     const std::function<void(Actor&)> wake = [this](Actor& actor) { shared_.reactor->wake(actor); };
+    const std::stop_callback wake_to_stop(stop, [this] { inbox_.notify(); });
     while (!stop.stop_requested()) {
       const Instant now = Instant::clock::now();
       take_accepted(now);
@@ -70,7 +72,8 @@ class Gateway::Loop final : public client::Reactor::Actor {
         tenant.time.begin_round(wake);
         has_waiters |= tenant.time.has_waiters();
       }
-      shared_.reactor->poll(has_waiters ? 0s : std::min(due, now + kStopCheck) - now);
+      shared_.reactor->poll(
+          has_waiters ? 0s : std::min(due, now + (connections_.empty() ? 1h : kLongestPollWithClients)) - now);
     }
   }
 

@@ -7,7 +7,8 @@ namespace weir::setting {
 /// Streams are trimmed only as often as both this and `watermark_interval` come round.
 /// A failover or a handover first replays about this much that the clients have had (journal/failover-at-peak-load.md).
 inline const Time checkpoint("checkpoint", 100ms, {1ms, 1min},
-                             "The least time between a connection's routine checkpoints.");
+                             "The least time between a connection's routine checkpoints. It grows up to eightfold in a "
+                             "broker that has less than a quarter of a core.");
 
 /// A session away or behind for longer, by its own fault, is ended. That keeps one absent subscriber from filling the
 /// disks and so stopping all publishing; this gain has no measured figure. It is off because ending a session drops

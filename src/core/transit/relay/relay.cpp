@@ -256,7 +256,7 @@ void Relay::answer_fences() {
     const bool is_answered = !child.pending_fences.empty() && child.pending_fences.front().condition <= passed;
     while (!child.pending_fences.empty() && child.pending_fences.front().condition <= passed)
       child.pending_fences.pop_front();
-    if (is_answered || context_.clock.housekeeping) send_progress(child);
+    if (is_answered) send_progress(child);
   });
 }
 
@@ -270,6 +270,9 @@ void Relay::work() {
   upstream_.repair_gaps();
   if (!pending_.empty() && (context_.clock.housekeeping || context_.clock.due(linger_.next()))) forward_pending();
   if (pending_.empty()) answer_fences();  // A marker that has passed here may still be among the pending batches.
+  for_each_child([this](RelayChild& child) {
+    if (peers_.is_sending_heartbeat(child.link)) send_progress(child);
+  });
   replays_.work();
   apply_back_pressure();
   upstream_.work(downstream_.offered(), downstream_.wanted());
