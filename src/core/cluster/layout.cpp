@@ -133,11 +133,16 @@ std::vector<BrokerId> Layout::group_holders(LogId group) const {
     if (rings_.machine_of(broker) != rings_.machine_of(home)) places.push_back(place);
     if (places.empty() && broker != home) ++own_in_a_row;
   }
-  const std::size_t backup = places.empty() ? next + nth % std::max<std::size_t>(1, ring.size() - 1)
-                                            : places[(own_in_a_row * shape.groups_per_broker + nth) % places.size()];
+  const auto backup_of = [&](std::size_t which) {
+    return places.empty() ? next + which % std::max<std::size_t>(1, ring.size() - 1)
+                          : places[(own_in_a_row * shape.groups_per_broker + which) % places.size()];
+  };
+  // Of two groups, each has the other's backup as its third choice, which needs no further link.
+  const std::size_t third = backup_of(shape.groups_per_broker == 2 ? 0 : nth);
   std::vector<BrokerId> list;
   rings_.extend(list, {home}, 0, 1);
-  rings_.extend(list, ring, backup, SiteRings::kLocalChoices - 1);
+  rings_.extend(list, ring, backup_of(nth), 1);
+  rings_.extend(list, ring, third, SiteRings::kLocalChoices - 2);
   // The only brokers on a second machine may be relays.
   if (list.size() > 1 && rings_.share_a_machine(list[0], list[1]))
     rings_.extend(list, rings_.ring_of(home), slot + nth, 1);

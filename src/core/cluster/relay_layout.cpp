@@ -33,6 +33,9 @@ std::vector<BrokerId> RelayLayout::relay_ring(BrokerId child, std::uint32_t tier
 std::vector<BrokerId> RelayLayout::relays(BrokerId child, std::uint32_t lane, std::uint32_t tier) const {
   const std::vector<BrokerId> ring = relay_ring(child, tier);
   const std::size_t standbys = tier == 1 || relay_fanout_ == 0 ? rings_.streams_in_site() : 0;
+  // Blocks share out the work too. Where they outnumber the lanes, one relay in each will do, and an edge's fence is
+  // then one packet.
+  if (relay_blocks(child, tier) > rings_.membership().shape.lanes) lane = 0;
   std::vector<BrokerId> list;
   rings_.extend(list, ring, lane, 1);
   rings_.extend(list, ring, rings_.membership().shape.lanes + standbys + lane, SiteRings::kLocalChoices - 2);

@@ -194,8 +194,8 @@ bool CatchUp::awaits_barrier(const Session& session) const {
   const Session::Changes& changes = session.changes();
   if (changes.wants_to_close || session.progress().has_gap) return true;
   const Context& context = flows_.context;
-  return changes.admitted &&
-         context.clock.now - changes.pending.front()->arrived >= 4 * context.settings[setting::checkpoint];
+  const Duration patience = 4 * std::min(context.settings[setting::checkpoint], context.settings[setting::heartbeat]);
+  return changes.admitted && context.clock.now - changes.pending.front()->arrived >= patience;
 }
 
 bool CatchUp::needs_barrier_check(const Session& session) const {
