@@ -138,13 +138,18 @@ TEST(Layout, NoRelayOfEightyBrokersInheritsSessions) {
 TEST(Layout, NoRelayOfEightHundredBrokersHasMoreChildrenThanTheFanout) {
   const Membership membership = membership_of(800);
   const Layout layout(membership, 40);
-  std::map<BrokerId, int> children;
+  std::map<BrokerId, std::set<std::uint32_t>> children;
   for (std::uint32_t edge = 0; edge < 800; ++edge) {
     ASSERT_EQ(layout.relay_tiers(BrokerId{edge}), 2u);
     for (std::uint32_t lane = 0; lane < membership.shape.lanes; ++lane)
-      ++children[layout.relays(BrokerId{edge}, lane, 2)[0]];
+      children[layout.relays(BrokerId{edge}, lane, 2)[0]].insert(edge);
   }
-  for (const auto& [relay, count] : children) EXPECT_LE(count, 40);
+  std::size_t flows = 0;
+  for (const auto& [relay, edges] : children) {
+    EXPECT_LE(edges.size(), 40u);
+    flows += edges.size();
+  }
+  EXPECT_EQ(flows, 800u);  // Each edge has one relay for all lanes.
 }
 
 TEST(Layout, ADrainingBrokerIsOnNoList) {
