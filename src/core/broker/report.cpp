@@ -58,10 +58,10 @@ json::array links_of(Roles& roles) {
   };
   for (auto& [log, stream] : roles.logs.streams())
     add(stream.stream_sender.downstream(), "stream",
-        [&, log = log](const Child&) { return raw(log) % context.cluster.membership.shape.lanes; });
+        [&, log = log](const Child&) { return context.cluster.membership.shape.lane_of(raw(log)); });
   for (auto& [tier, relay] : roles.relays)  // A flow that carries several lanes is listed under the first.
     add(relay.downstream(), "relay", [&, &relay = relay](const Child& child) {
-      return relay.first_stream_of(child) % context.cluster.membership.shape.lanes;
+      return context.cluster.membership.shape.lane_of(relay.first_stream_of(child));
     });
   return links;
 }
@@ -151,12 +151,14 @@ json::object notices_of(const Notices& notices) {
   return counts;
 }
 
+/// The last few of each kind are given however old they are, for an operator who comes late to an outage.
 json::array recent_notices_of(const Context& context) {
   constexpr Duration kFresh = 60s;
+  constexpr std::size_t kLastFew = 3;
   json::array recent;
   for (const auto& [what, kind] : context.telemetry.notices.kinds())
-    for (const auto& [number, when, detail] : kind.latest)
-      if (const Duration age = context.clock.now - when; age < kFresh)
+    for (std::size_t later = kind.latest.size(); const auto& [number, when, detail] : kind.latest)
+      if (const Duration age = context.clock.now - when; --later < kLastFew || age < kFresh)
         recent.push_back({{"number", number}, {"age_ms", age / 1ms}, {"what", what}, {"detail", detail}});
   return recent;
 }

@@ -81,10 +81,12 @@ class Footprint {
 /// A filter's terms without their values: which attributes they test, and in what way. Filters that are made from one
 /// template have the same form.
 struct Form {
-  std::uint64_t hash = 0;
+  std::uint64_t hash = 0;  ///< Zero stands for no form.
   std::uint32_t terms = 0;
 };
-Form form_of(Bytes encoded_terms);
+/// Hashes from different seeds have nothing in common. If `keys` is given, it gets a hash for each value of each set,
+/// together with its term's form, and one for the bounds of each term that has no set.
+Form form_of(Bytes encoded_terms, std::uint64_t seed = 0, std::vector<std::uint64_t>* keys = nullptr);
 /// A hash of each different expression that the terms test. The index computes every one of them for every event.
 std::vector<std::uint64_t> expressions_in(Bytes encoded_terms);
 
