@@ -87,6 +87,15 @@ class Launcher:
         """The environment in which `weir` acts as the operator of a secure cluster."""
         return {"WEIR_CA": str(self.ca), "WEIR_CREDENTIAL": (self.folder / "private" / "operator.credential").read_text().strip()}
 
+    def add_load_tenant(self) -> dict[str, str]:
+        """Returns the environment of one tenant without quotas, which stands for all firms."""
+        server = next(iter(self.brokers.values()))["client"]
+        command = [self.weir, "tenant", "add", "load", "--server", server, "--rights", "publish,subscribe,administer,public-names",
+                   *(f"--max-{quota}=0" for quota in ("connections", "sessions", "filter-bytes", "filter-work", "lookups"))]
+        operator = os.environ | self.operator()
+        credential = subprocess.check_output(command, env=operator, text=True, stderr=subprocess.DEVNULL)
+        return operator | {"WEIR_CREDENTIAL": credential.strip()}
+
     def etcd_tls(self) -> ssl.SSLContext | None:
         """For a client of etcd. None if etcd has no TLS."""
         if not (files := json.loads(self.description.read_text()).get("etcd_tls")):

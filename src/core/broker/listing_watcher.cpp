@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "core/cluster/routine_interval.h"
 #include "core/cluster/settings.h"
 #include "core/directory/listed.h"
-#include "core/directory/routine_interval.h"
 #include "ports/name_keys.h"
 
 namespace weir {
@@ -37,8 +37,8 @@ void ListingWatcher::on_keys(const directory::Guard::Revisions& keys) {
 
 void ListingWatcher::end_poll() {
   is_polling_ = false;
-  next_poll_ = context_.clock.now +
-               directory::routine_interval(context_.cluster.membership, context_.settings[setting::heartbeat]);
+  next_poll_ =
+      context_.clock.now + routine_interval(context_.cluster.membership, context_.settings[setting::heartbeat]);
   context_.clock.wake_at(next_poll_);
 }
 

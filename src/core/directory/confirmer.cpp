@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "core/cluster/routine_interval.h"
 #include "core/cluster/settings.h"
-#include "core/directory/routine_interval.h"
 #include "protocol/directory_value.h"
 
 namespace weir::directory {

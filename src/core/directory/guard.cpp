@@ -1,7 +1,7 @@
 #include "core/directory/guard.h"
 
 #include <fmt/format.h>
-#include "core/directory/routine_interval.h"
+#include "core/cluster/routine_interval.h"
 #include "protocol/directory_value.h"
 
 #include "core/directory/listed.h"

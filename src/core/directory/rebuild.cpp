@@ -1,8 +1,8 @@
 #include "core/directory/rebuild.h"
 
 #include "base/check.h"
+#include "core/cluster/routine_interval.h"
 #include "core/cluster/settings.h"
-#include "core/directory/routine_interval.h"
 #include "protocol/directory_value.h"
 
 namespace weir::directory {

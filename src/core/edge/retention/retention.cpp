@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "core/cluster/routine_interval.h"
 #include "core/cluster/session_owner.h"
 #include "core/cluster/settings.h"
 #include "core/edge/sessions/settings.h"
@@ -178,8 +179,15 @@ void Retention::finish_review(SessionGroup& group, GroupState& state) {
   std::erase_if(at_risk_, [&](const Risk& risk) { return risk.group == group.id(); });
   std::ranges::move(review->at_risk, std::back_inserter(at_risk_));
   const Offsets& saved = group.saved_low_watermark();
-  for (flow::Stream stream = 0; stream < saved.size(); ++stream)
-    upstream_.add_low_watermark({group.id(), stream, saved[stream], group.log().saved()});
+  // Every stream hears from every group, so in a large cluster a watermark is raised less often.
+  const bool is_due =
+      context_.clock.now >= state.next_raise || saved.empty() || is_short_of(review->low_watermark, saved);
+  if (std::exchange(state.reported, saved) != saved || is_due) {
+    for (flow::Stream stream = 0; stream < saved.size(); ++stream)
+      upstream_.add_low_watermark({group.id(), stream, saved[stream], group.log().saved()});
+  }
+  if (!is_due) return;
+  state.next_raise = context_.clock.now + routine_interval(context_.cluster.membership, {});
   group.save_low_watermark(std::move(review->low_watermark));
 }
 

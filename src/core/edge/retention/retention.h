@@ -83,6 +83,8 @@ class Retention {
   };
   struct GroupState {
     std::map<SessionTable::Number, SessionState> sessions;
+    Offsets reported;  ///< The low watermark that was last sent to the streams.
+    Instant next_raise;
     Duration served_for{};  ///< For how long the group has been able to serve its sessions without a break.
     bool is_review_due = false;
     std::unique_ptr<Review> review;
