@@ -14,6 +14,7 @@ constexpr Duration kLeastBetweenRoutineCheckpoints = 2ms;
 /// This many refusals may stay in a session's record until its next change.
 constexpr std::size_t kRefusalsNotWorthACheckpoint = 32;
 /// A connection with more sessions gets fewer checkpoints for its bytes, since each has an item for every session.
+/// It gets fewer still while its client confirms promptly.
 constexpr std::size_t kFewSessions = 8;
 constexpr std::size_t kFewItems = 4;
 /// These bound the memory of a client that reads and never confirms. They cover a backlog of 32 MiB.
@@ -86,7 +87,10 @@ void Checkpoints::add_routine_items() {
 void Checkpoints::send_if_much_was_delivered(ClientConnection& connection) {
   if (connection.output().bytes_since_routine < spacing_bytes()) return;
   const std::size_t sessions = connection.sessions().size(), unconfirmed = connection.checkpoints().unconfirmed.size();
-  if (connection.output().bytes_since_routine < spacing_bytes() * sessions / kFewSessions) return;
+  const bool is_prompt = unconfirmed == 0 || clock_.now - connection.checkpoints().unconfirmed.front().sent_at <
+                                                 settings_[setting::checkpoint];
+  const std::size_t sessions_for_a_spacing = is_prompt && sessions > kFewSessions ? 1 : kFewSessions;
+  if (connection.output().bytes_since_routine < spacing_bytes() * sessions / sessions_for_a_spacing) return;
   if (unconfirmed >= kMostUnconfirmed || unconfirmed * sessions >= kMostUnconfirmedItems) return;
   add_routine_items(connection);
   if (connection.checkpoints().next.empty()) return;

@@ -61,6 +61,24 @@ TEST_F(CheckpointsTest, FollowTheBytesDeliveredButDoNotPileUpWithoutLimit) {
   EXPECT_EQ(deliver_many(150'000), 1000u);
 }
 
+TEST_F(CheckpointsTest, ManySessionsOnAConnectionGetThemOftenOnlyIfTheClientIsSlow) {
+  context.settings[setting::chunk_bytes] = 1 << 10;
+  for (wire::Channel channel = 2; channel <= 16; ++channel)
+    add_session(fmt::format("s{}", channel), {kClient, channel});
+  const auto events_until_checkpoint = [&] {
+    const std::uint64_t before = session->connection->checkpoints().last_number;
+    int events = 0;
+    for (; session->connection->checkpoints().last_number == before; ++events) {
+      deliver(1);
+      checkpoints.send_if_much_was_delivered(*session->connection);
+    }
+    return events;
+  };
+  const int while_prompt = events_until_checkpoint();
+  context.clock.now += 1s;
+  EXPECT_LT(6 * events_until_checkpoint(), while_prompt);
+}
+
 TEST_F(CheckpointsTest, NeedsNoConfirmationToPassEventsThatWereNotDelivered) {
   deliver(0);
   routine_round();
