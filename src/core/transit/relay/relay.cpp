@@ -78,7 +78,7 @@ void Relay::update_streams() {
   for (flow::Stream stream = 0; stream < wanted.size(); ++stream) {
     if (wanted[stream]) continue;
     forwarded_to_[stream] = 0;
-    std::erase_if(pending_, [stream](const flow::Batch& batch) { return batch.stream == stream; });
+    pending_.drop(stream);
   }
   upstream_.set_streams(wanted);
 }
@@ -123,7 +123,7 @@ bool Relay::is_congested(RelayChild& child) const {
 
 /// Pauses the parents while most children are backed up. A single slow child is skipped, and replays the gap later. But
 /// after an outage or in an overload, skipping most of the children would only cause every event to be sent twice, so
-/// the events wait in the streams' logs instead.
+/// the events wait in the streams' logs instead. So they do while we are behind ourselves.
 void Relay::apply_back_pressure() {
   std::size_t children = 0, backed_up = 0, nearly_skipped = 0;
   for_each_child([&](const RelayChild& child) {
@@ -135,10 +135,12 @@ void Relay::apply_back_pressure() {
   });
   if (2 * backed_up > children) most_backed_up_at_ = context_.clock.now;
   // Wait a little longer for the last few children to drain, or they would fall further behind with each pause.
-  const bool waits_for_last = is_paused_ && nearly_skipped > 0 &&
+  const bool waits_for_last = are_children_backed_up_ && nearly_skipped > 0 &&
                               context_.clock.now - most_backed_up_at_ < context_.settings[setting::heartbeat] / 2;
   const bool was_paused = is_paused_;
-  is_paused_ = 2 * backed_up > children || waits_for_last;
+  are_children_backed_up_ = 2 * backed_up > children || waits_for_last;
+  is_paused_ = are_children_backed_up_ ||
+               pending_.bytes() > context_.settings[setting::link_backlog_bytes] / (was_paused ? 2 : 1);
   upstream_.pause(is_paused_);
   if (is_paused_ && !was_paused) context_.telemetry.notice("lane_paused");
   // Poll while paused: no event tells us when a child's send buffer has drained.
@@ -148,10 +150,9 @@ void Relay::apply_back_pressure() {
 void Relay::consume(const flow::Batch& batch) {
   const auto needs_matching = [](const auto& child) { return child && !child->wants_everything(); };
   if (pending_.empty() && std::ranges::none_of(downstream_.children(), needs_matching)) return forward({&batch, 1});
-  if (pending_.empty()) pending_since_ = context_.clock.now;
-  pending_.emplace_back(batch).events = batch.events.owned();
-  pending_bytes_ += batch.events.size();
-  if (pending_bytes_ > 2 * context_.settings[setting::chunk_bytes]) forward_pending();
+  pending_.push(batch, context_.clock.now);
+  // A pause takes time to act, and only primaries can be paused.
+  if (pending_.bytes() > 3 * context_.settings[setting::link_backlog_bytes]) forward_pending();
 }
 
 void Relay::on_shortage(flow::Stream stream, const Shortage& shortage) {
@@ -160,12 +161,15 @@ void Relay::on_shortage(flow::Stream stream, const Shortage& shortage) {
   });
 }
 
+/// A relay that is short of processor time must still take short turns. Otherwise its children take it for dead, and
+/// their move to the other relays overloads those too (journal/policies-under-overload.md).
+std::size_t Relay::most_bytes_in_a_turn() const { return 3 * context_.settings[setting::chunk_bytes]; }
+
 void Relay::forward_pending() {
-  std::ranges::stable_sort(pending_, {}, &flow::Batch::stream);
-  forward(pending_);
-  pending_.clear();
-  context_.telemetry.timings[metric::relay_wait].record(context_.clock.now - pending_since_, pending_bytes_);
-  pending_bytes_ = 0;
+  const Duration waited = context_.clock.now - pending_.oldest();
+  const std::size_t before = pending_.bytes();
+  forward(pending_.take(most_bytes_in_a_turn()));
+  context_.telemetry.timings[metric::relay_wait].record(waited, before - pending_.bytes());
   linger_.on_batch(context_.clock.now, context_.clock.slowdown * recipients_.size());
   peers_.end_batch();
 }
@@ -251,7 +255,7 @@ void Relay::send_progress(RelayChild& child) {
 }
 
 void Relay::answer_fences() {
-  const flow::FenceNumber passed = upstream_.passed();
+  const flow::FenceNumber passed = std::min(upstream_.passed(), pending_.last_fence_not_held());
   for_each_child([&](RelayChild& child) {
     // A fence passes only when it has passed on every stream, so markers alone are not worth a packet until then.
     const bool is_answered = !child.pending_fences.empty() && child.pending_fences.front().condition <= passed;
@@ -269,8 +273,14 @@ void Relay::work() {
     balance_load();
   }
   upstream_.repair_gaps();
-  if (!pending_.empty() && (context_.clock.housekeeping || context_.clock.due(linger_.next()))) forward_pending();
-  if (pending_.empty()) answer_fences();  // A marker that has passed here may still be among the pending batches.
+  const auto is_due = [this] {
+    return !pending_.empty() && (pending_.bytes() >= most_bytes_in_a_turn() || pending_.has_leftovers() ||
+                                 context_.clock.housekeeping || context_.clock.due(linger_.next()));
+  };
+  const bool forwards = is_due();
+  if (forwards) forward_pending();
+  if (is_due()) context_.clock.wake_at(context_.clock.now);
+  if (forwards || pending_.empty()) answer_fences();  // Answers share the packets of events, if any are coming.
   replays_.work();
   apply_back_pressure();
   upstream_.work(downstream_.offered(), downstream_.wanted());

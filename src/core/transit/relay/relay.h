@@ -2,6 +2,7 @@
 
 #include "core/flow/parent.h"
 #include "core/flow/upstream.h"
+#include "core/transit/relay/batch_queue.h"
 #include "core/transit/relay/relay_load.h"
 #include "core/transit/relay/relay_replays.h"
 
@@ -49,6 +50,7 @@ class Relay : public Parent, private BatchSink {
   void consume(const flow::Batch& batch) override;
   void on_shortage(flow::Stream stream, const Shortage& shortage) override;
   void answer_fences();
+  std::size_t most_bytes_in_a_turn() const;
   void forward_pending();
   void forward(std::span<const flow::Batch> batches);
   /// Returns how many bytes of events it sent. Selected events are left for the next batch if that continues this one.
@@ -69,9 +71,7 @@ class Relay : public Parent, private BatchSink {
   Upstream upstream_;
   Downstream downstream_;
   /// Batches that must be matched are gathered, because each would cost a frame for every child.
-  std::vector<flow::Batch> pending_;
-  std::size_t pending_bytes_ = 0;
-  Instant pending_since_;
+  BatchQueue pending_{context_.cluster.membership.shape.streams};
   Linger linger_{context_.settings[setting::linger]};
   /// By stream, where the last range that was forwarded ended.
   std::vector<Offset> forwarded_to_ = std::vector<Offset>(context_.cluster.membership.shape.streams);
@@ -79,7 +79,7 @@ class Relay : public Parent, private BatchSink {
   Instant most_backed_up_at_;
   RelayReplays replays_;
   RelayLoad load_;
-  bool is_paused_ = false;
+  bool are_children_backed_up_ = false, is_paused_ = false;
 };
 
 }  // namespace weir

@@ -81,5 +81,44 @@ TEST_F(RelayTest, SendsWhatItSelectsFromSeveralBatchesAsOneButNotAcrossALoss) {
   EXPECT_EQ(sent, (decltype(sent){{10, 14, 2}, {14, 15, 0}, {15, 18, 1}}));
 }
 
+TEST_F(RelayTest, WorksOffABacklogOverSeveralTurnsAndAnswersAFenceOnlyBehindIt) {
+  Buffer entry;
+  flow::write_put(entry, 0, Filter::parse("n = 0")->terms().front());
+  take_turn();
+  relay.receive(self, flow::Entries{kChild, entry.view()});
+  carry({0});
+  relay.receive(self, flow::Fence{kChild, 1});
+  take_turn();
+  const flow::FenceNumber first = relay.upstream().last_sent();
+  flows.receive(self, flow::Batch{.flow = flows.last_flow, .from = 10, .to = 10, .marker = first});
+  relay.receive(self, flow::Fence{kChild, 2});
+  take_turn();
+  ranges_sent();
+
+  // The child wants none of these, so it is sent nothing but the fence's answer.
+  const std::string event(Event().set("n", 1).set("text", std::string(60'000, 'x')).bytes());
+  const Offset last = 30 + context.settings[setting::link_backlog_bytes] / event.size();
+  for (Offset offset = 11; offset <= last; ++offset) {
+    const wire::Publication publication{"feed", offset, event};
+    flow::EventWriter events;
+    events.add({offset, publication, wire::Dictionary().of(publication)});
+    flows.receive(self,
+                  flow::Batch{flows.last_flow, 0, offset - 1, offset, first + (offset == last), false, events.view()});
+  }
+  take_turn();
+  std::vector<bool> pauses;
+  read_sent<flow::Pause>([&](const flow::Pause& pause) { pauses.push_back(pause.is_paused); });
+  EXPECT_EQ(pauses, std::vector{true});
+
+  std::vector<Range> answers;
+  int turns = 0;
+  for (; answers.empty() && turns < 100; ++turns) {
+    take_turn();
+    answers = ranges_sent();
+  }
+  EXPECT_GT(turns, 10);
+  EXPECT_THAT(answers, testing::ElementsAre(Range{10, last}));
+}
+
 }  // namespace
 }  // namespace weir
