@@ -161,6 +161,7 @@ BrokerOptions broker_options(const Config& config, loop::EventLoop& loop, Worker
           .founders = config.founders,
           .settings = with_memory_limit(config.tuning)
                           .with(setting::linger, linger_of(config.tuning))
+                          .with(setting::checkpoint, checkpoint_of(config.tuning))
                           .with(setting::relay_work, relay_work_of(config.tuning)),
           .seed = random_number(),
           .notice = os::log,
@@ -458,6 +459,7 @@ std::optional<Error> serve(const Config& config) {
   std::signal(SIGHUP, [](int) { has_had_sighup = true; });
   // Otherwise a native client that acts for a STOMP client without a credential would use the process's own.
   for (const char* variable : {"WEIR_CREDENTIAL", "WEIR_CA"}) unsetenv(variable);
+  os::use_huge_pages_for_code();
   heap::limit_spare(memory_for_spare(config.tuning));
   const auto tls = prepare_security(config);
   if (!tls) return tls.error();

@@ -261,7 +261,7 @@ void Relay::answer_fences() {
     const bool is_answered = !child.pending_fences.empty() && child.pending_fences.front().condition <= passed;
     while (!child.pending_fences.empty() && child.pending_fences.front().condition <= passed)
       child.pending_fences.pop_front();
-    if (is_answered || context_.clock.housekeeping) send_progress(child);
+    if (is_answered) send_progress(child);
   });
 }
 
@@ -281,6 +281,9 @@ void Relay::work() {
   if (forwards) forward_pending();
   if (is_due()) context_.clock.wake_at(context_.clock.now);
   if (forwards || pending_.empty()) answer_fences();  // Answers share the packets of events, if any are coming.
+  for_each_child([this](RelayChild& child) {
+    if (peers_.is_sending_heartbeat(child.link)) send_progress(child);
+  });
   replays_.work();
   apply_back_pressure();
   upstream_.work(downstream_.offered(), downstream_.wanted());
