@@ -160,7 +160,12 @@ void Layout::put_backup_in_another_domain(std::vector<BrokerId>& holders) const 
 }
 
 LogId Layout::stream_for(BrokerId broker, std::uint32_t nth) const {
-  const std::uint32_t slot = (rings_.slot_of(broker) + nth) % rings_.streams_in_site();
+  // Where relays have brokers of their own, each site begins in another lane, so that a few publishers do not share
+  // one.
+  const bool are_relays_apart =
+      brokers_in_site(broker) >= 2 * rings_.streams_in_site() + rings_.membership().shape.lanes;
+  const std::uint32_t first = rings_.slot_of(broker) + (are_relays_apart ? rings_.site_of(broker) : 0);
+  const std::uint32_t slot = (first + nth) % rings_.streams_in_site();
   return LogId{
       (slot * rings_.membership().shape.sites + rings_.membership()[broker].site % rings_.membership().shape.sites) %
       rings_.membership().shape.streams};

@@ -133,6 +133,15 @@ TEST(Layout, EachLaneHasOneStreamOfEverySiteAndInASmallSiteItsPrimaryIsTheRelay)
   }
 }
 
+TEST(Layout, TheFirstPublishersOfLargeSitesAreInDifferentLanes) {
+  const Membership membership = membership_of(80);
+  const Layout layout(membership, 40);
+  std::set<std::uint32_t> lanes;
+  for (std::uint32_t site = 0; site < 3; ++site)
+    lanes.insert(membership.shape.lane_of(raw(layout.stream_for(BrokerId{site}, 0))));
+  EXPECT_EQ(lanes.size(), 3u);
+}
+
 TEST(Layout, NoRelayOfEightyBrokersInheritsSessions) {
   const Membership membership = membership_of(80);
   const Layout layout(membership, 40);
