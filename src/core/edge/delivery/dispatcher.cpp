@@ -93,6 +93,7 @@ void Dispatcher::open_live_round(RoundSizer::Size expected) {
                                  .work_limit = left_of(limit, live_time_),
                                  .long_search_share = per_turn / LongSearchShares::kShares,
                                  .limited_tenants = charges_.limited_tenants(),
+                                 .most_ordinary_work = charges_.most_ordinary_work(),
                                  .most_work_of_a_tenant = std::max(per_turn / kPartsOfATurn / slices_of_a_thread,
                                                                    MatchingWork::kLeastEvidence),
                                  .has_costly_sessions_behind =

@@ -78,7 +78,7 @@ bool Matcher::wants(std::uint32_t version) const {
 
 /// Such a tenant goes on in a replay of its own, which it pays for, and the others go on without waiting for it.
 void Matcher::leave_behind_if_costly(Account* account, Work part) {
-  if (part <= std::max(job_.most_work_of_a_tenant, events_begun_ * MatchingWork::kMostOrdinaryWork)) return;
+  if (part <= std::max(job_.most_work_of_a_tenant, events_begun_ * job_.most_ordinary_work)) return;
   if (!std::ranges::binary_search(job_.limited_tenants, account)) return;
   costly_.insert(account);
   wants_only_some = true;

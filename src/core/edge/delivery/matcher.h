@@ -27,6 +27,7 @@ class Matcher final : private CheckObserver {
     std::optional<Replay> replay;    ///< Without it the events are live.
     /// If one of these has costly filters, which have taken `most_work_of_a_tenant`, its checks are no longer run.
     std::span<Account* const> limited_tenants;
+    Work most_ordinary_work = MatchingWork::kMostOrdinaryWork;  ///< More for each event is costly.
     Work most_work_of_a_tenant = 0;
     bool has_costly_sessions_behind = false;
   };

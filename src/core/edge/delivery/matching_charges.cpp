@@ -1,5 +1,6 @@
 #include "core/edge/delivery/matching_charges.h"
 
+#include "core/edge/sessions/metrics.h"
 #include "core/edge/sessions/settings.h"
 
 namespace weir {
@@ -46,6 +47,18 @@ void MatchingCharges::list_limited_tenants() {
   std::ranges::sort(limited_tenants_);
 }
 
+/// On a fast feed, even filters that are cheap for each event could take all of the broker's threads.
+void MatchingCharges::follow_rate_of_events() {
+  constexpr Work kAlwaysOrdinary = 2000;
+  const Duration elapsed = context_.clock.now - events_counted_at_;
+  if (elapsed < 50ms) return;
+  const std::uint64_t total = context_.telemetry.counters[metric::events_pulled];
+  const std::uint64_t events = total - std::exchange(events_counted_, total);
+  events_counted_at_ = context_.clock.now;
+  const Work half_of_the_time = elapsed / 1ns / (events + 1) / 2 * context_.workers.count();
+  most_ordinary_work_ = std::clamp(half_of_the_time, kAlwaysOrdinary, MatchingWork::kMostOrdinaryWork);
+}
+
 /// A replay runs as fast as it can, so its work says nothing about a tenant's rate. It counts only against a tenant
 /// that caused the replay, or if a single event overran the turn. The latter applies even to a broker's only tenant,
 /// since the broker could be taken for dead.
@@ -60,7 +73,9 @@ void MatchingCharges::charge_tenants() {
   if (!left_behind_.empty())
     boost::unordered::erase_if(
         left_behind_, [this](const Account* account) { return context_.clock.now >= account->pays_for_replays_until; });
-  if (context_.clock.housekeeping) list_limited_tenants();
+  if (!context_.clock.housekeeping) return;
+  list_limited_tenants();
+  follow_rate_of_events();
 }
 
 MatchingTime MatchingCharges::take_time() {

@@ -40,6 +40,8 @@ class MatchingCharges {
   /// The tenants that a live round may leave behind, in the order of their addresses. They have a quota on their time,
   /// and share this edge with another.
   std::span<Account* const> limited_tenants() const { return limited_tenants_; }
+  /// Such a tenant's filters are costly if they take more than this for each live event.
+  Work most_ordinary_work() const { return most_ordinary_work_; }
   void note_left_behind(Account& account);
   /// Has the tenant shed, and cancels its debt.
   void unload(Account& account);
@@ -53,8 +55,12 @@ class MatchingCharges {
 
  private:
   void list_limited_tenants();
+  void follow_rate_of_events();
 
   Context& context_;
+  Instant events_counted_at_ = context_.clock.now;
+  std::uint64_t events_counted_ = 0;
+  Work most_ordinary_work_ = MatchingWork::kMostOrdinaryWork;
   std::vector<Account*> limited_tenants_;
   boost::unordered_flat_set<const Account*> left_behind_;
   MatchingCosts live_, replay_;
