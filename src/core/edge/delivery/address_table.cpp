@@ -31,6 +31,10 @@ void AddressTable::retire(Version version, Session& session) {
   addressing.route = nullptr;
 }
 
+[[gnu::noinline]] void AddressTable::read(std::span<const Version> versions, Address* out) const {
+  for (const Version version : versions) *out++ = (*this)[version];
+}
+
 void AddressTable::free_unused_routes() {
   for (const std::uint32_t number : std::exchange(unused_routes_, {})) routes_.erase(number);
 }

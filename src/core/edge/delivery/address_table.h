@@ -76,6 +76,7 @@ class AddressTable {
   Address operator[](Version version) const {
     return std::atomic_ref(const_cast<Address&>(addresses_[version])).load(std::memory_order_relaxed);
   }
+  void read(std::span<const Version> versions, Address* out) const;
   const Route& route_of(Address address) const { return routes_[address.route()]; }
   const void* place_of(Version version) const { return &addresses_[version]; }
 

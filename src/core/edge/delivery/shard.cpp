@@ -227,18 +227,22 @@ void ShardEncoder::send(Output& output, const DeliveryList& list, const Item& it
 }
 
 void ShardEncoder::write_items(const DeliveryList& list, std::span<const Item> items) {
-  // An item leads to its event, and that to bytes. Other processors have written all three.
-  constexpr std::size_t kItemsAhead = 64, kEventsAhead = 12, kBytesAhead = 16;
+  // Other processors have written the items, their events and those events' bytes. All three are read in order.
+  constexpr std::size_t kItemsAhead = 64, kEventsTogether = 16;
   Output* const outputs = outputs_.data();
   const std::uint32_t* const output_of = output_of_.data();
   const DeliveryList::Event* const events = list.events.begin();
-  for (std::size_t at = 0; at < items.size(); ++at) {
-    const Item& item = items[at];
-    const DeliveryList::Event& coming = events[items[std::min(at + kBytesAhead, items.size() - 1)].event];
+  std::size_t fetched = 0;
+  for (const Item& item : items) {
     prefetch(&item + kItemsAhead);
-    prefetch(&coming + kEventsAhead);
-    prefetch(coming.values);
-    prefetch(coming.values + coming.values_bytes);
+    for (; fetched < item.event + kEventsTogether; fetched += kEventsTogether) {
+      prefetch(events + fetched + kEventsTogether, kEventsTogether * sizeof *events);
+      for (std::size_t at = fetched; at < std::min(fetched + kEventsTogether, list.events.size()); ++at) {
+        prefetch(events[at].values);
+        prefetch(events[at].values + events[at].values_bytes / 2);
+        prefetch(events[at].values + events[at].values_bytes);
+      }
+    }
     Output& output = outputs[output_of[item.connection] - 1];
     // A recipient begins with the lowest bits of its channel.
     const std::uint64_t word = item.word, bytes = item.inline_bytes();

@@ -29,13 +29,17 @@ void join_bodies(std::size_t count, SliceScratch& scratch) {
 /// for each event. It is one loop over all the events, since no branch could predict how many matches each has.
 template <bool kIsLive, class IsServed>
 std::span<Match> look_up_matches(SliceScratch& scratch, CountsOfAGroup& counts, IsServed is_served) {
-  constexpr std::size_t kAddressesAhead = 48, kRoutesAhead = 16;
   const FilterTable& filters = scratch.matcher.filters();
   const AddressTable& addresses = filters.addresses();
   const Matches& found = scratch.matcher.found();
   const Matches::Tags versions = found.all();
-  for (const Version version : versions.first(std::min(versions.size(), kAddressesAhead)))
-    prefetch(addresses.place_of(version));
+  // In loops as short as these, dozens of misses overlap.
+  const std::span<Address> found_addresses(scratch.addresses.room(versions.size()), versions.size());
+  addresses.read(versions, found_addresses.data());
+  for (const Address address : found_addresses) {
+    const Route& route = addresses.route_of(address);
+    prefetch(kIsLive ? static_cast<const void*>(&route) : route.session);
+  }
   scratch.event_starts.assign(versions.size() + 1, 0);
   std::uint8_t* const event_starts = scratch.event_starts.data();
   for (std::size_t event = 0; event < found.events(); ++event)
@@ -44,11 +48,8 @@ std::span<Match> look_up_matches(SliceScratch& scratch, CountsOfAGroup& counts, 
   Match *const matches = scratch.matches.room(versions.size()), *end = matches;
   std::uint32_t event = 0;
   for (std::size_t at = 0; at < versions.size(); ++at) {
-    prefetch(addresses.place_of(versions[std::min(at + kAddressesAhead, versions.size() - 1)]));
-    const Route& coming = addresses.route_of(addresses[versions[std::min(at + kRoutesAhead, versions.size() - 1)]]);
-    prefetch(kIsLive ? static_cast<const void*>(&coming) : coming.session);
     event = std::max<std::uint32_t>(event, event_starts[at]);
-    const Address address = addresses[versions[at]];
+    const Address address = found_addresses[at];
     if (!address.may_match()) continue;
     const Route route = addresses.route_of(address);
     if (!is_served(route, event)) continue;
@@ -106,7 +107,7 @@ bool Slice::deliver(const Plan& plan, std::size_t index_of_first, std::size_t co
     matched_ += at;
     costs_.work.count_undelivered(group - at);
     scratch.encoder.add(matches.first(kept), std::span(scratch.events).subspan(first, at), counts.data(), deliveries_);
-    if (matcher.found().all().size() * sizeof(Match) > kMostBytesKeptBetweenRounds) scratch.matches = {};
+    if (matcher.found().all().size() * sizeof(Match) > kMostBytesKeptBetweenRounds) {scratch.matches = {}; scratch.addresses = {};}
   }
   return may_go_on;
 }

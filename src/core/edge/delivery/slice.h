@@ -14,6 +14,7 @@ struct alignas(64) SliceScratch {
 
   Matcher matcher;
   RecipientEncoder encoder;
+  WorkList<Address> addresses;
   WorkList<Match> matches;
   std::vector<std::uint8_t> event_starts;
 
