@@ -146,7 +146,7 @@ std::uint64_t RecipientEncoder::encode(std::span<const Match> of_a_session, Deli
 
 void RecipientEncoder::add(std::span<Match> matches, std::span<const wire::SplitPublication> events,
                            const std::uint32_t* counts, DeliveryList& list) {
-  constexpr std::size_t kManyMatches = 32;
+  constexpr std::size_t kManyMatches = 32, kItemsFetched = 1024;
   if (matches.empty()) return;
   std::array<std::uint8_t, Matches::kMaxEvents> wanted;
   std::size_t count = 0;
@@ -154,6 +154,11 @@ void RecipientEncoder::add(std::span<Match> matches, std::span<const wire::Split
     wanted[count] = at;
     count += counts[at] > 0;
   }
+  // The shards have read these lines, on other processors.
+  prefetch_to_write(list.events.room(count), count * sizeof(DeliveryList::Event));
+  for (std::size_t shard = 0; shard < list.shards; ++shard)
+    prefetch_to_write(list.by_shard[shard].items.end(),
+                      std::min(matches.size(), kItemsFetched) / list.shards * sizeof(Item));
   for (std::uint32_t first_match = 0; const std::size_t at : std::span(wanted).first(count)) {
     const wire::SplitPublication& event = events[at];
     const std::uint32_t shape = event.shape.size() <= DeliveryList::kShortShapeBytes ? event.shape.size() : 0;
@@ -169,9 +174,12 @@ void RecipientEncoder::add(std::span<Match> matches, std::span<const wire::Split
 
 void RecipientEncoder::add_items(std::span<const Match> matches, DeliveryList& list) {
   const std::uint32_t last_shard = list.shards - 1;
+  std::array<Item*, DeliveryList::kMostShards> ends;
+  for (std::size_t shard = 0; shard <= last_shard; ++shard)
+    ends[shard] = list.by_shard[shard].items.room(matches.size());
   Tally* const tallies = tallies_.data();
   for (const Match *next = matches.data(), *const end = next + matches.size(); next < end;) {
-    const Match& match = *next++;
+    const Match *const first = next++, match = *first;
     const auto is_continued = [&] {
       return next < end && next->session == match.session && next->event == match.event;
     };
@@ -183,14 +191,15 @@ void RecipientEncoder::add_items(std::span<const Match> matches, DeliveryList& l
     std::uint64_t word = inline_recipient(match);
     if (!is_usual(match) || is_continued()) [[unlikely]] {
       while (is_continued()) ++next;
-      word = encode({&match, next}, list);
+      word = encode({first, next}, list);
       tally.most_bytes += list.unusual[word].bytes;
       // A leave has a frame of its own, after which another begins.
       if (match.is_holding)
         tally.most_bytes += 2 * (DeliveryList::kFrameHeadBytes + event.most_bytes + event.shape_bytes);
     }
-    list.by_shard[match.connection & last_shard].items.push({match.connection, event.place, word});
+    *ends[match.connection & last_shard]++ = {match.connection, event.place, word};
   }
+  for (std::size_t shard = 0; shard <= last_shard; ++shard) list.by_shard[shard].items.commit_to(ends[shard]);
 }
 
 void RecipientEncoder::finish(DeliveryList& list) {

@@ -240,8 +240,9 @@ void Dispatcher::sweep(bool is_round_due) {
   WEIR_CHECK(!is_in_round());
   // A job of its own costs two wake-ups, which is worth while only if many filters are waiting.
   constexpr Work kMuchBacklog = 1'500'000;
-  const bool can_wait = is_round_due || filters_.backlog_of_index() < kMuchBacklog;
-  sweeper_.sweep(charges_.take_time(), can_wait && was_on_workers_ && gathered().events() > 0);
+  const bool is_pressed = is_round_due || context_.clock.is_in_burst;
+  const bool can_wait = is_pressed || filters_.backlog_of_index() < kMuchBacklog;
+  sweeper_.sweep(charges_.take_time(), can_wait && was_on_workers_ && gathered().events() > 0, !is_pressed);
 }
 
 }  // namespace weir

@@ -149,6 +149,17 @@ TEST_F(DispatcherTest, RetiredFiltersLeaveTheIndexFirstAlsoOnAMachineThatIsSlowe
   session->account = nullptr;
 }
 
+TEST_F(DispatcherTest, AnIdleEdgeFinishesAdaptingItsIndexButNotInABurst) {
+  FilterTable& filters = dispatcher.filters();
+  for (int id = 0; id < 50'000 && !filters.can_adapt_index(); ++id)
+    add_filter(*session, id, fmt::format("x = {} AND y > {}", id % 100, id));
+  for (const bool is_in_burst : {true, false}) {
+    context.clock.is_in_burst = is_in_burst;
+    for (int turn = 0; turn < 1000; ++turn) dispatcher.sweep();
+    EXPECT_EQ(filters.can_adapt_index(), is_in_burst);
+  }
+}
+
 struct ThePlacesOfClearedFilters : DispatcherTest {
   static constexpr Version kVersions = 10'240;
 

@@ -7,6 +7,8 @@ namespace weir {
 namespace {
 /// Adding, removing and clearing each get at least this much work in a turn.
 constexpr Work kLeastWork = 2'000'000;
+/// So many take about a millisecond, for which nothing can be matched.
+constexpr std::size_t kAdaptations = 4;
 }  // namespace
 
 void FilterSweeper::retire_all(Session& session, std::vector<Version> versions) {
@@ -71,7 +73,7 @@ void FilterSweeper::remove_replaced() {
 
 /// Retired filters are still matched until they leave the index, so removals get as much time as matching took.
 /// Additions get twice that, since changes wait for them, and matching may be cheap while changes are many.
-void FilterSweeper::sweep(const MatchingTime& time, bool is_round_coming) {
+void FilterSweeper::sweep(const MatchingTime& time, bool is_round_coming, bool has_time_to_spare) {
   // The walk is only estimated, so it is compared with the other estimates and not with the time that was measured.
   const Work estimated_matching = time.total - std::min(time.total, time.missed_by_estimates);
   clears_index_first_ |= time.walk_of_retired > std::max(kLeastWork, estimated_matching / 2);
@@ -91,10 +93,12 @@ void FilterSweeper::sweep(const MatchingTime& time, bool is_round_coming) {
   const bool clears = time.total >= kLeastWork || !rests_from_clearing();
   filters_.start_index_update({.additions = std::max(kLeastWork, 2 * time.total),
                                .removals = clears ? most : 0,
+                               .adaptations = has_time_to_spare ? kAdaptations : 0,
                                .is_for_next_round = is_round_coming});
   collect();
   if (clears) clear_retired(most);
-  const bool has_more = filters_.backlog_of_index() > 0 || (clears && filters_.has_index_removals());
+  const bool has_more = filters_.backlog_of_index() > 0 || (clears && filters_.has_index_removals()) ||
+                        (has_time_to_spare && filters_.can_adapt_index());
   if (has_more && !filters_.has_update_under_way()) context_.clock.wake_at(context_.clock.now);
 }
 

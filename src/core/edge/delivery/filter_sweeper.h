@@ -21,7 +21,7 @@ class FilterSweeper {
   /// Retires some versions, starts a slice of updates to the index, and clears some versions from the summary. Call it
   /// while nothing is being matched, with what matching has taken since the last call.
   /// If a round on the workers is sure to follow, the updates may be left to that.
-  void sweep(const MatchingTime& time, bool is_round_coming = false);
+  void sweep(const MatchingTime& time, bool is_round_coming, bool has_time_to_spare = false);
   /// Takes note of the updates that the index has had. sweep() does so too.
   void collect();
   /// Matching then has little time, since nearly all of it would go on filters that are about to leave the index.

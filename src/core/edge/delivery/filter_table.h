@@ -168,6 +168,7 @@ class FilterTable {
   /// Replaced versions of ordinary size stay in the index until the next call, which lets the newest `kept` stay on.
   void remove_replaced(std::size_t kept);
   std::size_t replaced() const { return replaced_.size(); }
+  bool can_adapt_index() const { return updater_.can_adapt(); }
   bool has_index_removals() const { return updater_.has_removals(); }
   /// For a void version that is not yet retired, and should not stay in the index until it is.
   void remove_from_index(Version version);

@@ -57,19 +57,22 @@ void IndexUpdater::read_sizes() {
 }
 
 bool IndexUpdater::can_start(Limits limits) const {
-  return !is_uncollected_ && !is_running() && (!additions_.empty() || (!removals_.empty() && limits.removals > 0));
+  return !is_uncollected_ && !is_running() &&
+         (!additions_.empty() || (!removals_.empty() && limits.removals > 0) || limits.adaptations > 0);
 }
 
 void IndexUpdater::start(Limits limits) {
   limits.additions = unused_for_additions_ = std::max(limits.additions, unused_for_additions_);
   if (additions_.empty()) unused_for_additions_ = 0;
+  if (!can_adapt()) limits.adaptations = 0;
   for_round_ = limits.is_for_next_round ? std::optional(limits) : std::nullopt;
   if (for_round_ || !can_start(limits)) return;
   is_uncollected_ = true;
   unused_for_additions_ = 0;
   // The broker's thread does not wait for the job, so less work than usual is worth handing over.
   const Work least = workers_.least_part() / 4ns;
-  if (additions_.take(least) + removals_.take(least) <= least) return apply(limits, workers_.own_thread());
+  if (additions_.take(least) + removals_.take(least) <= least && limits.adaptations == 0)
+    return apply(limits, workers_.own_thread());
   job_ =
       workers_.start(Workers::Priority::live, 1, [this, limits](std::size_t, Worker worker) { apply(limits, worker); });
 }
@@ -87,6 +90,7 @@ std::function<void(Worker)> IndexUpdater::take_for_round() {
 void IndexUpdater::apply(Limits limits, Worker worker) {
   apply_additions(limits.additions, worker);
   apply_removals(limits, worker);
+  for (std::size_t left = limits.adaptations; left > 0 && index_.is_adapting(); --left) index_.adapt();
 }
 
 Index::Handle& IndexUpdater::handle_of(Version version) {

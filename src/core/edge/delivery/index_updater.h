@@ -36,6 +36,7 @@ class IndexUpdater {
   struct Limits {
     Work additions = 0;
     Work removals = 0;               ///< With zero there are none.
+    std::size_t adaptations = 0;     ///< How many times Index::adapt() may be called.
     bool are_many = false;           ///< See Index::remove_one_of_many().
     bool is_for_next_round = false;  ///< The slice waits for take_for_round(), and needs no job of its own.
   };
@@ -69,6 +70,7 @@ class IndexUpdater {
   Ticket last_added() const { return last_applied_.load(std::memory_order_relaxed); }
   /// The estimated work of the additions that wait.
   Work backlog() const { return backlog_; }
+  bool can_adapt() const { return !is_running() && index_.is_adapting(); }
   bool has_removals() const { return !removals_.empty(); }
 
   /// It waits for the slice that is running, if any.

@@ -107,7 +107,10 @@ bool Slice::deliver(const Plan& plan, std::size_t index_of_first, std::size_t co
     matched_ += at;
     costs_.work.count_undelivered(group - at);
     scratch.encoder.add(matches.first(kept), std::span(scratch.events).subspan(first, at), counts.data(), deliveries_);
-    if (matcher.found().all().size() * sizeof(Match) > kMostBytesKeptBetweenRounds) {scratch.matches = {}; scratch.addresses = {};}
+    if (matcher.found().all().size() * sizeof(Match) > kMostBytesKeptBetweenRounds) {
+      scratch.matches = {};
+      scratch.addresses = {};
+    }
   }
   return may_go_on;
 }
