@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import unittest
+from pathlib import Path
 
 from harness import WeirTest, http_get, is_running, wait_until, weir
 
@@ -87,10 +88,14 @@ class EtcdMembers(StatusTest):
         self.assert_problem(status, "c1: it gets no answer from this cluster's etcd")
 
     def test_an_alarm_is_named(self):
+        # The member is not really full, so its watchdog would rightly withdraw the alarm.
+        watchdog = int(Path("/proc/{pid}/task/{pid}/children".format(**self.etcd[0])).read_text())
+        os.kill(watchdog, signal.SIGSTOP)
         member = self.ask_etcd(self.etcd[0], "/v3/maintenance/status", {})["header"]["member_id"]
         self.ask_etcd(self.etcd[0], "/v3/maintenance/alarm", {"action": "ACTIVATE", "memberID": member, "alarm": "NOSPACE"})
         self.await_problem("reports the alarm NOSPACE")
         self.ask_etcd(self.etcd[0], "/v3/maintenance/alarm", {"action": "DEACTIVATE", "memberID": member, "alarm": "NOSPACE"})
+        os.kill(watchdog, signal.SIGCONT)
         self.await_health()
 
     def test_a_look_goes_through_the_log_of_etcd_but_adds_no_revision(self):

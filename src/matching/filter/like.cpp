@@ -115,9 +115,9 @@ std::size_t scans_for(Bytes pattern) {
 
 // In a short text it finds the places at which the first and the last byte fit, 16 at a time, and tries each.
 std::size_t find_bytes(Bytes text, Bytes sought) {
-  constexpr std::size_t kAtOnce = sizeof(__m128i), kShortText = 256, kShortSought = 24;
+  constexpr std::size_t kAtOnce = sizeof(__m128i), kShortText = 256;
   if (sought.size() > text.size()) return kNone;
-  if (text.size() > kShortText || sought.size() > kShortSought) {
+  if (text.size() > kShortText || sought.size() >= kAtOnce) {
     const void* found = memmem(text.data(), text.size(), sought.data(), sought.size());
     return found ? static_cast<const char*>(found) - text.data() : kNone;
   }
