@@ -8,10 +8,10 @@ std::uint32_t DedupTable::add_row(Key key, Bytes publisher) {
     const std::vector<Slot> known = std::exchange(slots_, std::vector<Slot>(std::max(2 * slots_.size(), kLeastSlots)));
     mask_ = slots_.size() - 1;
     for (const Slot& slot : known)
-      if (slot.size != 0) place(slot);
+      if (slot.rest != 0) place(slot);
   }
-  place({key.head, key.tail, key.size, key.series, row});
-  if (key.size > kLongestExact) {
+  place({key.head, key.tail, key.rest, row});
+  if (publisher.size() > kLongestExact) {
     long_names_.resize(rows_);
     long_names_[row] = publisher;
   }
@@ -20,8 +20,8 @@ std::uint32_t DedupTable::add_row(Key key, Bytes publisher) {
 }
 
 void DedupTable::place(const Slot& slot) {
-  std::size_t at = Key{slot.head, slot.tail, slot.size, slot.series}.hash();
-  while (slots_[at & mask_].size != 0) ++at;
+  std::size_t at = Key{slot.head, slot.tail, slot.rest}.hash();
+  while (slots_[at & mask_].rest != 0) ++at;
   slots_[at & mask_] = slot;
 }
 

@@ -25,10 +25,10 @@ class DedupTable {
     const Key key = Key::of(publisher, number);
     for (std::size_t at = key.hash();; ++at) {
       const Slot& slot = slots_[at & mask_];
-      if (slot.head == key.head && slot.tail == key.tail && slot.size == key.size && slot.series == key.series &&
-          (key.size <= kLongestExact || long_names_[slot.row] == publisher))
+      if (slot.head == key.head && slot.tail == key.tail && slot.rest == key.rest &&
+          (publisher.size() <= kLongestExact || long_names_[slot.row] == publisher))
         return slot.row * width_;
-      if (slot.size == 0) return add_row(key, publisher) * width_;
+      if (slot.rest == 0) return add_row(key, publisher) * width_;
     }
   }
 
@@ -50,12 +50,12 @@ class DedupTable {
   }
 
  private:
-  static constexpr std::size_t kLongestExact = 16, kLeastSlots = 16;
+  static constexpr std::size_t kLongestExact = 17, kLeastSlots = 16;
 
-  /// A publisher's name in a fixed size. It is exact for names of up to 16 bytes, and a hash for longer ones.
+  /// A publisher's name in a fixed size. It is exact for names no longer than a pseudonym, and a hash for others.
   struct Key {
     std::uint64_t head, tail;
-    std::uint16_t size, series;
+    std::uint32_t rest;  ///< The size, the middle byte and the series.
 
     static Key of(Bytes name, std::uint64_t number);
     std::size_t hash() const { return keyed_hash(head, tail) >> 32; }
@@ -63,7 +63,7 @@ class DedupTable {
 
   struct Slot {
     std::uint64_t head = 0, tail = 0;
-    std::uint16_t size = 0, series = 0;  ///< A size of zero marks a free slot, since no name is empty.
+    std::uint32_t rest = 0;  ///< Zero marks a free slot, since no name is empty.
     std::uint32_t row = 0;
   };
 
@@ -80,14 +80,17 @@ class DedupTable {
 
 inline DedupTable::Key DedupTable::Key::of(Bytes name, std::uint64_t number) {
   const char *const first = name.data(), *const end = first + name.size();
-  const auto size = static_cast<std::uint16_t>(name.size());
-  const std::uint16_t series = wire::series_of(number);
-  if (size > kLongestExact) return {keyed_hash(name), 0, size, series};
-  if (size >= 8) return {load<std::uint64_t>(first), load<std::uint64_t>(end - 8), size, series};
-  if (size >= 4) return {load<std::uint32_t>(first), load<std::uint32_t>(end - 4), size, series};
+  const std::size_t size = name.size();
+  std::uint32_t rest = static_cast<std::uint8_t>(size) | std::uint32_t{wire::series_of(number)} << 16;
+  if (size > kLongestExact) return {keyed_hash(name), 0, rest};
+  if (size >= 8) {
+    rest |= static_cast<std::uint8_t>(name[size / 2]) << 8;
+    return {load<std::uint64_t>(first), load<std::uint64_t>(end - 8), rest};
+  }
+  if (size >= 4) return {load<std::uint32_t>(first), load<std::uint32_t>(end - 4), rest};
   std::uint64_t head = 0;
   for (const char character : name) head = head << 8 | static_cast<std::uint8_t>(character);
-  return {head, 0, size, series};
+  return {head, 0, rest};
 }
 
 }  // namespace weir::client

@@ -74,7 +74,7 @@ struct Inbox::Batch {
   static constexpr std::size_t kMostEvents = 32;
 
   struct Event {
-    const char *publisher, *shape, *values;  ///< The shape is null if it is the same as the previous event's.
+    const char *publisher, *shape, *values;
     std::uint32_t publisher_bytes, shape_bytes, values_bytes, last_recipient;
     std::uint64_t number;
   };
@@ -84,11 +84,20 @@ struct Inbox::Batch {
     std::uint32_t first_id, ids;
   };
 
+  /// An event that came with its shape is whole already. Another is copied, and lasts until the next call.
+  Bytes join(const Event& event) {
+    if (event.shape + event.shape_bytes == event.values) return {event.shape, event.values + event.values_bytes};
+    const std::size_t kept = std::exchange(copied_shape, event.shape) == event.shape ? event.shape_bytes : 0;
+    char* const whole = whole_event.make_room(kept, event.shape_bytes + event.values_bytes);
+    if (kept == 0) store_bytes(whole, {event.shape, event.shape_bytes});
+    return {whole, store_bytes(whole + event.shape_bytes, {event.values, event.values_bytes})};
+  }
+
   // These carry over from one batch to the next.
   wire::DeltaDecoder decoder;
   std::size_t first_cell = 0;  ///< Of the publisher's row.
-  std::uint32_t shape_bytes = 0;
   Scratch<char, 1024> whole_event;
+  const char* copied_shape = nullptr;  ///< The one with which `whole_event` begins.
 
   std::uint32_t event_count = 0;
   Event events[kMostEvents];
@@ -142,7 +151,7 @@ bool Inbox::deliver(Link& link, Bytes body) {
     Batch::Event& event = batch.events[batch.event_count++];
     event.publisher = decoder.publisher.data();
     event.publisher_bytes = decoder.publisher.size();
-    event.shape = decoder.has_new_shape ? decoder.shape.data() : nullptr;
+    event.shape = decoder.shape.data();
     event.shape_bytes = decoder.shape.size();
     event.values = decoder.values.data();
     event.values_bytes = decoder.values.size();
@@ -160,12 +169,7 @@ bool Inbox::deliver(Link& link, Bytes body) {
   std::uint64_t* const highest = dedup_table_.cells();
   Delivery delivery;
   for (const Batch::Event& event : std::span(batch.events, batch.event_count)) {
-    char* const whole = batch.whole_event.make_room(batch.shape_bytes, event.shape_bytes + event.values_bytes);
-    if (event.shape) {
-      batch.shape_bytes = event.shape_bytes;
-      store_bytes(whole, {event.shape, event.shape_bytes});
-    }
-    delivery.event = Bytes(whole, store_bytes(whole + event.shape_bytes, {event.values, event.values_bytes}));
+    delivery.event = batch.join(event);
     delivery.number = event.number;
     const wire::Source source({event.publisher, event.publisher_bytes});
     delivery.publisher = source.name();
