@@ -93,6 +93,8 @@ struct Inbox::Batch {
     return {whole, store_bytes(whole + event.shape_bytes, {event.values, event.values_bytes})};
   }
 
+  std::size_t recipient_count() const { return event_count ? events[event_count - 1].last_recipient : 0; }
+
   // These carry over from one batch to the next.
   wire::DeltaDecoder decoder;
   std::size_t first_cell = 0;  ///< Of the publisher's row.
@@ -136,8 +138,6 @@ bool Inbox::deliver(Link& link, Bytes body) {
       if (channel != number || count > in.rest().size()) return false;
       if (const Routes::Route route = link.sessions.find(channel); route.listener) [[likely]] {
         const std::size_t cell = batch.first_cell + route.column;
-        prefetch(route.listener);
-        prefetch(dedup_table_.cells() + cell);
         batch.recipients.make_room(recipients, 1)[recipients] = {route.listener, cell, ids,
                                                                  static_cast<std::uint32_t>(count)};
         ++recipients;
@@ -167,6 +167,11 @@ bool Inbox::deliver(Link& link, Bytes body) {
 [[gnu::flatten]] void Inbox::dispatch(Batch& batch) {
   const Batch::Recipient *const first = batch.recipients.data(), *recipient = first;
   std::uint64_t* const highest = dedup_table_.cells();
+  // A prefetch that misses the TLB holds up what follows it, so they are issued together, and their page walks overlap.
+  for (const Batch::Recipient& each : std::span(first, batch.recipient_count())) {
+    prefetch(each.listener);
+    prefetch(highest + each.cell);
+  }
   Delivery delivery;
   for (const Batch::Event& event : std::span(batch.events, batch.event_count)) {
     delivery.event = batch.join(event);

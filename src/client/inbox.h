@@ -17,8 +17,7 @@ struct alignas(64) Listener {
 /// Decodes deliveries, drops duplicates, and passes the rest to sessions. The Core owns it.
 ///
 /// Each delivery reads a route, a row and a cell of the DedupTable, and a listener, and on a busy machine none of those
-/// is in the CPU cache. So events are handled in batches of two passes, and the first prefetches what the second will
-/// need.
+/// is in the CPU cache. So a batch of events is decoded first, and all that it will need is prefetched together.
 class Inbox {
  public:
   /// The reference is valid until the listener is removed.
