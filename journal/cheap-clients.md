@@ -97,3 +97,5 @@ Of Tidewater's 3.5 cores, 1.5 are the kernel's, for 86,000 sends and 140,000 rea
 - **Two passes in the `Inbox` instead of three.** The guess was a third of its time. It went from 0.61 core to 0.56, and a micro-benchmark could not tell the two apart. It was kept for being simpler.
   A third of the first pass is spent waiting to issue its prefetches.
 - **TCP acknowledgements** are 36% of all segments on the machine. Nothing was tried against them.
+- **Varints without branches** in the `Inbox` made its micro-benchmark a fifth slower, since each length then waits for the one before.
+- **Issuing a batch's prefetches together** took the `Inbox` from 0.100 and 0.109 of a core to 0.094 and 0.092, on a fifth of `payments`, with an event that comes with its shape no longer copied. Both were kept.

@@ -33,3 +33,10 @@ The six worst seeds all spent their time behind the [exceptions of loosened arit
 The first and last were cured by the second change, and the others by the first.
 
 A score's one exception was first written as `deviation / magnitude <= limit`. The events that the planner makes up pass that, so it left such terms outside their gate, and one seed took 14,000 visits.
+
+## Compiling
+
+A random load's selector took 1.2 µs to compile with warm caches, and a quarter of them 2 to 3.6. No function had over a fifth of that. Expressions are now built without the heap, sums in place, and
+steps read and written in line. Run side by side on one core, that is 15 to 20% less, with the same output.
+
+Looking ahead for signs that a selector is not plain, to spare lexing it twice, cost as much as it saved.

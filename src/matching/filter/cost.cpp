@@ -39,10 +39,9 @@ constexpr Work kOrdinaryWork = 1024, kSelectiveDiscount = 64;
 /// Each name in an expression is looked up by itself, and the remainder of two doubles can take hundreds of steps.
 Work work_of_node(ExpressionNode node) {
   constexpr Work kWorkOfAModulo = 100;
-  if (node.has_name()) return kWorkOfAStep;
-  if (node.is_constant()) return 1;
-  return (node.opcode() == Opcode::modulo ? kWorkOfAModulo : kWorkOfAConstraint) + work_of_node(node.left()) +
-         (node.opcode() == Opcode::negate ? 0 : work_of_node(node.right()));
+  const ExpressionNode::Extent extent = node.extent();
+  return kWorkOfAStep * extent.names + extent.constants + kWorkOfAModulo * extent.modulos +
+         kWorkOfAConstraint * (extent.nodes - extent.names - extent.constants - extent.modulos);
 }
 
 bool rules_events_out(const ConstraintView& constraint) {

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "matching/filter/constraint_view.h"
+#include "matching/filter/small_bytes.h"
 
 namespace weir {
 
@@ -18,7 +19,7 @@ class DraftMemory {
 
   Bytes keep(Bytes bytes) {
     char* const kept = allocate<char>(bytes.size());
-    return {kept, store_bytes(kept, bytes)};
+    return {kept, store_short_bytes(kept, bytes)};
   }
   ConstraintView keep(const Constraint& constraint) {
     ConstraintView view = ConstraintView::of(constraint);

@@ -214,16 +214,22 @@ class Expander {
 
   /// An exception keeps what the term has required so far, or one exceptional event would reach every filter of a form.
   void narrow_loosely(Terms& terms, std::span<const RangeTest> tests) {
-    const std::vector<LooseBound> bounds = loosen(tests);
-    for (auto next = bounds.begin(); next != bounds.end(); ++next) {
-      const auto& [bound, exception] = *next;
-      if (exception && std::ranges::count(bounds.begin(), next, exception, &LooseBound::exception) == 0) {
+    const auto keep = [&](Bytes attribute, Interval interval) {
+      return ConstraintView{.attribute = memory_.keep(attribute), .interval = interval};
+    };
+    const auto exception_of = [](const LooseBound& bound) {
+      return std::pair(Bytes(bound.exceptional_attribute), bound.exceptional_interval);
+    };
+    const LooseBounds bounds = loosen(tests);
+    for (const LooseBound& bound : bounds) {
+      if (bound.has_exception() && std::ranges::count(bounds.data(), &bound, exception_of(bound), exception_of) == 0) {
         if (exceptions_.size() >= kMaxTerms) return;
+        const ConstraintView exception = keep(bound.exceptional_attribute, bound.exceptional_interval);
         for (const DraftTerm& term : terms)
-          if (DraftTerm copy = term.clone(memory_, /*room=*/1); intersect(copy, memory_.keep(*exception)))
+          if (DraftTerm copy = term.clone(memory_, /*room=*/1); intersect(copy, exception))
             exceptions_.push_back(memory_, copy);
       }
-      require(terms, memory_.keep(bound));
+      require(terms, keep(bound.attribute, bound.interval));
     }
   }
 

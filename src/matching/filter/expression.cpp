@@ -12,26 +12,29 @@
 namespace weir {
 namespace {
 
-struct Extent {
-  std::size_t bytes = 0, nodes = 0;
-};
+using Extent = ExpressionNode::Extent;
 
 /// Measures the node with which `bytes` begins. It has no bytes if it is malformed.
 Extent extent_of(Bytes bytes) {
-  Extent extent;
-  for (std::size_t awaited = 1; awaited > 0; --awaited, ++extent.nodes) {
-    if (extent.bytes + 1 >= bytes.size()) return {};
-    const auto opcode = static_cast<Opcode>(bytes[extent.bytes++]);
-    if (opcode <= Opcode::has_boolean)
-      extent.bytes += 1 + static_cast<std::uint8_t>(bytes[extent.bytes]);
-    else if (opcode <= Opcode::real)
-      extent.bytes += sizeof(double);
-    else if (opcode <= Opcode::real_magnitude)
+  std::size_t at = 0;
+  std::uint16_t nodes = 0, names = 0, constants = 0, modulos = 0;
+  for (std::size_t awaited = 1; awaited > 0; --awaited, ++nodes) {
+    if (at + 1 >= bytes.size()) return {};
+    const auto opcode = static_cast<Opcode>(bytes[at++]);
+    if (opcode <= Opcode::has_boolean) {
+      at += 1 + static_cast<std::uint8_t>(bytes[at]);
+      ++names;
+    } else if (opcode <= Opcode::real) {
+      at += sizeof(double);
+      ++constants;
+    } else if (opcode <= Opcode::real_magnitude) {
       awaited += opcode == Opcode::negate ? 1 : 2;
-    else
+      modulos += opcode == Opcode::modulo;
+    } else {
       return {};
+    }
   }
-  return extent.bytes <= bytes.size() ? extent : Extent{};
+  return at <= bytes.size() ? Extent{at, nodes, names, constants, modulos} : Extent{};
 }
 
 Number magnitude(Opcode opcode, Number left, Number right) {
@@ -168,22 +171,20 @@ std::string node_text(ExpressionNode node) {
 
 }  // namespace
 
-std::string ExpressionNode::of_name(Bytes name, Opcode opcode) {
-  return std::string{static_cast<char>(opcode), static_cast<char>(name.size())}.append(name);
+SmallBytes ExpressionNode::of_name(Bytes name, Opcode opcode) {
+  const char head[] = {static_cast<char>(opcode), static_cast<char>(name.size())};
+  return SmallBytes::join(Bytes(head, sizeof head), name);
 }
 
-std::string ExpressionNode::of_constant(const Value& number) {
+SmallBytes ExpressionNode::of_constant(const Value& number) {
   const auto* integer = std::get_if<std::int64_t>(&number);
-  std::string node(1 + sizeof(double), static_cast<char>(integer ? Opcode::integer : Opcode::real));
-  store(&node[1], (integer ? Number::of(*integer) : Number::of(std::get<double>(number))).bits);
-  return node;
+  const std::uint64_t bits = (integer ? Number::of(*integer) : Number::of(std::get<double>(number))).bits;
+  return of(integer ? Opcode::integer : Opcode::real, {reinterpret_cast<const char*>(&bits), sizeof bits});
 }
 
-std::string ExpressionNode::of(Opcode opcode, Bytes left, Bytes right) {
-  std::string node;
-  node.reserve(1 + left.size() + right.size());
-  node.append(1, static_cast<char>(opcode)).append(left).append(right);
-  return node;
+[[gnu::flatten]] SmallBytes ExpressionNode::of(Opcode opcode, Bytes left, Bytes right) {
+  const char head = static_cast<char>(opcode);
+  return SmallBytes::join(Bytes(&head, 1), left, right);
 }
 
 double ExpressionNode::number() const {
@@ -191,12 +192,12 @@ double ExpressionNode::number() const {
 }
 
 ExpressionNode ExpressionNode::left() const {
+  if (const ExpressionNode rest(bytes_.substr(1)); rest.has_name())
+    return ExpressionNode(bytes_.substr(1, 2 + static_cast<std::uint8_t>(bytes_[2])));
   return ExpressionNode(bytes_.substr(1, extent_of(bytes_.substr(1)).bytes));
 }
 
-ExpressionNode ExpressionNode::right() const { return ExpressionNode(bytes_.substr(1 + left().bytes_.size())); }
-
-std::size_t ExpressionNode::size() const { return extent_of(bytes_).nodes; }
+Extent ExpressionNode::extent() const { return extent_of(bytes_); }
 
 bool is_well_formed(Bytes expression) {
   const Bytes node = expression.substr(kExpressionMark.size());

@@ -12,6 +12,7 @@
 #include <string>
 
 #include "base/buffer.h"
+#include "matching/filter/small_bytes.h"
 #include "weir/event.h"
 
 namespace weir {
@@ -54,9 +55,9 @@ class ExpressionNode {
   explicit ExpressionNode(Bytes bytes) : bytes_(bytes) {}
 
   /// These encode a node. `number` is an integer or a double.
-  static std::string of_name(Bytes name, Opcode opcode = Opcode::attribute);
-  static std::string of_constant(const Value& number);
-  static std::string of(Opcode opcode, Bytes left, Bytes right = {});
+  static SmallBytes of_name(Bytes name, Opcode opcode = Opcode::attribute);
+  static SmallBytes of_constant(const Value& number);
+  static SmallBytes of(Opcode opcode, Bytes left, Bytes right = {});
 
   Bytes bytes() const { return bytes_; }
   Opcode opcode() const { return static_cast<Opcode>(bytes_[0]); }
@@ -66,15 +67,20 @@ class ExpressionNode {
   /// A constant's nearest double.
   double number() const;
   ExpressionNode left() const;
-  ExpressionNode right() const;
-  /// How many nodes it has, itself among them.
-  std::size_t size() const;
+  ExpressionNode right() const { return ExpressionNode(bytes_.substr(1 + left().bytes_.size())); }
+
+  struct Extent {
+    std::size_t bytes = 0;
+    std::uint16_t nodes = 0, names = 0, constants = 0, modulos = 0;
+  };
+  /// It counts itself among its nodes.
+  Extent extent() const;
 
  private:
   Bytes bytes_;
 };
 
-inline std::string expression_of(Bytes node) { return std::string(kExpressionMark).append(node); }
+inline SmallBytes expression_of(Bytes node) { return SmallBytes::join(kExpressionMark, node); }
 
 /// For untrusted bytes, of which is_expression() is true. The other functions need a well-formed expression.
 bool is_well_formed(Bytes expression);

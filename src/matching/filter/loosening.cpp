@@ -43,16 +43,17 @@ bool all_constants(Node node, Opcode above, Test test) {
          (node.opcode() == Opcode::negate || all_constants(node.right(), node.opcode(), test));
 }
 
-bool is_short(Node node) {
-  return kExpressionMark.size() + node.bytes().size() <= kMaxAttributeNameBytes && node.size() <= kMostSharedNodes;
+bool is_short(Node::Extent extent) {
+  return kExpressionMark.size() + extent.bytes <= kMaxAttributeNameBytes && extent.nodes <= kMostSharedNodes;
 }
 
 /// A constant is kept only where it cannot be moved into the bounds, or only at a price: under a product or a quotient
 /// of two variables, and as the divisor of what may be an integer.
 bool is_shared(Node node) {
   const Opcode opcode = node.opcode();
-  if (node.is_constant() || !is_short(node)) return false;
-  if (all_constants(node, opcode, [](Opcode, Node) { return false; })) return true;
+  if (node.is_constant() || node.bytes().size() > kMaxAttributeNameBytes) return false;
+  const Node::Extent extent = node.extent();
+  if (!is_short(extent) || extent.constants == 0) return is_short(extent);
   if (opcode < Opcode::multiply || opcode > Opcode::modulo) return false;
   const bool is_linear = opcode == Opcode::multiply ? node.left().is_constant() || node.right().is_constant()
                                                     : opcode == Opcode::divide && node.right().opcode() == Opcode::real;
@@ -99,40 +100,43 @@ struct Sum {
   }
 };
 
-std::optional<Sum> sum_of(Node node);
+// These are given an empty sum. They return false if the node is not one.
+bool find_sum(Node node, Sum& sum);
 
-std::optional<Sum> sum_of_two(Node left, double sign, Node right) {
-  std::optional<Sum> sum = sum_of(left), other = sum ? sum_of(right) : std::nullopt;
-  return other && other->scale(sign) && sum->add(*other) ? sum : std::nullopt;
+bool find_sum_of_two(Node left, double sign, Node right, Sum& sum) {
+  Sum other;
+  return find_sum(left, sum) && find_sum(right, other) && other.scale(sign) && sum.add(other);
 }
 
-std::optional<Sum> scaled_sum(Node scaled, Opcode opcode, Node constant) {
-  std::optional<Sum> sum = constant.is_constant() ? sum_of(scaled) : std::nullopt;
-  if (!sum || !sum->scale(opcode == Opcode::divide ? 1 / constant.number() : constant.number())) return std::nullopt;
-  sum->is_real |= constant.opcode() == Opcode::real;
-  sum->keeps_integers = false;
-  if (opcode == Opcode::divide && !sum->is_real) sum->truncation += 1;
-  return sum;
+bool find_scaled_sum(Node scaled, Opcode opcode, Node constant, Sum& sum) {
+  if (!constant.is_constant() || !find_sum(scaled, sum) ||
+      !sum.scale(opcode == Opcode::divide ? 1 / constant.number() : constant.number()))
+    return false;
+  sum.is_real |= constant.opcode() == Opcode::real;
+  sum.keeps_integers = false;
+  if (opcode == Opcode::divide && !sum.is_real) sum.truncation += 1;
+  return true;
 }
 
-std::optional<Sum> sum_of(Node node) {
+bool find_sum(Node node, Sum& sum) {
   const Opcode opcode = node.opcode();
   if (node.is_constant()) {
-    if (std::abs(node.number()) > kMostFactor) return std::nullopt;
-    const bool is_real = opcode == Opcode::real;
-    return Sum{
-        .constant = {{}, node.number(), std::abs(node.number())}, .is_real = is_real, .keeps_integers = !is_real};
+    sum.constant = {{}, node.number(), std::abs(node.number())};
+    sum.is_real = opcode == Opcode::real;
+    sum.keeps_integers = !sum.is_real;
+    return sum.constant.weight <= kMostFactor;
   }
-  if (opcode == Opcode::attribute || is_shared(node)) return Sum{.variables = {{node.bytes(), 1, 1}}};
-  if (opcode == Opcode::negate) {
-    std::optional<Sum> sum = sum_of(node.left());
-    return sum && sum->scale(-1) ? sum : std::nullopt;
+  if (opcode == Opcode::attribute || is_shared(node)) {
+    sum.variables.push_back({node.bytes(), 1, 1});
+    return true;
   }
-  if (opcode == Opcode::add || opcode == Opcode::subtract)
-    return sum_of_two(node.left(), opcode == Opcode::add ? 1 : -1, node.right());
-  if (opcode == Opcode::multiply && node.left().is_constant()) return scaled_sum(node.right(), opcode, node.left());
-  if (opcode == Opcode::multiply || opcode == Opcode::divide) return scaled_sum(node.left(), opcode, node.right());
-  return std::nullopt;
+  if (opcode < Opcode::negate || opcode > Opcode::divide) return false;
+  const Node left = node.left();
+  if (opcode == Opcode::negate) return find_sum(left, sum) && sum.scale(-1);
+  const Node right(node.bytes().substr(1 + left.bytes().size()));
+  if (opcode <= Opcode::subtract) return find_sum_of_two(left, opcode == Opcode::add ? 1 : -1, right, sum);
+  if (opcode == Opcode::multiply && left.is_constant()) return find_scaled_sum(right, opcode, left, sum);
+  return find_scaled_sum(left, opcode, right, sum);
 }
 
 /// Adds the bases of a sum of squares to `bases`, and says whether the node is one.
@@ -143,11 +147,11 @@ bool find_squares(Node node, std::vector<Node>& bases) {
   return true;
 }
 
-/// A variable, or one that is multiplied once by a constant.
-std::optional<Sum> multiple_of(Node node) {
+/// As find_sum(), for a variable, or one that is multiplied once by a constant.
+bool find_multiple(Node node, Sum& sum) {
   const auto is_variable = [](Node part) { return part.opcode() == Opcode::attribute || is_shared(part); };
   const bool is_multiple = node.opcode() == Opcode::multiply && (is_variable(node.left()) || is_variable(node.right()));
-  return is_variable(node) || is_multiple ? sum_of(node) : std::nullopt;
+  return (is_variable(node) || is_multiple) && find_sum(node, sum);
 }
 
 /// How much rounding may blur the interval before many more events lie in it. `offset` is the size of its constants.
@@ -163,16 +167,15 @@ double shared_limit(double limit) {
   return std::ldexp(1, std::ilogb(std::clamp(limit, 0x1p-80, 0x1p56)) & -kBitsBetweenLimits);
 }
 
-Constraint constraint_on(Bytes node, Interval interval) {
-  const bool is_attribute = Node(node).opcode() == Opcode::attribute;
-  return {{is_attribute ? std::string(Node(node).name()) : expression_of(node), Facet::number}, {}, interval};
+SmallBytes name_of(Bytes node) {
+  return Node(node).opcode() == Opcode::attribute ? SmallBytes::join(Node(node).name()) : expression_of(node);
 }
 
 class Loosener {
  public:
   void add(Node root, Interval interval) {
     // Each node may round twice when it is evaluated, and twice more when its Sum is worked out.
-    rounding_ = (root.size() + 4) * 0x1p-51;
+    rounding_ = (root.extent().nodes + 4) * 0x1p-51;
     interval.low = interval.low < -kMostBound ? -Interval::kInfinity : std::min(interval.low, kMostBound);
     interval.high = interval.high > kMostBound ? Interval::kInfinity : std::max(interval.high, -kMostBound);
     if (root.opcode() == Opcode::order || root.opcode() == Opcode::equality) {
@@ -180,21 +183,22 @@ class Loosener {
       const Interval difference{interval.low >= 0 ? 0 : -Interval::kInfinity,
                                 interval.high <= 0 ? 0 : Interval::kInfinity};
       const bool has_sign = root.opcode() == Opcode::order || interval.high <= 0;
-      if (has_sign && !(root.left().has_name() && root.right().has_name()))
-        bound(sum_of_two(root.left(), -1, root.right()), difference);
+      const Node left = root.left(), right = root.right();
+      if (Sum sum; has_sign && !(left.has_name() && right.has_name()) && find_sum_of_two(left, -1, right, sum))
+        bound(sum, difference);
     } else if (std::vector<Node> bases; interval.high < kMostBound && find_squares(root, bases)) {
       const double reach = std::sqrt(std::max(interval.high, 0.0)) * (1 + 1e-9) + kUnderflow;
-      for (const Node base : bases) bound(sum_of(base), {-reach, reach});
-    } else if (const std::optional<Sum> sum = sum_of(root)) {
+      for (const Node base : bases)
+        if (Sum sum; find_sum(base, sum)) bound(sum, {-reach, reach});
+    } else if (Sum sum; find_sum(root, sum)) {
       bound(sum, interval);
     } else {
       bound_product(root, interval);
     }
   }
 
-  std::vector<LooseBound> take() {
-    std::vector<LooseBound> bounds;
-    bounds.reserve(drafts_.size());
+  LooseBounds take() {
+    LooseBounds bounds;
     for (const bool has_exception : {false, true})
       for (const Draft& draft : drafts_)
         if (has_exception == (draft.proviso.kind != Proviso::Kind::none)) bounds.push_back(draft.finish());
@@ -210,51 +214,49 @@ class Loosener {
       small,     ///< The bound's error grows with the node.
     };
     Kind kind = Kind::none;
-    std::string node;
+    SmallBytes node;
     double growth = 0;  ///< The error if the node is one.
     double offset = 0;  ///< The size of the test's constants.
   };
 
   /// A bound that does not yet allow for its proviso's error.
   struct Draft {
-    std::string node;
+    SmallBytes node;
     Interval interval;
     Proviso proviso;
 
     LooseBound finish() const {
       using enum Proviso::Kind;
-      if (proviso.kind == none) return {constraint_on(node, interval)};
-      if (proviso.kind == positive)
-        return {constraint_on(node, interval), constraint_on(proviso.node, {.high = kLeastDivisor})};
+      if (proviso.kind == none) return {name_of(node), interval};
+      if (proviso.kind == positive) return {name_of(node), interval, name_of(proviso.node), {.high = kLeastDivisor}};
       const double limit = shared_limit(tolerable_error(interval, proviso.offset) / proviso.growth);
       const double error = limit * proviso.growth;
-      return {constraint_on(node, {interval.low - error, interval.high + error}),
-              constraint_on(proviso.node, {.low = limit})};
+      return {name_of(node), {interval.low - error, interval.high + error}, name_of(proviso.node), {.low = limit}};
     }
   };
 
-  void bound(const std::optional<Sum>& sum, Interval interval) {
-    if (!sum || sum->variables.empty()) return;
-    const Summand &first = sum->variables.front(), &last = sum->variables.back();
-    if (sum->variables.size() == 1) {
-      solve(first, sum->constant, sum->truncation, interval, {});
+  void bound(const Sum& sum, Interval interval) {
+    if (sum.variables.empty()) return;
+    const Summand &first = sum.variables.front(), &last = sum.variables.back();
+    if (sum.variables.size() == 1) {
+      solve(first, sum.constant, sum.truncation, interval, {});
       return;
     }
     const auto size_of = [](double end) { return std::isinf(end) ? 0 : std::abs(end); };
-    const double offset = sum->constant.weight + sum->truncation + size_of(interval.low) + size_of(interval.high);
-    if (sum->variables.size() == 2 && offset > 0 && first.factor == -last.factor)
-      return bound_difference(*sum, offset, interval);
+    const double offset = sum.constant.weight + sum.truncation + size_of(interval.low) + size_of(interval.high);
+    if (sum.variables.size() == 2 && offset > 0 && first.factor == -last.factor)
+      return bound_difference(sum, offset, interval);
     const auto has_same_sign = [&](const Summand& each) { return each.factor * first.factor > 0; };
-    if (offset > 0 && std::ranges::all_of(sum->variables, has_same_sign)) return bound_mean(*sum, interval);
+    if (offset > 0 && std::ranges::all_of(sum.variables, has_same_sign)) return bound_mean(sum, interval);
 
     // Only a sum's sign survives a division by a variable. `price > mid * 1.01 + 0.5` implies `price > mid * 1.01`.
-    const double doubt = sum->truncation + rounding_ * offset;
-    const Interval sign{interval.low - doubt >= sum->constant.factor ? 0 : -Interval::kInfinity,
-                        interval.high + doubt <= sum->constant.factor ? 0 : Interval::kInfinity};
-    if (sign == Interval{} || sum->variables.size() > 3) return;
+    const double doubt = sum.truncation + rounding_ * offset;
+    const Interval sign{interval.low - doubt >= sum.constant.factor ? 0 : -Interval::kInfinity,
+                        interval.high + doubt <= sum.constant.factor ? 0 : Interval::kInfinity};
+    if (sign == Interval{} || sum.variables.size() > 3) return;
     // The variable that has a factor of its own is the reference, as `mid` is there.
-    if (sum->variables.size() == 3)
-      bound_score(*sum, sign);
+    if (sum.variables.size() == 3)
+      bound_score(sum, sign);
     else if (last.weight == 1 && first.weight != 1)
       bound_ratio(last, first, sign);
     else
@@ -266,22 +268,24 @@ class Loosener {
     constexpr double kUnderflowOfAFactor = 1e-14;  // The least double times the greatest.
     const bool divides = root.opcode() == Opcode::divide;
     if (!divides && root.opcode() != Opcode::multiply) return;
-    const std::optional<Sum> left = multiple_of(root.left()), right = multiple_of(root.right());
-    if (!left || !right) return;
-    const Summand &x = left->variables[0], &y = right->variables[0];
-    const std::string node = Node::of(divides ? Opcode::ratio : Opcode::product, x.node, y.node);
+    Sum left, right;
+    if (!find_multiple(root.left(), left) || !find_multiple(root.right(), right)) return;
+    const Summand &x = left.variables[0], &y = right.variables[0];
+    const SmallBytes node = Node::of(divides ? Opcode::ratio : Opcode::product, x.node, y.node);
     const double factor = divides ? x.factor / y.factor : x.factor * y.factor;
-    const double error = !divides ? kUnderflowOfAFactor : left->is_real || right->is_real ? 0 : 1;
+    const double error = !divides ? kUnderflowOfAFactor : left.is_real || right.is_real ? 0 : 1;
     solve({node, factor, std::abs(factor)}, {}, error, interval, divides ? if_positive(y) : Proviso{});
   }
 
-  static Proviso if_positive(const Summand& divisor) { return {Proviso::Kind::positive, std::string(divisor.node)}; }
+  static Proviso if_positive(const Summand& divisor) {
+    return {Proviso::Kind::positive, SmallBytes::join(divisor.node)};
+  }
 
   /// Bounds x, given that `x.factor * x + constant` came out within `error` of the interval, apart from rounding and
   /// from the proviso's error.
   void solve(const Summand& x, const Summand& constant, double error, Interval interval, Proviso proviso) {
     const double relative = rounding_ * x.weight / std::abs(x.factor);
-    if (!(relative < 1e-6) || (Node(x.node).opcode() != Opcode::attribute && !is_short(Node(x.node)))) return;
+    if (!(relative < 1e-6) || (Node(x.node).opcode() != Opcode::attribute && !is_short(Node(x.node).extent()))) return;
     const auto end_for = [&](double end, double outward) {
       if (std::isinf(end)) return outward * Interval::kInfinity;
       const double exact = (end - constant.factor) / x.factor;
@@ -294,9 +298,10 @@ class Loosener {
     const double growth = 1.001 * std::exchange(proviso.growth, 0) / std::abs(x.factor);
     const double offset = std::exchange(proviso.offset, 0) / x.weight;
     auto draft = std::ranges::find_if(drafts_, [&](const Draft& other) {
-      return other.node == x.node && other.proviso.kind == proviso.kind && other.proviso.node == proviso.node;
+      return Bytes(other.node) == x.node && other.proviso.kind == proviso.kind &&
+             Bytes(other.proviso.node) == proviso.node;
     });
-    if (draft == drafts_.end()) draft = drafts_.insert(draft, {std::string(x.node), {}, std::move(proviso)});
+    if (draft == drafts_.end()) draft = drafts_.insert(draft, {SmallBytes::join(x.node), {}, std::move(proviso)});
     draft->interval = {std::max(draft->interval.low, interval.low), std::min(draft->interval.high, interval.high)};
     draft->proviso.growth = std::max(draft->proviso.growth, growth);
     draft->proviso.offset = std::max(draft->proviso.offset, offset);
@@ -304,14 +309,14 @@ class Loosener {
 
   /// The interval's ends are zero or infinite, so dividing by a positive reference leaves them as they are.
   void bound_ratio(const Summand& x, const Summand& reference, Interval interval) {
-    const std::string ratio = Node::of(Opcode::ratio, x.node, reference.node);
+    const SmallBytes ratio = Node::of(Opcode::ratio, x.node, reference.node);
     solve({ratio, x.factor, x.weight}, reference, 0, interval, if_positive(reference));
   }
 
   /// Rounding grows with the variables while their difference does not, so very large ones are an exception.
   void bound_difference(const Sum& sum, double offset, Interval interval) {
     const auto [x, y] = std::ranges::minmax(sum.variables, {}, &Summand::node);
-    const std::string difference = Node::of(Opcode::subtract, x.node, y.node);
+    const SmallBytes difference = Node::of(Opcode::subtract, x.node, y.node);
     const Opcode opcode = sum.keeps_integers ? Opcode::real_magnitude : Opcode::magnitude;
     solve({difference, x.factor, x.weight}, sum.constant, sum.truncation, interval,
           {Proviso::Kind::small, Node::of(opcode, x.node, y.node), 2 * rounding_ * (x.weight + y.weight), offset});
@@ -322,11 +327,11 @@ class Loosener {
   void bound_mean(Sum sum, Interval interval) {
     std::ranges::sort(sum.variables, {}, &Summand::node);
     for (const Opcode opcode : {Opcode::greatest, Opcode::least}) {
-      std::string node;
+      SmallBytes node;
       Summand all;
       for (const Summand& each : sum.variables) {
         if (!(rounding_ * each.weight < 1e-6 * std::abs(each.factor))) return;
-        node = node.empty() ? std::string(each.node) : Node::of(opcode, node, each.node);
+        node = node.size() == 0 ? SmallBytes::join(each.node) : Node::of(opcode, node, each.node);
         all = {node, all.factor + each.factor, all.weight + each.weight};
       }
       const bool is_above = (opcode == Opcode::greatest) == (all.factor > 0);
@@ -342,14 +347,14 @@ class Loosener {
                                       [](const Summand& a, const Summand& b) { return a.node < b.node; });
       const Summand& unit = sum.variables[third];
       if (std::abs(x.factor) != std::abs(y.factor)) continue;
-      const std::string score =
+      const SmallBytes score =
           Node::of(x.factor == y.factor ? Opcode::add : Opcode::subtract, Node::of(Opcode::ratio, x.node, unit.node),
                    Node::of(Opcode::ratio, y.node, unit.node));
-      const std::string divisor = Node::of(Opcode::greatest, unit.node, Node::of_constant(kLeastDivisor));
-      const std::string size = Node::of(Opcode::ratio, Node::of(Opcode::magnitude, x.node, y.node), divisor);
-      if (is_short(Node(size)))
+      const SmallBytes divisor = Node::of(Opcode::greatest, unit.node, Node::of_constant(kLeastDivisor));
+      SmallBytes size = Node::of(Opcode::ratio, Node::of(Opcode::magnitude, x.node, y.node), divisor);
+      if (is_short(Node(size).extent()))
         solve({score, x.factor, std::max(x.weight, y.weight)}, unit, 0, interval,
-              {Proviso::Kind::small, size, 2 * rounding_ * (x.weight + y.weight), unit.weight});
+              {Proviso::Kind::small, std::move(size), 2 * rounding_ * (x.weight + y.weight), unit.weight});
       return;
     }
   }
@@ -372,7 +377,7 @@ bool is_exception(Bytes attribute, Interval interval) {
   return (root.opcode() == Opcode::ratio ? root.left() : root).opcode() >= Opcode::magnitude;
 }
 
-std::vector<LooseBound> loosen(std::span<const RangeTest> tests) {
+LooseBounds loosen(std::span<const RangeTest> tests) {
   Loosener loosener;
   for (const auto& [expression, interval] : tests) loosener.add(Node::root_of(expression), interval);
   return loosener.take();

@@ -4,10 +4,10 @@
 // meets. A test on such an expression is loosened into bounds on expressions that many filters share. The bounds allow
 // for all rounding, so they never miss, and the filter's remainder makes the exact test.
 
-#include <optional>
+#include <boost/container/small_vector.hpp>
 #include <span>
-#include <vector>
 
+#include "matching/filter/small_bytes.h"
 #include "matching/filter/term.h"
 
 namespace weir {
@@ -23,14 +23,20 @@ struct RangeTest {
 };
 
 struct LooseBound {
-  Constraint bound;
-  /// Describes the rare events for which the bound does not hold, such as those whose divisor is not positive.
-  std::optional<Constraint> exception;
+  SmallBytes attribute;
+  Interval interval;
+  /// These describe the rare events for which the bound does not hold, such as those whose divisor is not positive.
+  /// The attribute is empty if there are none.
+  SmallBytes exceptional_attribute;
+  Interval exceptional_interval;
+
+  bool has_exception() const { return exceptional_attribute.size() > 0; }
 };
+using LooseBounds = boost::container::small_vector<LooseBound, 4>;
 
 /// An event that passes all the tests meets each bound, or else that bound's exception. Those that have none come
 /// first. Tests are loosened together because a band's width decides how much slack its ends may have.
-std::vector<LooseBound> loosen(std::span<const RangeTest> tests);
+LooseBounds loosen(std::span<const RangeTest> tests);
 
 /// Whether a constraint on the attribute looks like one of those exceptions, and so is likely to pass no event.
 /// Their intervals are few.

@@ -29,9 +29,9 @@ void write_is_unknown(const Step& test, Buffer& out) {
   const Opcode opcode = test.type == Facet::number ? Opcode::attribute
                         : test.type == Facet::text ? Opcode::has_text
                                                    : Opcode::has_boolean;
-  const std::string typed = is_expression(test.attribute)
-                                ? std::string(test.attribute)
-                                : expression_of(ExpressionNode::of_name(test.attribute, opcode));
+  const SmallBytes typed = is_expression(test.attribute)
+                               ? SmallBytes::join(test.attribute)
+                               : expression_of(ExpressionNode::of_name(test.attribute, opcode));
   Step{Op::present, /*negated=*/true, Facet::presence, typed}.write(out, [] {});
 }
 

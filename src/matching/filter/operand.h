@@ -1,7 +1,5 @@
 #pragma once
 
-#include <string>
-
 #include "matching/filter/expression.h"
 #include "matching/filter/program.h"
 
@@ -21,7 +19,7 @@ struct Operand {
   std::size_t place = 0;  ///< Where it begins in the selector.
   Literal value;          ///< A constant, or in its `text` an attribute's name.
   bool is_integer = false;
-  std::string code;  ///< The node of arithmetic, or the step of a condition once it is taken out of the program.
+  SmallBytes code;  ///< The node of arithmetic, or the step of a condition once it is taken out of the program.
 
   bool is_constant(Facet type) const { return kind == Kind::constant && value.type == type; }
   bool is_variable() const { return kind == Kind::attribute || kind == Kind::arithmetic; }

@@ -106,9 +106,9 @@ class Parser {
       operand.kind = Kind::unknown;
     } else if (Buffer positive; was_negated) {
       write_negation(out_.view().substr(written), positive);
-      operand.code = positive.view();
+      operand.code = SmallBytes::join(positive.view());
     } else {
-      operand.code = out_.view().substr(written);
+      operand.code = SmallBytes::join(out_.view().substr(written));
     }
     out_.shrink_to(written);
   }
@@ -248,7 +248,10 @@ class Parser {
 
   /// Reads a name, a literal or NULL.
   Operand word() {
-    Operand read{.place = lexer_.place(), .value = lexer_.value(), .is_integer = lexer_.is_integer()};
+    Operand read;  // With an initialiser, GCC would first fill all of it with zeros.
+    read.place = lexer_.place();
+    read.value = lexer_.value();
+    read.is_integer = lexer_.is_integer();
     if (lexer_.take(Token::literal)) {
       read.kind = Kind::constant;
     } else if (lexer_.take(Token::name)) {
@@ -297,7 +300,7 @@ class Parser {
       left.kind = Kind::unknown;
       return;
     }
-    left.code = ExpressionNode::of(opcode, node_of(left), opcode == Opcode::negate ? "" : node_of(right));
+    left.code = ExpressionNode::of(opcode, node_of(left), opcode == Opcode::negate ? SmallBytes() : node_of(right));
     if (left.is_variable() || right.is_variable()) {
       left.kind = exceeds(left.code.size(), kMaxArithmeticBytes, "bytes of compiled arithmetic") ? Kind::unknown
                                                                                                  : Kind::arithmetic;

@@ -10,15 +10,6 @@
 namespace weir {
 namespace {
 
-/// Followed by the attribute's name and the operand.
-struct StepHeader {
-  Op op;
-  Facet type;
-  std::uint16_t attribute_bytes : 15;
-  std::uint16_t negated : 1;
-  std::uint32_t operand_bytes;
-};
-
 /// A literal takes this much in a table. The text of strings follows the table.
 constexpr std::size_t kSlotBytes = 12;
 /// Up to this many strings are quicker to compare in turn than to search.
@@ -34,7 +25,7 @@ void write_table(Buffer& out, std::span<const Literal> literals) {
     store<std::uint64_t>(slot, is_text ? text - table : std::bit_cast<std::uint64_t>(literal.nearest));
     store(slot + sizeof(double), is_text ? static_cast<std::int32_t>(literal.text.size()) : literal.residual);
     slot += kSlotBytes;
-    text = store_bytes(text, literal.text);
+    text = store_short_bytes(text, literal.text);
   }
   out.commit(bytes);
 }
@@ -83,26 +74,6 @@ bool passes_test(const Step& step, const EventView& event) {
 }
 
 }  // namespace
-
-Step Step::take(Bytes& steps) {
-  const auto header = load<StepHeader>(steps.data());
-  const Bytes attribute(steps.data() + sizeof header, header.attribute_bytes);
-  const Bytes operand(attribute.data() + attribute.size(), header.operand_bytes);
-  steps.remove_prefix(sizeof header + attribute.size() + operand.size());
-  return {header.op, header.negated != 0, header.type, attribute, operand};
-}
-
-std::size_t Step::open(Buffer& out) const {
-  const std::size_t opened = out.size();
-  out.append_fixed(StepHeader{op, type, static_cast<std::uint16_t>(attribute.size()), negated, 0});
-  out.append(attribute);
-  return opened;
-}
-
-void Step::close(Buffer& out, std::size_t opened) {
-  const std::size_t head_bytes = sizeof(StepHeader) + load<StepHeader>(out.data() + opened).attribute_bytes;
-  store<std::uint32_t>(out.data() + opened + offsetof(StepHeader, operand_bytes), out.size() - opened - head_bytes);
-}
 
 Literal Literal::of(const Value& value) {
   if (const auto* text = std::get_if<Bytes>(&value)) return {.text = *text};

@@ -9,6 +9,7 @@
 
 #include "base/buffer.h"
 #include "matching/filter/dimension.h"
+#include "matching/filter/small_bytes.h"
 #include "weir/event.h"
 
 namespace weir {
@@ -46,6 +47,36 @@ struct Step {
   static Step unknown() { return {Op::any, /*negated=*/true}; }
   bool is_unknown() const { return op == Op::any && negated; }
 };
+
+/// Followed by the attribute's name and the operand.
+struct StepHeader {
+  Op op;
+  Facet type;
+  std::uint16_t attribute_bytes : 15;
+  std::uint16_t negated : 1;
+  std::uint32_t operand_bytes;
+};
+
+inline Step Step::take(Bytes& steps) {
+  const auto header = load<StepHeader>(steps.data());
+  const Bytes attribute(steps.data() + sizeof header, header.attribute_bytes);
+  const Bytes operand(attribute.data() + attribute.size(), header.operand_bytes);
+  steps.remove_prefix(sizeof header + attribute.size() + operand.size());
+  return {header.op, header.negated != 0, header.type, attribute, operand};
+}
+
+[[gnu::always_inline]] inline std::size_t Step::open(Buffer& out) const {
+  const std::size_t opened = out.size();
+  char* const to = out.room(sizeof(StepHeader) + attribute.size());
+  store(to, StepHeader{op, type, static_cast<std::uint16_t>(attribute.size()), negated, 0});
+  out.commit_to(store_short_bytes(to + sizeof(StepHeader), attribute));
+  return opened;
+}
+
+inline void Step::close(Buffer& out, std::size_t opened) {
+  const std::size_t head_bytes = sizeof(StepHeader) + load<StepHeader>(out.data() + opened).attribute_bytes;
+  store<std::uint32_t>(out.data() + opened + offsetof(StepHeader, operand_bytes), out.size() - opened - head_bytes);
+}
 
 /// A value in a form that compares exactly, even an integer with a double.
 struct Literal {

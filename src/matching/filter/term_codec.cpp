@@ -45,12 +45,12 @@ bool is_valid(const Constraint& constraint) {
 
 }  // namespace
 
-void ConstraintView::encode(Buffer& out) const {
+[[gnu::flatten]] void ConstraintView::encode(Buffer& out) const {
   const bool is_set = !keys.empty(), has_low = !is_set && interval.low != Interval{}.low,
              has_high = !is_set && interval.high != Interval{}.high;
   char* to = out.room(3 + attribute.size() + 2 * sizeof(double) + keys.size());
   *to++ = static_cast<char>(attribute.size());
-  to = store_bytes(to, attribute);
+  to = store_short_bytes(to, attribute);
   *to++ = static_cast<char>(static_cast<int>(facet) | is_set * kIsSet | has_low * kHasLow | has_high * kHasHigh);
   if (has_length()) *to++ = static_cast<char>(length);
   if (has_low) {
@@ -61,7 +61,7 @@ void ConstraintView::encode(Buffer& out) const {
     store(to, interval.high);
     to += sizeof(double);
   }
-  if (is_set) to = std::copy(keys.begin(), keys.end(), store_varint(to, keys.size() / sizeof(Key)));
+  if (is_set) to = store_short_bytes(store_varint(to, keys.size() / sizeof(Key)), keys);
   out.commit_to(to);
 }
 

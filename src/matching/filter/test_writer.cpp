@@ -35,8 +35,8 @@ constexpr std::string_view kBooleansHaveNoOrder = "booleans have no order: use =
 
 }  // namespace
 
-std::string node_of(const Operand& operand) {
-  if (operand.kind == OperandKind::arithmetic) return operand.code;
+SmallBytes node_of(const Operand& operand) {
+  if (operand.kind == OperandKind::arithmetic) return SmallBytes::join(operand.code);
   if (operand.kind == OperandKind::attribute) return ExpressionNode::of_name(operand.value.text);
   return ExpressionNode::of_constant(operand.is_integer ? Value(operand.value.integer())
                                                         : Value(operand.value.nearest));
@@ -152,7 +152,8 @@ void TestWriter::is_null(const Operand& subject, bool negated) {
     write_complement(subject.code, is_neither);
     write_complement(is_false.view(), is_neither);
   });
-  is_true({.kind = OperandKind::condition, .place = subject.place, .code = std::string(is_neither.view())}, negated);
+  is_true({.kind = OperandKind::condition, .place = subject.place, .code = SmallBytes::join(is_neither.view())},
+          negated);
 }
 
 void TestWriter::is_true(const Operand& subject, bool negated) {

@@ -40,10 +40,10 @@ class TestWriter {
   Lexer& lexer_;
   Buffer& out_;
   const std::size_t most_bytes_;
-  std::string expression_;
+  SmallBytes expression_;
 };
 
 /// The expression node of an operand that may be a number, and is not unknown.
-std::string node_of(const Operand& operand);
+SmallBytes node_of(const Operand& operand);
 
 }  // namespace weir
