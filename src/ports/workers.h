@@ -1,6 +1,6 @@
 #pragma once
 
-#include <cstddef>
+#include <cstdlib>
 #include <functional>
 #include <memory>
 
@@ -20,11 +20,32 @@ struct Worker {
 /// declare it after everything that its parts use.
 class Job {
  public:
+  /// How many parts a job has. Those of a second stage are numbered after the others, and begin when all of those have
+  /// ended. That spares the job a wait for the broker's thread.
+  struct Stages {
+    Stages(std::size_t first, std::size_t second = 0)  // NOLINT(google-explicit-constructor)
+        : first(first ? first : second), second(first ? second : 0) {}
+    /// Some parts of the first stage. The job is not done until extend() has given it the rest.
+    static Stages open(std::size_t parts) {
+      Stages stages(parts);
+      stages.is_open = true;
+      return stages;
+    }
+    std::size_t parts() const { return first + second; }
+
+    std::size_t first, second;
+    bool is_open = false;
+  };
+
   virtual ~Job() = default;
   /// Once this is true, the caller sees all that the parts wrote. If it is false, the job's end will cause a turn.
   virtual bool is_done() const = 0;
   /// Runs the parts that have not begun on the caller's thread, and returns when the job is done.
   virtual void wait() = 0;
+  /// If no part has begun, this makes the job done without any, and returns true. It never waits.
+  virtual bool cancel_unless_begun() { return false; }
+  /// Adds at least one part to a job that is open. Such a job needs a count() above 1, and must not be waited for.
+  virtual void extend(Stages) { std::abort(); }
 };
 
 /// Computes on other threads, for the broker's thread, which alone may call it and its jobs. Until a job is done, its
@@ -34,18 +55,11 @@ class Workers {
  public:
   /// A part is never interrupted, so keep each to about a millisecond.
   enum class Priority {
+    sockets,     ///< The runtime's reads and writes. They go first of all.
     live,        ///< Events are waiting for it. Its parts begin before those of any background job.
     background,  ///< Parsing, loading and replays. Such jobs take turns, part by part.
   };
-  /// How many parts a job has. Those of a second stage are numbered after the others, and begin when all of those have
-  /// ended. That spares the job a wait for the broker's thread.
-  struct Stages {
-    Stages(std::size_t first, std::size_t second = 0)  // NOLINT(google-explicit-constructor)
-        : first(first ? first : second), second(first ? second : 0) {}
-    std::size_t parts() const { return first + second; }
-
-    std::size_t first, second;
-  };
+  using Stages = Job::Stages;
   using Task = std::function<void(std::size_t part, Worker worker)>;
 
   virtual ~Workers() = default;

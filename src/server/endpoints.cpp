@@ -94,8 +94,6 @@ void add_runtime_metrics(const loop::EventLoop& loop, const accept::Metrics& acc
                    {"sent_when_full", counters.sent_when_full},
                    {"sent_at_deadline", counters.sent_at_deadline},
                    {"io_busy_us", counters.busy / 1us},
-                   {"io_threads_busy_us", counters.busy_on_threads / 1us},
-                   {"io_threads", loop.network().threads_in_use()},
                    {"accepted", counters.accepted},
                    {"refused", counters.refused},
                    {"accept_failures", acceptor.accept_failures.load()},

@@ -83,11 +83,9 @@ net::TcpNetwork::Options network_options(const Settings& tuning, const os::Descr
           // Heartbeats wait too.
           .client_writes = {time_between_client_writes(tuning),
                             std::min<Duration>(tuning[setting::heartbeat_timeout] / 4, 100ms)},
-          .peer_threads = threads > 1 ? std::min<std::size_t>((threads + 3) / 4, 4) : 0,
-          .client_threads = threads > 1 ? std::min<std::size_t>({threads * 2 / 3, 2 + threads / 5, 8}) : 0,
-          // Each of an event's hops between brokers would wait for two more threads, so peers stay for longer.
-          .peer_offload = {.least_share = tuning[setting::io_offload_percent] / 100.0},
-          .client_offload = {.least_share = tuning[setting::io_offload_percent] / 250.0},
+          .peer_agents = std::min<std::size_t>((threads + 3) / 4, 4),
+          .client_agents = std::min<std::size_t>({(threads + 1) / 2, 2 + threads / 6, 8}),
+          .least_offloaded = tuning[setting::io_offload],
           .most_unread_bytes = 2 * tuning[setting::client_backlog_bytes],
           .tls = std::move(tls)};
 }
@@ -147,14 +145,15 @@ std::uint64_t random_number() {
   return std::uint64_t{random()} << 32 | random();
 }
 
-BrokerOptions broker_options(const Config& config, loop::EventLoop& loop, Workers& workers,
+BrokerOptions broker_options(const Config& config, loop::EventLoop& loop, workers::Pool& workers,
                              const ThreadLoads& thread_loads, const accept::Metrics& acceptor,
                              const gateway::Metrics& stomp, directory::Runtime runtime, etcd::EtcdStore& store,
                              const tls::Context& tls, CheckGateway check_gateway,
                              std::function<std::uint64_t()> read_memory) {
-  const auto add_to_report = [&loop, &thread_loads, &acceptor, &stomp, tls](boost::json::object& report) {
+  const auto add_to_report = [&loop, &workers, &thread_loads, &acceptor, &stomp, tls](boost::json::object& report) {
     add_runtime_metrics(loop, acceptor, stomp, report);
     thread_loads.add_to(report);
+    add_usage(workers, report);
     if (tls) add_certificate_expiry(tls.validity_left(), report);
   };
   return {.self = config.broker.member(),
@@ -256,7 +255,10 @@ class BrokerProcess final : public loop::Protocol {
                                  std::bind_front(&BrokerProcess::issue_rank, this)),
                  stomp_metrics_),
         acceptor_(listeners(resources, network.tls), acceptor_options(config.tuning, loop_.network(), stomp_metrics_),
-                  acceptor_metrics_) {}
+                  acceptor_metrics_) {
+    loop_.network().use_workers(&pool_);
+  }
+  ~BrokerProcess() override { loop_.network().use_workers(nullptr); }
 
   loop::EventLoop& loop() { return loop_; }
   /// Why the loop stopped, unless it was asked to.

@@ -4,10 +4,9 @@
 
 namespace weir::setting {
 
-inline const Count io_offload_percent("io_offload_percent", 100, {0, 1000},
-                                      "Peers' sockets move to I/O threads when the event loop would be this busy with "
-                                      "them, and clients' at 40% of that.",
-                                      Audience::tests);
+inline const Time io_offload("io_offload", 600us, {0s, 1s},
+                             "Reads and writes that would take the event loop this long go to workers.",
+                             Audience::tests);
 
 inline const Size stomp_bytes("stomp_bytes", kGiB, {32 * kMiB, kMaxMemory},
                               "Memory for STOMP connections, subscriptions and buffers, which tenants share. It is "

@@ -19,13 +19,23 @@ struct ThreadKind {
 constexpr std::string_view kMoreBrokers = "add brokers to its site", kMoreThreads = "give it more cores and threads";
 constexpr ThreadKind kThreadKinds[] = {{"loop", "", kMoreBrokers},
                                        {"workers", "weir-worker", kMoreThreads, /*shares_its_work=*/true},
-                                       {"sockets", "weir-io", kMoreThreads},
                                        {"handshakes", "weir-accept", "spread its clients over more brokers"},
                                        {"stomp", "weir-stomp", "spread its STOMP clients over more brokers"}};
 
 std::uint64_t percent_of(double share) { return std::lround(100 * std::clamp(share, 0.0, 1.0)); }
 
 }  // namespace
+
+void add_usage(workers::Pool& pool, boost::json::object& report) {
+  using enum Workers::Priority;
+  boost::json::array classes;
+  for (const auto& [priority, name] : {std::pair(sockets, "sockets"), {live, "live"}, {background, "background"}}) {
+    const workers::Pool::Usage usage = pool.usage(priority);
+    classes.push_back(
+        {{"kind", name}, {"jobs", usage.jobs}, {"waited_us", usage.waited / 1us}, {"ran_us", usage.ran / 1us}});
+  }
+  report["work"] = std::move(classes);
+}
 
 void ThreadLoads::on_turn(Instant now, workers::Pool& pool) {
   if (now - checked_at_ < 1s) return;

@@ -39,4 +39,7 @@ class ThreadLoads {
   std::vector<Load> loads_;
 };
 
+/// Adds what each class of work has had of the workers, and how long it has waited for them.
+void add_usage(workers::Pool& pool, boost::json::object& report);
+
 }  // namespace weir::server

@@ -29,10 +29,10 @@ TEST(ThreadLoads, WorkersCountByTheirMeanAndOthersByTheBusiest) {
   const ThreadLoads::Times times{{gettid(), {"weir", 300ms, 100ms}},
                                  {-1, {"weir-worker", 900ms}},
                                  {-2, {"weir-worker", 100ms}},
-                                 {-3, {"weir-io", 600ms}},
-                                 {-4, {"weir-io", 0ms}}};
+                                 {-3, {"weir-accept", 600ms}},
+                                 {-4, {"weir-accept", 0ms}}};
   EXPECT_EQ(boost::json::serialize(report_after(times, 0).at("threads")),
-            R"([{"kind":"sockets","busy_percent":60,"queued_percent":0},)"
+            R"([{"kind":"handshakes","busy_percent":60,"queued_percent":0},)"
             R"({"kind":"workers","busy_percent":50,"queued_percent":0},)"
             R"({"kind":"loop","busy_percent":40,"queued_percent":10}])");
 }

@@ -64,8 +64,6 @@ constexpr Scalar kScalars[] = {
     {"runtime", "sent_when_full", "batches_sent_when_full_total", "Writes that did not linger, because they were large."},
     {"runtime", "sent_at_deadline", "batches_sent_at_deadline_total", "Writes that lingered."},
     {"runtime", "io_busy_us", "io_busy_seconds_total", "Time spent on sockets and TLS, by any thread.", 1e6},
-    {"runtime", "io_threads_busy_us", "io_threads_busy_seconds_total", "The part of that time which was not the event loop's.", 1e6},
-    {"runtime", "io_threads", "io_threads", "Threads that are doing sockets and TLS for the event loop just now."},
     {"runtime", "accepted", "connections_accepted_total", "Connections accepted."},
     {"runtime", "refused", "connections_refused_total", "Connections refused because there were too many."},
     {"runtime", "tls_failures", "tls_failures_total", "Clients' and brokers' connections on which TLS failed."},
@@ -151,15 +149,19 @@ void write_logs(Exposition& out, const json::array& logs) {
   family("log_entries", "Entries that cannot be trimmed yet.", [](auto& log) { return number(log, "entries_kept"); });
 }
 
-void write_threads(Exposition& out, const json::array& threads) {
-  const auto family = [&](std::string_view name, std::string_view help, std::string_view key) {
+void write_threads(Exposition& out, const json::array& threads, const json::array& work) {
+  const auto family = [&](std::string_view name, std::string_view help, const json::array& kinds, std::string_view key,
+                          double scale) {
     out.family(name, help);
-    for (const json::value& load : threads)
-      out.sample(number(load, key) / 100.0, fmt::format("{{kind={}}}", in_quotes(text(load, "kind"))));
+    for (const json::value& load : kinds)
+      out.sample(number(load, key) / scale, fmt::format("{{kind={}}}", in_quotes(text(load, "kind"))));
   };
   family("threads_busy_ratio", "Share of the last second for which these threads had work. Absent while nearly idle.",
-         "busy_percent");
-  family("threads_queued_ratio", "The part of that for which they waited for a core.", "queued_percent");
+         threads, "busy_percent", 100);
+  family("threads_queued_ratio", "The part of that for which they waited for a core.", threads, "queued_percent", 100);
+  family("work_jobs_total", "Jobs of this class that workers have begun.", work, "jobs", 1);
+  family("work_wait_seconds_total", "How long those jobs waited for a worker.", work, "waited_us", 1e6);
+  family("work_seconds_total", "The workers' time on this class.", work, "ran_us", 1e6);
 }
 
 void write_tenants(Exposition& out, const json::array& tenants) {
@@ -216,7 +218,7 @@ std::string metrics_of(const json::value& report) {
     write_histogram(out, histogram(report, timing->key));
   }
   write_logs(out, list(report, "logs"));
-  write_threads(out, list(report, "threads"));
+  write_threads(out, list(report, "threads"), list(report, "work"));
   write_tenants(out, list(report, "tenants"));
   write_notices(out, table(report, "notices"));
   return out.take();

@@ -1,1 +1,1 @@
-weir_library(loop USES weir_net weir_cluster)
+weir_library(loop USES weir_net weir_workers weir_cluster)

@@ -52,7 +52,7 @@ Instant EventLoop::turn(Protocol& protocol, Instant due) {
   network_.send_output(worked);
   const Instant end = Instant::clock::now();
   const Duration taken = end - start;
-  network_.balance(end, taken, stopwatch.lap() * 1ns);
+  network_.on_turn_ended(end, stopwatch.lap() * 1ns);
   last_turn_ended_ = end;
   linger_.on_batch(start, slowdown() * std::clamp<std::size_t>((network_.calls_for_peers() - calls_before) * 2 / 3, 1,
                                                                most_cost_of_a_turn_));

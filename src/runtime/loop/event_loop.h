@@ -5,7 +5,7 @@
 #include "base/duration_histogram.h"
 #include "base/linger.h"
 #include "runtime/loop/contention.h"
-#include "runtime/loop/thread_work_clock.h"
+#include "runtime/workers/thread_work_clock.h"
 #include "runtime/net/tcp_network.h"
 
 namespace weir::loop {
@@ -53,7 +53,7 @@ class EventLoop {
   net::TcpNetwork network_;
   Linger linger_;
   const std::size_t most_cost_of_a_turn_;
-  ThreadWorkClock work_clock_;
+  workers::ThreadWorkClock work_clock_;
   os::OwnThreadTimes thread_times_;
   Contention contention_;
   Instant last_turn_ended_ = Instant::clock::now();

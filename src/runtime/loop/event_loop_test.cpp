@@ -12,6 +12,7 @@
 #include "base/shared_bytes.h"
 #include "protocol/frame.h"
 #include "runtime/tls/certificates.h"
+#include "runtime/workers/pool.h"
 #include "tests/support/no_new_threads.h"
 
 namespace weir::loop {
@@ -44,16 +45,22 @@ enum class Io { on_the_loop, on_threads, moving };
 class EventLoopTest : public testing::TestWithParam<Io>, public Protocol {
  protected:
   void start(net::TcpNetwork::Options options = {}) {
-    if (GetParam() != Io::on_the_loop) options.peer_threads = options.client_threads = 2;
-    options.peer_offload = options.client_offload =
-        GetParam() == Io::moving ? net::Offload::Options{0.02, 100us, 300us} : net::Offload::Options{0};
+    if (GetParam() != Io::on_the_loop) options.peer_agents = options.client_agents = 2;
+    options.least_offloaded = GetParam() == Io::moving ? 20us : 0us;
     loop.emplace(options);
+    pool.emplace(workers::Pool::Options{.threads = GetParam() == Io::on_the_loop ? 0u : 3u,
+                                        .wake_loop = [this](Workers::Priority) { network().notify(); }});
+    network().use_workers(&*pool);
     auto listener = os::listen_on({"127.0.0.1", 0});
     address = os::local_address(*listener);
     std::vector<accept::Listener> listeners;
     listeners.push_back(network().listener(std::move(*listener), Port::client));
     if (!needs_first_frame) listeners[0].check_first_message = [](Bytes) { return accept::FirstMessage::complete; };
     acceptor.emplace(std::move(listeners), accept::Acceptor::Options{[] { return 1000; }, timeout}, metrics);
+  }
+
+  ~EventLoopTest() override {
+    if (loop) network().use_workers(nullptr);
   }
 
   net::TcpNetwork& network() { return loop->network(); }
@@ -90,6 +97,7 @@ class EventLoopTest : public testing::TestWithParam<Io>, public Protocol {
   bool needs_first_frame = false;
   Duration timeout = 10s;
   std::optional<EventLoop> loop;
+  std::optional<workers::Pool> pool;
   accept::Metrics metrics;
   std::optional<accept::Acceptor> acceptor;
   os::Address address;
@@ -332,6 +340,22 @@ TEST_P(EventLoopTest, WritesAndDialsFailNoWorseThanAConnectionWhenNoThreadCanBeS
   EXPECT_TRUE(run_until([&] { return closed.contains(by_name); }));
 }
 
+TEST_P(EventLoopTest, FramesGetThroughWhileEveryWorkerIsBusy) {
+  start();
+  const auto [reader, writer] = connect();
+  std::atomic<std::size_t> busy = 0;
+  std::atomic<bool> is_released = false;
+  const auto job = pool->start(Workers::Priority::live, pool->count() - 1, [&](std::size_t, Worker) {
+    ++busy;
+    is_released.wait(false);
+  });
+  EXPECT_TRUE(run_until([&] { return busy == pool->count() - 1; }));
+  network().output(writer).append(framed(std::string(100'000, 'x')));
+  EXPECT_TRUE(run_until([&, id = reader] { return frames[id].size() == 1; }));
+  is_released = true;
+  is_released.notify_all();
+}
+
 TEST_P(EventLoopTest, APauseHoldsBackTheVeryNextFrameAndPushesBack) {
   start();
   ConnectionId out, in;
@@ -489,7 +513,7 @@ TEST_P(EventLoopTest, RunsEveryTaskThatOtherThreadsPost) {
 }
 
 TEST(ThreadWorkClock, RunsOnlyWhileItsThreadDoes) {
-  ThreadWorkClock clock;
+  workers::ThreadWorkClock clock;
   const Duration before = clock.read();
   std::this_thread::sleep_for(200ms);
   const Duration after = clock.read();

@@ -1,14 +1,12 @@
 #include "runtime/net/io_agent.h"
 
-#include "runtime/os/process.h"
-#include "runtime/os/try_thread.h"
-#include "runtime/os/wait.h"
-
 namespace weir::net {
 namespace {
 
-/// Waking, reading little from each socket, and waking the loop cost about as much as this many writes.
-constexpr std::size_t kWakeUpCost = 16;
+/// If every worker is busy for this long, the loop takes the job back. So slow filters cannot hold up the sockets.
+constexpr Duration kLongestWaitForAWorker = 1ms;
+/// A job that went on for ever would be taken for hung.
+constexpr Duration kLongestJob = 20ms;
 
 void move_reports(Reports& from, Reports& to) {
   move_all(from.list, to.list);
@@ -21,57 +19,56 @@ void move_reports(Reports& from, Reports& to) {
 
 }  // namespace
 
-IoAgent::IoAgent(Port port, std::atomic<std::size_t>& open_sockets, os::Inbox& loop, Duration linger)
-    : sockets_(port, open_sockets), linger_(linger), loop_(loop) {}
+IoAgent::IoAgent(Port port, std::atomic<std::size_t>& open_sockets, os::Inbox& loop)
+    : sockets_(port, open_sockets), loop_(loop) {}
 
 IoAgent::~IoAgent() {
-  if (thread_.joinable()) {
-    std::unique_lock lock(mutex_);
-    mailbox_.is_stopping = true;
-    lock.unlock();
-    wanted_.notify_one();
-    wake_.notify();
-    thread_.join();
-  }
+  end_job();
   step(/*should_poll=*/false, /*should_read=*/false);
 }
 
 // ---- On the loop's thread ----
 
-void IoAgent::use_thread(bool is_wanted) {
-  if (!is_wanted && !is_on_thread_) return;
-  if (!thread_.joinable() && !os::try_to_start_thread([this] { thread_ = std::thread(&IoAgent::run_thread, this); }))
-    return;
-  std::unique_lock lock(mutex_);
-  if (std::exchange(mailbox_.is_thread_wanted, is_wanted) == is_wanted) return;
-  if (is_wanted) is_on_thread_ = mailbox_.is_thread_running = true;
-  lock.unlock();
-  wanted_.notify_one();
-  wake_.notify();
+Instant IoAgent::due() const {
+  if (job_) return take_back_at_;
+  return has_work() ? Instant() : kNever;
 }
 
-void IoAgent::send() {
-  if (unsent_.empty() && !has_work()) return;
+void IoAgent::end_job() { job_.reset(); }
+
+bool IoAgent::start_job(const Offload& offload) {
+  if (!offload.workers || !has_work()) return false;
+  if (sockets_.cost_of_work() + SocketSet::cost_of(mailbox_.commands) < offload.least_cost) return false;
+  take_back_at_ = Instant::clock::now() + kLongestWaitForAWorker;
+  job_ = offload.workers->start(Workers::Priority::sockets, 1, [this](std::size_t, Worker) { run_job(); });
+  return true;
+}
+
+void IoAgent::send(const Offload& offload) {
+  if (job_ && job_->is_done()) end_job();
+  if (unsent_.empty() && (job_ || !has_work())) return;
   std::unique_lock lock(mutex_);
-  const bool was_empty = mailbox_.commands.empty();
   move_all(unsent_, mailbox_.commands);
   lock.unlock();
-  if (!is_on_thread_) {
-    if (step(/*should_poll=*/false, /*should_read=*/false)) loop_.notify();
-  } else if (was_empty) {
-    wake_.notify();
-  }
+  if (job_ || start_job(offload)) return;
+  if (step(/*should_poll=*/false, /*should_read=*/false)) loop_.notify();
 }
 
-Reports& IoAgent::collect(bool is_descriptor_readable) {
-  if (is_on_thread_) {
-    const std::lock_guard lock(mutex_);
-    is_on_thread_ = mailbox_.is_thread_running;
-    // The thread may have left commands, and input that it had not looked for.
-    is_descriptor_readable = true;
+Reports& IoAgent::collect(bool is_descriptor_readable, const Offload& offload) {
+  bool was_taken_back = false;
+  if (job_) {
+    if (take_back_at_ <= Instant::clock::now()) {
+      take_back_at_ = kNever;
+      was_taken_back = job_->cancel_unless_begun();
+    }
+    if (job_->is_done()) end_job();
+    is_descriptor_readable = true;  // The loop has not been waiting for it.
   }
-  if (!is_on_thread_ && (is_descriptor_readable || sockets_.has_work()))
-    step(is_descriptor_readable, /*should_read=*/true);
+  if (!job_ && (is_descriptor_readable || has_work())) {
+    if (is_descriptor_readable) sockets_.poll(reporting_);
+    if (was_taken_back || !start_job(offload))
+      step(/*should_poll=*/false, /*should_read=*/true);
+  }
   collected_.counters = {};
   const std::lock_guard lock(mutex_);
   move_reports(mailbox_.reports, collected_);
@@ -87,8 +84,8 @@ bool IoAgent::step(bool should_poll, bool should_read) {
   lock.unlock();
   sockets_.apply(applying_, reporting_);
   applying_.clear();
-  if (should_poll) sockets_.poll(reporting_);
   sockets_.write(reporting_);
+  if (should_poll) sockets_.poll(reporting_);
   if (should_read) sockets_.read(reporting_);
   reporting_.counters.busy += Instant::clock::now() - began;
 
@@ -98,32 +95,18 @@ bool IoAgent::step(bool should_poll, bool should_read) {
   return must_notify;
 }
 
-// ---- On its own thread ----
+// ---- On a worker ----
 
-void IoAgent::run_thread() {
-  os::name_this_thread("weir-io");
-  while (wait_until_wanted()) {
-    linger_.on_batch(Instant::clock::now(), kWakeUpCost);
-    if (step(/*should_poll=*/true, /*should_read=*/true)) loop_.notify();
-    if (!sockets_.has_work()) wait_for_work();
+void IoAgent::run_job() {
+  const auto has_commands = [this] {
+    const std::lock_guard lock(mutex_);
+    return !mailbox_.commands.empty();
+  };
+  for (const Instant stop = Instant::clock::now() + kLongestJob;;) {
+    const bool must_notify = step(/*should_poll=*/true, /*should_read=*/true);
+    if (Instant::clock::now() >= stop || !(sockets_.has_work() || has_commands())) return;
+    if (must_notify) loop_.notify();
   }
-}
-
-bool IoAgent::wait_until_wanted() {
-  std::unique_lock lock(mutex_);
-  while (!mailbox_.is_thread_wanted && !mailbox_.is_stopping) {
-    if (std::exchange(mailbox_.is_thread_running, false)) loop_.notify();
-    wanted_.wait(lock);
-  }
-  return !mailbox_.is_stopping;
-}
-
-/// Output has lingered in the loop already, so only input lingers here.
-void IoAgent::wait_for_work() {
-  pollfd awaited[] = {{wake_.event_fd(), POLLIN}, {sockets_.descriptor(), POLLIN}};
-  if (linger_.next() <= Instant::clock::now() || !os::wait_for_any(std::span(awaited, 1), linger_.next()))
-    os::wait_for_any(awaited, kNever);
-  if (awaited[0].revents) wake_.clear_notification();
 }
 
 }  // namespace weir::net

@@ -1,9 +1,8 @@
 #pragma once
 
 #include <algorithm>
-#include <deque>
-#include <map>
-#include <set>
+#include <boost/container/small_vector.hpp>
+#include <queue>
 
 #include "ports/network.h"
 
@@ -23,8 +22,9 @@ class ReadQueue {
   std::size_t size() const { return size_; }
 
   void push(Item item) {
+    if (item.group >= groups_.size()) groups_.resize(item.group + 1);
     Group& group = groups_[item.group];
-    if (group.connections.empty()) {
+    if (group.is_empty()) {
       group.used = std::max(group.used, least_used_);
       waiting_.emplace(group.used, item.group);
     }
@@ -34,13 +34,16 @@ class ReadQueue {
 
   /// The queue must not be empty.
   Item pop() {
-    const auto [used, id] = *waiting_.begin();
+    while (waiting_.top().first != groups_[waiting_.top().second].used) {
+      const InputGroup charged = waiting_.top().second;
+      waiting_.pop();
+      waiting_.emplace(groups_[charged].used, charged);
+    }
+    const auto [used, id] = waiting_.top();
     least_used_ = used;
-    std::deque<ConnectionId>& connections = groups_[id].connections;
-    const ConnectionId connection = connections.front();
-    connections.pop_front();
+    const ConnectionId connection = groups_[id].pop();
     --size_;
-    if (connections.empty()) waiting_.erase(waiting_.begin());
+    if (groups_[id].is_empty()) waiting_.pop();
     return {connection, id};
   }
 
@@ -48,22 +51,28 @@ class ReadQueue {
   /// it would go unread until busy groups had used as much.
   void charge(InputGroup id, Duration time) {
     constexpr Duration kLongestRead = 50ms;
-    Group& group = groups_[id];
-    auto place = waiting_.extract({group.used, id});
-    group.used += std::min(time, kLongestRead);
-    if (!place) return;
-    place.value().first = group.used;
-    waiting_.insert(std::move(place));
+    groups_[id].used += std::min(time, kLongestRead);
   }
 
  private:
   struct Group {
-    std::deque<ConnectionId> connections;
+    bool is_empty() const { return connections.empty(); }
+    ConnectionId pop() {
+      const ConnectionId first = connections[popped++];
+      if (2 * popped >= std::ssize(connections))
+        connections.erase(connections.begin(), connections.begin() + std::exchange(popped, 0));
+      return first;
+    }
+
+    boost::container::small_vector<ConnectionId, 2> connections;
+    std::ptrdiff_t popped = 0;
     Duration used{};
   };
+  using Place = std::pair<Duration, InputGroup>;
 
-  std::map<InputGroup, Group> groups_;
-  std::set<std::pair<Duration, InputGroup>> waiting_;  ///< The groups that have connections, by the time used.
+  std::vector<Group> groups_;
+  /// The groups that have connections, by the time used. One that has been charged since moves when it reaches the top.
+  std::priority_queue<Place, std::vector<Place>, std::greater<>> waiting_;
   Duration least_used_{};
   std::size_t size_ = 0;
 };

@@ -27,6 +27,9 @@ constexpr Duration kSlice = 500us;
 /// One read and one write in so many is timed. It is prime, so that connections that take turns are all seen.
 constexpr std::uint64_t kTimedOneIn = 17;
 
+Duration cost_of_a_read(std::size_t bytes) { return 3us + Duration(bytes / 3); }
+Duration cost_of_a_write(std::size_t bytes) { return 8us + Duration(bytes / 3); }
+
 }  // namespace
 
 WholeFrames whole_frames(Bytes input, Port port) {
@@ -71,6 +74,13 @@ void SocketSet::report(const Socket& socket, Reports& reports, Buffer frames, Bu
 }
 
 // ---- Commands ----
+
+Duration SocketSet::cost_of(std::span<const Command> commands) {
+  Duration cost{};
+  for (const Command& command : commands)
+    if (const auto* output = std::get_if<Output>(&command.action)) cost += cost_of_a_write(output->size());
+  return cost;
+}
 
 void SocketSet::apply(std::span<Command> commands, Reports& reports) {
   for (std::size_t ahead = kSocketsAhead; Command & command : commands) {
@@ -143,6 +153,7 @@ void SocketSet::queue_to_read(Socket& socket) {
   if (!socket.can_be_read() || socket.is_queued_to_read) return;
   socket.is_queued_to_read = true;
   socket.queued_to_read_at = Instant::clock::now();
+  queued_cost_ = cost_of_work() + cost_of_a_read(socket.last_read_bytes);
   to_read_.push({socket.id, socket.group});
 }
 
@@ -156,9 +167,11 @@ void SocketSet::read(Reports& reports) {
     if (!socket) continue;
     socket->is_queued_to_read = false;
     reports.input_delay = now - socket->queued_to_read_at;
+    const std::uint64_t received = socket->received;
     read(*socket, now, reports);
     for (int reads = 1; port_ == Port::peer && reads < kMostReadsOfAPeer && socket->can_be_read(); ++reads)
       read(*socket, now, reports);
+    socket->last_read_bytes = socket->received - received;
     const Instant began = std::exchange(now, Instant::clock::now());
     to_read_.charge(group, now - began);
     queue_to_read(*socket);
@@ -229,7 +242,9 @@ void SocketSet::end_input(Socket& socket, Reports& reports) {
 // ---- Output ----
 
 void SocketSet::queue_to_write(Socket& socket) {
-  if (!std::exchange(socket.is_queued_to_write, true)) to_write_.push_back(socket.id);
+  if (std::exchange(socket.is_queued_to_write, true)) return;
+  queued_cost_ = cost_of_work() + cost_of_a_write(socket.unsent.size() + socket.next.size());
+  to_write_.push_back(socket.id);
 }
 
 void SocketSet::write(Reports& reports) {

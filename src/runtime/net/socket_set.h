@@ -31,6 +31,9 @@ class SocketSet {
   int descriptor() const { return *epoll_; }
   /// Whether read() or write() has something to do.
   bool has_work() const { return !to_read_.empty() || !to_write_.empty(); }
+  /// Roughly how long that will take, and how much some commands would add.
+  Duration cost_of_work() const { return has_work() ? queued_cost_ : Duration{}; }
+  static Duration cost_of(std::span<const Command> commands);
 
   void apply(std::span<Command> commands, Reports& reports);
   void poll(Reports& reports);
@@ -45,6 +48,7 @@ class SocketSet {
     Buffer partial_frame, unsent;
     Output next;  ///< It follows `unsent`, and waits here only until the socket's turn to write.
     std::uint64_t received = 0, read_up_to = 0, taken = 0;
+    std::size_t last_read_bytes = 0;
     InputGroup group = 0;
     Instant queued_to_read_at, unsent_since;
 
@@ -87,6 +91,7 @@ class SocketSet {
   std::vector<std::unique_ptr<Socket>> slots_;  ///< Null where a slot is free or is another set's.
   ReadQueue to_read_;
   std::deque<ConnectionId> to_write_;
+  Duration queued_cost_{};  ///< Of all that has joined those queues since both were empty.
   Buffer shared_input_, shared_output_;
   std::uint64_t reads_ = 0, writes_ = 0;
   os::LogLimiter tls_log_limiter_;

@@ -29,21 +29,27 @@ std::string tls_required_reply() {
 TcpNetwork::TcpNetwork(os::Inbox& inbox, Options options)
     : inbox_(inbox),
       options_(std::move(options)),
-      ports_{PortState(options_.linger, options_.peer_offload),
-             PortState(options_.linger, options_.client_offload, options_.client_writes)} {
-  for (const auto& [port, threads] :
-       {std::pair(Port::peer, options_.peer_threads), {Port::client, options_.client_threads}}) {
-    PortState& state = state_of(port);
-    state.has_threads = threads > 0;
-    while (state.agents.size() < std::max<std::size_t>(threads, 1))
-      state.agents.push_back(std::make_unique<IoAgent>(port, connections_, news_, options_.linger));
-  }
+      ports_{PortState(options_.linger), PortState(options_.linger, options_.client_writes)} {
+  for (const auto& [port, count] : {std::pair(Port::peer, options_.peer_agents), {Port::client, options_.client_agents}})
+    while (state_of(port).agents.size() < count)
+      state_of(port).agents.push_back(std::make_unique<IoAgent>(port, connections_, news_));
 }
 
-std::size_t TcpNetwork::threads_in_use() const {
-  std::size_t count = 0;
-  for (const PortState& port : ports_) count += std::ranges::count_if(port.agents, &IoAgent::is_on_thread);
-  return count;
+void TcpNetwork::use_workers(Workers* workers) {
+  for (const PortState& port : ports_)
+    for (const auto& agent : port.agents) agent->end_job();
+  workers_ = workers && workers->count() > 1 ? workers : nullptr;
+}
+
+void TcpNetwork::on_turn_ended(Instant now, Duration worked) {
+  constexpr Duration kAveragedOver = 10ms;
+  busy_share_ = (busy_share_ * kAveragedOver + worked) / (kAveragedOver + (now - std::exchange(turn_ended_, now)));
+}
+
+Offload TcpNetwork::offload_of(const PortState& port) const {
+  static const double kFull = getenv("XF") ? atof(getenv("XF")) : 0.85; //X
+  const Duration of_port = options_.least_offloaded / (busy_share_ > kFull ? 4 : 1);
+  return {workers_, of_port / std::ssize(port.agents)};
 }
 
 Connection* TcpNetwork::find(ConnectionId id) const {
@@ -156,9 +162,8 @@ void TcpNetwork::close(ConnectionId id) {
 Instant TcpNetwork::due() const {
   Instant due = kNever;
   for (const PortState& port : ports_) {
-    if (!port.to_read.empty() || !port.accepted.empty() || !port.touched.empty() ||
-        std::ranges::any_of(port.agents, &IoAgent::has_work))
-      return Instant();
+    if (!port.to_read.empty() || !port.accepted.empty() || !port.touched.empty()) return Instant();
+    for (const auto& agent : port.agents) due = std::min(due, agent->due());
     if (!port.lingering.empty()) due = std::min(due, port.deadline);
   }
   return due;

@@ -6,13 +6,13 @@
 #include <atomic>
 #include <deque>
 
+#include "base/linger.h"
 #include "base/metric.h"
 #include "ports/network.h"
 #include "runtime/accept/acceptor.h"
 #include "runtime/net/buffer_pool.h"
 #include "runtime/net/connection.h"
 #include "runtime/net/io_agent.h"
-#include "runtime/net/offload.h"
 #include "runtime/net/read_queue.h"
 #include "runtime/net/tls_contexts.h"
 #include "runtime/net/write_budget.h"
@@ -50,9 +50,10 @@ class TcpNetwork final : public Network {
     Duration longest_client_read = 20ms;
     Duration linger{};
     WriteBudget::Options client_writes;
-    /// How many threads each port may use. With none, the loop does all its I/O.
-    std::size_t peer_threads = 0, client_threads = 0;
-    Offload::Options peer_offload, client_offload;
+    /// Among how many agents each port's sockets are divided, and so how many workers can serve it at once.
+    std::size_t peer_agents = 1, client_agents = 1;
+    /// A port's batch goes to workers if it would take the loop this long, or a quarter as long while the loop is full.
+    Duration least_offloaded{};
     std::size_t most_unread_bytes = 64 << 20;  ///< A client that has more waiting for it is not read.
     TlsContexts tls;
   };
@@ -61,10 +62,12 @@ class TcpNetwork final : public Network {
     std::uint64_t accepted = 0, refused = 0;
     /// Why output was handed to a socket.
     std::uint64_t sent_at_once = 0, sent_when_full = 0, sent_at_deadline = 0;
-    Duration busy_on_threads{};
   };
 
   TcpNetwork(os::Inbox& inbox, Options options);
+
+  /// Heavy batches go to these from now on. Call it with null before they are destroyed.
+  void use_workers(Workers* workers);
 
   /// Makes a listener for an Acceptor, which hands a connection to this network once its first frame has arrived.
   accept::Listener listener(os::Descriptor socket, Port port);
@@ -75,8 +78,8 @@ class TcpNetwork final : public Network {
   void report_input(Receiver& receiver);
   /// Sends the output that need not linger.
   void send_output(Instant now);
-  /// Moves I/O to threads or back, given the length of the turn that has just ended and its processor time.
-  void balance(Instant now, Duration turn, Duration worked);
+  /// Takes the processor time of the turn that has just ended.
+  void on_turn_ended(Instant now, Duration worked);
 
   /// Writes count as so many times dearer from now on. See loop::Contention.
   void set_slowdown(double slowdown) { slowdown_ = slowdown; }
@@ -89,8 +92,6 @@ class TcpNetwork final : public Network {
   /// How many reads and writes there have been on links to peers.
   std::uint64_t calls_for_peers() const { return calls_for_peers_; }
 
-  /// How many threads are doing I/O just now, besides the loop's.
-  std::size_t threads_in_use() const;
   const Counters& counters() const { return counters_; }
   /// The values of the timings in metrics.h.
   const metric::Values<DurationHistogram>& timings() const { return timings_; }
@@ -121,8 +122,8 @@ class TcpNetwork final : public Network {
   static constexpr std::size_t kConnectionsAhead = 6;
 
   struct PortState {
-    PortState(Duration linger, Offload::Options offload, WriteBudget::Options writes = {})
-        : linger(linger), write_budget(writes), offload(offload) {}
+    explicit PortState(Duration linger, WriteBudget::Options writes = {})
+        : linger(linger), write_budget(writes) {}
 
     std::deque<std::shared_ptr<accept::AcceptedConnection>> accepted;
     ReadQueue to_read;
@@ -134,9 +135,6 @@ class TcpNetwork final : public Network {
     bool is_over_budget = false;  ///< The last batch left some connections for a later one.
     Instant deadline;
     bool has_batch_ended = false;
-    Offload offload;
-    IoCounters on_loop, on_threads;  ///< Since the last balance().
-    bool has_threads = false;
     std::vector<std::unique_ptr<IoAgent>> agents;
     std::size_t connections_made = 0;
   };
@@ -144,6 +142,7 @@ class TcpNetwork final : public Network {
   PortState& state_of(Port port) { return ports_[raw(port)]; }
   /// Returns null if the connection has been closed.
   Connection* find(ConnectionId id) const;
+  Offload offload_of(const PortState& port) const;
   Connection& add(Port port);
   ConnectionId dial(std::string_view address, Port port);
   void connect(Connection& connection, const std::optional<os::Endpoint>& target, const std::string& host);
@@ -188,9 +187,10 @@ class TcpNetwork final : public Network {
   Counters counters_;
   std::uint64_t calls_for_peers_ = 0;
   metric::Values<DurationHistogram> timings_;
-  double slowdown_ = 1;
-  Instant turn_began_;
-  std::array<PortState, 2> ports_;  ///< Last, so that the agents' threads end first.
+  Workers* workers_ = nullptr;
+  double slowdown_ = 1, busy_share_ = 0;
+  Instant turn_began_, turn_ended_;
+  std::array<PortState, 2> ports_;  ///< Last, so that the agents' jobs end first.
 };
 
 }  // namespace weir::net

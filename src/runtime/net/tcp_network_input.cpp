@@ -31,7 +31,7 @@ bool TcpNetwork::wait(Instant deadline) {
   awaited_.assign({{inbox_.event_fd(), POLLIN}, {news_.event_fd(), POLLIN}});
   for (const PortState& port : ports_)
     for (const auto& agent : port.agents)
-      if (!agent->is_on_thread()) awaited_.push_back({agent->descriptor(), POLLIN});
+      if (!agent->is_on_worker()) awaited_.push_back({agent->descriptor(), POLLIN});
   os::wait_for_any(awaited_, deadline);
   if (awaited_[1].revents) news_.clear_notification();
   return awaited_.front().revents != 0;
@@ -52,7 +52,7 @@ void TcpNetwork::collect_reports(Port which) {
   port.input_delay = {};
   for (const auto& agent : port.agents) {
     const auto awaited = std::ranges::find(awaited_, agent->descriptor(), &pollfd::fd);
-    Reports& reports = agent->collect(awaited != awaited_.end() && awaited->revents != 0);
+    Reports& reports = agent->collect(awaited != awaited_.end() && awaited->revents != 0, offload_of(port));
     for (std::size_t ahead = kConnectionsAhead; Report & report : reports.list) {
       if (ahead < reports.list.size()) prefetch_connection(reports.list[ahead++].connection);
       take_report(report);
@@ -62,27 +62,7 @@ void TcpNetwork::collect_reports(Port which) {
     record(reports.in_output, timings_[is_peer ? metric::peer_output : metric::client_output]);
     counters_ += reports.counters;
     if (is_peer) calls_for_peers_ += reports.counters.reads + reports.counters.writes;
-    if (agent->is_on_thread()) counters_.busy_on_threads += reports.counters.busy;
-    (agent->is_on_thread() ? port.on_threads : port.on_loop) += reports.counters;
     port.input_delay = std::max(port.input_delay, reports.input_delay);
-  }
-}
-
-/// Clients leave first, because an event crosses more links between brokers. Peers count only by their bytes, since a
-/// busier loop makes fewer calls for those, and a thread would make more.
-void TcpNetwork::balance(Instant now, Duration turn, Duration worked) {
-  constexpr Duration kCostOfAByte = 1ns;
-  PortState &peers = state_of(Port::peer), &clients = state_of(Port::client);
-  // More threads would not help a loop that is waiting for a processor.
-  const Duration without_io = std::min(turn, worked) - std::min(peers.on_loop.busy + clients.on_loop.busy, worked);
-  peers.on_loop += peers.on_threads;
-  clients.on_loop += clients.on_threads;
-  const Duration with_peers =
-      without_io + kCostOfAByte * static_cast<std::int64_t>(peers.on_loop.bytes_read + peers.on_loop.bytes_written);
-  for (const auto& [port, busy] : {std::pair(&peers, with_peers), {&clients, with_peers + clients.on_loop.busy}}) {
-    const bool is_worthwhile = port->has_threads && port->offload.is_worthwhile(now, busy);
-    for (const auto& agent : port->agents) agent->use_thread(is_worthwhile);
-    port->on_loop = port->on_threads = {};
   }
 }
 

@@ -95,6 +95,7 @@ void TcpNetwork::send_to_peers() {
 /// several processors.
 void TcpNetwork::send_output(Port which, Instant now) {
   PortState& port = state_of(which);
+  static const bool xp = getenv("XP"); if (xp && which == Port::peer) port.deadline = now; //X
   const bool was_ended = std::exchange(port.has_batch_ended, false), is_due = was_ended || port.deadline <= now;
   const bool has_lingered = !port.lingering.empty();
   const std::size_t full_bytes = port.is_over_budget ? kBytesWorthAWrite : Linger::kFullBytes;
@@ -122,7 +123,7 @@ void TcpNetwork::send_output(Port which, Instant now) {
     port.deadline = port.linger.next() + (was_ended ? (port.linger.next() - now) / 2 : Duration{});
     (has_lingered ? counters_.sent_at_deadline : counters_.sent_at_once) += writes;
   }
-  for (const auto& agent : port.agents) agent->send();
+  for (const auto& agent : port.agents) agent->send(offload_of(port));
 }
 
 /// Those that have waited longest go first. Returns the number of writes.

@@ -1,1 +1,1 @@
-weir_library(workers USES weir_loop)
+weir_library(workers USES weir_os weir_ports)

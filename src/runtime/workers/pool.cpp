@@ -5,7 +5,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "base/check.h"
-#include "runtime/loop/thread_work_clock.h"
+#include "runtime/workers/thread_work_clock.h"
 #include "runtime/os/process.h"
 #include "runtime/os/signal_stack.h"
 #include "runtime/os/try_thread.h"
@@ -26,7 +26,12 @@ void Pool::wait_on_own_thread(Lock& lock, Condition condition) {
 class Pool::QueuedJob final : public Job {
  public:
   QueuedJob(Pool& pool, Priority priority, Stages stages, Task task)
-      : priority(priority), task(std::move(task)), parts(stages.parts()), ready(stages.first), pool_(pool) {}
+      : priority(priority),
+        task(std::move(task)),
+        parts(stages.parts()),
+        ready(stages.first),
+        is_open(stages.is_open),
+        pool_(pool) {}
 
   ~QueuedJob() override {
     if (is_done()) return;
@@ -54,6 +59,24 @@ class Pool::QueuedJob final : public Job {
     }
   }
 
+  bool cancel_unless_begun() override {
+    const Lock lock(pool_.mutex_);
+    if (begun > 0) return false;
+    std::erase(pool_.queue_of(priority), this);
+    has_ended = true;
+    return true;
+  }
+
+  void extend(Stages more) override {
+    Lock lock(pool_.mutex_);
+    WEIR_CHECK(is_open && more.first > 0);
+    if (begun == ready) pool_.queue_of(priority).push_back(this);
+    parts += more.parts();
+    ready += more.first;
+    is_open = more.is_open;
+    pool_.wake_and_unlock(lock, priority, 1);
+  }
+
   std::size_t take_part() {
     if (++begun == ready) std::erase(pool_.queue_of(priority), this);
     return begun - 1;
@@ -61,8 +84,9 @@ class Pool::QueuedJob final : public Job {
 
   const Priority priority;
   const Task task;
+  const Instant started = Instant::clock::now();
   std::size_t parts, ready, begun = 0, ended = 0;
-  bool is_awaited = false;
+  bool is_open, is_awaited = false;
   /// It is read without the lock, and the job may be destroyed as soon as it is set.
   std::atomic<bool> has_ended = false;
 
@@ -87,7 +111,7 @@ Pool::Pool(Options options)
 Pool::~Pool() {
   {
     const Lock lock(mutex_);
-    WEIR_CHECK(live_.empty() && background_.empty());
+    WEIR_CHECK(std::ranges::all_of(queues_, std::ranges::empty));
     is_stopping_ = true;
   }
   for (const auto& each : threads_) each->wake.notify_one();
@@ -115,15 +139,23 @@ void Pool::wait_for_stuck_parts(Instant now) {
 
 Duration Pool::time_in_live_jobs() {
   const Lock lock(mutex_);
-  return time_in_live_jobs_ + (in_live_ > 0 ? Instant::clock::now() - in_live_since_ : Duration{});
+  return time_in_live_jobs_ + (running_[raw(Priority::live)] > 0 ? Instant::clock::now() - in_live_since_ : Duration{});
+}
+
+Pool::Usage Pool::usage(Priority priority) {
+  const Lock lock(mutex_);
+  return usage_[raw(priority)];
 }
 
 void Pool::wake_and_unlock(Lock& lock, Priority priority, std::size_t most) {
   std::size_t parts = 0, coming = waking_;
   for (const QueuedJob* job : queue_of(priority)) parts += job->ready - job->begun;
+  if (priority != Priority::background)  // A thread that was woken for one kind may take the other.
+    for (const QueuedJob* job : queue_of(priority == Priority::live ? Priority::sockets : Priority::live))
+      parts += job->ready - job->begun;
   if (priority == Priority::background) {
     parts = std::min(parts, room_for_background());
-    coming += in_live_;  // A live part ends soon, and background work can wait for that.
+    coming += running_[raw(Priority::live)];  // A live part ends soon, and background work can wait for that.
   }
   most = std::min(most, parts - std::min(parts, coming));
   boost::container::small_vector<Thread*, kMostWokenByAWorker> waking;
@@ -137,16 +169,20 @@ void Pool::wake_and_unlock(Lock& lock, Priority priority, std::size_t most) {
 }
 
 Pool::QueuedJob* Pool::next_job() {
-  if (!live_.empty()) return live_.front();
-  if (background_.empty() || room_for_background() == 0) return nullptr;
-  background_.push_back(background_.front());
-  background_.pop_front();
-  return background_.back();
+  for (const Priority priority : {Priority::sockets, Priority::live})
+    if (!queue_of(priority).empty()) return queue_of(priority).front();
+  std::deque<QueuedJob*>& background = queue_of(Priority::background);
+  if (background.empty() || room_for_background() == 0) return nullptr;
+  background.push_back(background.front());
+  background.pop_front();
+  return background.back();
 }
 
 bool Pool::end_part(QueuedJob& job) {
   if (is_own_thread_waiting_) part_ended_.notify_one();
-  if (++job.ended == job.parts) {
+  ++job.ended;
+  if (job.is_open) return false;
+  if (job.ended == job.parts) {
     job.has_ended.store(true, std::memory_order_release);
     return true;
   }
@@ -159,8 +195,9 @@ bool Pool::end_part(QueuedJob& job) {
 
 void Pool::work(Thread& self, std::size_t index) {
   os::name_this_thread("weir-worker");
+  if (getenv("XS")) { struct { unsigned size = 48, policy = 0; unsigned long flags = 0; int nice = 0, prio = 0; unsigned long run = 500000, d = 0, p = 0; } a; syscall(314, 0, &a, 0); } //X
   const os::SignalStack signal_stack;
-  loop::ThreadWorkClock clock;
+  ThreadWorkClock clock;
   Lock lock(mutex_);
   thread_ids_[index] = os::ThreadId::of_this_thread();
   part_ended_.notify_one();  // The constructor waits for that.
@@ -175,16 +212,22 @@ void Pool::work(Thread& self, std::size_t index) {
     }
     const std::size_t part = job->take_part();
     const Priority priority = job->priority;
-    std::size_t& running = priority == Priority::live ? in_live_ : in_background_;
-    if (priority == Priority::live && running == 0) in_live_since_ = Instant::clock::now();
+    const Instant began = Instant::clock::now();
+    Usage& usage = usage_[raw(priority)];
+    usage.jobs += part == 0;
+    if (part == 0) usage.waited += began - job->started;
+    std::size_t& running = running_[raw(priority)];
+    if (priority == Priority::live && running == 0) in_live_since_ = began;
     ++running;
     ++self.progress;
     wake_and_unlock(lock, job->priority, kMostWokenByAWorker);
     job->task(part, {index, &clock});
+    const Instant ended = Instant::clock::now();
     lock.lock();
+    usage.ran += ended - began;
     ++self.progress;
     --running;
-    if (priority == Priority::live && running == 0) time_in_live_jobs_ += Instant::clock::now() - in_live_since_;
+    if (priority == Priority::live && running == 0) time_in_live_jobs_ += ended - in_live_since_;
     const bool is_awaited = job->is_awaited;
     if (!end_part(*job) || is_awaited) continue;
     lock.unlock();

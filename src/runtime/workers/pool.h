@@ -1,11 +1,13 @@
 #pragma once
 
+#include <array>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
 #include <thread>
 #include <vector>
 
+#include "base/ids.h"
 #include "ports/workers.h"
 #include "runtime/os/thread_id.h"
 
@@ -26,6 +28,14 @@ class Pool final : public Workers {
     Duration longest_part = 1h;  ///< See wait_for_stuck_parts().
   };
 
+  static constexpr std::size_t kPriorities = 3;
+  /// The totals of one priority.
+  struct Usage {
+    std::uint64_t jobs = 0;
+    Duration waited{};  ///< From each job's start until a thread of the pool took its first part.
+    Duration ran{};
+  };
+
   explicit Pool(Options options);
   ~Pool() override;
 
@@ -43,6 +53,7 @@ class Pool final : public Workers {
   void wait_for_stuck_parts(Instant now);
   /// For how long, in all, some part of a live job has been running on the pool's threads.
   Duration time_in_live_jobs();
+  Usage usage(Priority priority);
   /// By the workers' indexes.
   const std::vector<os::ThreadId>& thread_ids() const { return thread_ids_; }
 
@@ -60,10 +71,10 @@ class Pool final : public Workers {
   void work(Thread& self, std::size_t index);
 
   // These are called with the lock held, and return with it held unless they say otherwise.
-  std::deque<QueuedJob*>& queue_of(Priority priority) { return priority == Priority::live ? live_ : background_; }
+  std::deque<QueuedJob*>& queue_of(Priority priority) { return queues_[raw(priority)]; }
   QueuedJob* next_job();
   /// One thread is kept for live jobs, unless it is the only one.
-  std::size_t room_for_background() const { return most_in_background_ - in_background_; }
+  std::size_t room_for_background() const { return most_in_background_ - running_[raw(Priority::background)]; }
   /// Wakes up to `most` threads for the parts of that priority which no thread is coming for.
   void wake_and_unlock(Lock& lock, Priority priority, std::size_t most);
   /// Returns whether that was the job's last part. The job may have been destroyed by then.
@@ -80,10 +91,12 @@ class Pool final : public Workers {
 
   std::mutex mutex_;
   std::condition_variable part_ended_;
-  std::deque<QueuedJob*> live_, background_;  ///< The jobs with parts that can begin.
+  std::array<std::deque<QueuedJob*>, kPriorities> queues_;  ///< The jobs with parts that can begin.
   std::vector<Thread*> asleep_;               ///< The last to fall asleep is woken first, since its cache is warm.
   std::size_t waking_ = 0;                    ///< Threads that have been woken, and have yet to take a part.
-  std::size_t in_live_ = 0, in_background_ = 0, most_in_background_ = 0;
+  std::array<std::size_t, kPriorities> running_{};
+  std::size_t most_in_background_ = 0;
+  std::array<Usage, kPriorities> usage_;
   Instant in_live_since_;
   Duration time_in_live_jobs_{};
   bool is_own_thread_waiting_ = false, is_stopping_ = false;

@@ -5,7 +5,7 @@
 
 #include "ports/work_clock.h"
 
-namespace weir::loop {
+namespace weir::workers {
 
 /// The processor time of the one thread that reads it. Asking the kernel takes a system call, so over short intervals
 /// the steady clock stands in. A thread that loses its processor is usually away for longer than those.
@@ -50,4 +50,4 @@ class ThreadWorkClock final : public WorkClock {
   Duration total_{};
 };
 
-}  // namespace weir::loop
+}  // namespace weir::workers
