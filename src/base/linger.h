@@ -37,7 +37,7 @@ class Linger {
   /// batches.
   static std::size_t cost_of_clients(std::size_t count) {
     constexpr std::size_t kMost = 1024;
-    return std::min<std::size_t>(1 + count * std::bit_width(count) / 2, kMost);
+    return std::min<std::size_t>(1 + count * std::bit_width(count) / 2, std::max(kMost, count));
   }
 
   /// A write of this size costs little more for each byte than a larger one, so it need not wait.

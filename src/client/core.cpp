@@ -300,7 +300,9 @@ void Core::Parts::send_requests(Channel& channel, Link& link, wire::Channel numb
   if (channel.role() == wire::Role::publisher) {
     // An application that waits for each answer before its next event gains nothing from lingering.
     const bool is_alone = std::exchange(link.last_to_publish, number) == number && !channel.outbox().awaits_broker();
-    return channel.send(is_alone ? links.output(link) : links.output_for_events(link, now), number);
+    channel.send(is_alone ? links.output(link) : links.output_for_events(link, now), number);
+    if (channel.outbox().awaits_broker()) links.on_events_added(link, {number, channel.outbox().ever_sent(), now});
+    return;
   }
   const bool fills_its_window = channel.unanswered() >= wire::kMaxUnansweredChanges;
   channel.send(fills_its_window ? links.output(link) : links.output_for_changes(link, number, now), number);

@@ -17,6 +17,10 @@ constexpr Duration kBetweenDirectTrials = 3s, kSteadyAfter = 3s;
 constexpr std::size_t kMostTrials = 3;  ///< For one address at a time.
 constexpr Duration kLeastSilence = 10ms;
 constexpr std::size_t kMostWaitingBytes = 16 << 10;
+/// A busy publisher sends this many packets in the time that an answer takes. More would hardly make its events earlier,
+/// and a broker that is slow to answer is often short of time.
+constexpr int kPacketsForAnAnswer = 5;
+constexpr Duration kLongestLinger = 3ms;
 /// A change whose answer is slow to come holds up no others beyond this. A busy edge's checkpoints come more often.
 constexpr Duration kLongestWaitForAnAnswer = 14ms;
 /// Its own session's later changes could not be answered before it anyway.
@@ -179,7 +183,11 @@ Buffer& Links::output_by(Link& link, Instant deadline, Instant now) {
 Buffer& Links::output_for_events(Link& link, Instant now) {
   if (!network_.output(link.connection).empty()) return output(link);
   const Instant deadline = std::max(link.events.next(), now);
-  if (link.waiting_until > deadline) link.events.on_batch(deadline);  // These events begin a packet.
+  if (link.waiting_until > deadline) {  // These events begin a packet.
+    static const bool off = getenv("XE"); if (off) link.time_to_answer = {}; //X
+    const double lingers = std::max(1.0 * link.time_to_answer / kPacketsForAnAnswer / Link::kLeastLinger, 1.0);
+    link.events.on_batch(deadline, lingers * lingers);
+  }
   return output_by(link, deadline, now);
 }
 
@@ -191,11 +199,19 @@ Buffer& Links::output_for_changes(Link& link, wire::Channel channel, Instant now
   return output_by(link, link.unanswered_change.at + wait, now);
 }
 
-void Links::on_changes_added(Link& link, Link::SentChange last) {
+void Links::on_changes_added(Link& link, Link::SentRequest last) {
   (link.waiting_until == kNever ? link.unanswered_change : link.waiting_change) = last;
 }
 
+void Links::on_events_added(Link& link, Link::SentRequest last) {
+  if (!link.channels.contains(link.timed_event.channel)) link.timed_event = last;
+}
+
 void Links::on_answered(Link& link, wire::Channel channel, std::uint64_t through, Instant now) {
+  if (channel == link.timed_event.channel && through >= link.timed_event.number) {
+    const Duration taken = now - std::exchange(link.timed_event, {}).at;
+    link.time_to_answer += (std::min(taken, kPacketsForAnAnswer * kLongestLinger) - link.time_to_answer) / 4;
+  }
   if (channel != link.unanswered_change.channel || through < link.unanswered_change.number) return;
   link.unanswered_change = {};
   if (link.waiting_change.channel) link.waiting_until = now;

@@ -62,7 +62,7 @@ struct Link {
     std::uint64_t number;   ///< What the broker calls it.
   };
 
-  struct SentChange {
+  struct SentRequest {
     wire::Channel channel = 0;  ///< Zero if there is none.
     std::uint64_t number = 0;
     Instant at;  ///< When it was added.
@@ -90,10 +90,13 @@ struct Link {
 
   Buffer waiting;  ///< Lingering requests. They go with whatever is written next, or else at `waiting_until`.
   Instant waiting_until = kNever;
-  Linger events{250us};
+  static constexpr Duration kLeastLinger = 250us;
+  Linger events{kLeastLinger};
+  SentRequest timed_event;  ///< One event at a time, until it is answered.
+  Duration time_to_answer{};  ///< The recent mean of those.
   wire::Channel last_to_publish = 0;
   /// The last change that has been written, until it is answered, and the last that is in `waiting`.
-  SentChange unanswered_change, waiting_change;
+  SentRequest unanswered_change, waiting_change;
 
   std::string address, broker;
   std::string via;  ///< The address of the broker that proxies it. Empty if it is direct.
@@ -140,7 +143,8 @@ class Links {
   Buffer& output_for_events(Link& link, Instant now);
   Buffer& output_for_changes(Link& link, wire::Channel channel, Instant now);
   /// Call it after adding changes to their buffer, with the last of them.
-  void on_changes_added(Link& link, Link::SentChange last);
+  void on_changes_added(Link& link, Link::SentRequest last);
+  void on_events_added(Link& link, Link::SentRequest last);
   void on_answered(Link& link, wire::Channel channel, std::uint64_t through, Instant now);
 
   void on_welcome(Link& link, const wire::Welcome& welcome, Instant now);

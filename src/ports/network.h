@@ -95,6 +95,9 @@ class Network {
   /// What this turn writes to that port has lingered already, or is the last, so it leaves when the turn ends.
   virtual void end_batch(Port) {}
 
+  /// What has just been added to the output is late already, so it should not queue behind other connections.
+  virtual void expedite(ConnectionId) {}
+
   /// Sends the peers' output as the end of the turn would, so that it need not wait for the rest of the turn's work.
   /// References to that output are no longer good.
   virtual void send_to_peers() {}

@@ -84,7 +84,7 @@ net::TcpNetwork::Options network_options(const Settings& tuning, const os::Descr
           .client_writes = {time_between_client_writes(tuning),
                             std::min<Duration>(tuning[setting::heartbeat_timeout] / 4, 100ms)},
           .peer_agents = std::min<std::size_t>((threads + 3) / 4, 4),
-          .client_agents = std::min<std::size_t>({(threads + 1) / 2, 2 + threads / 6, 8}),
+          .client_agents = std::clamp<std::size_t>(threads - 1, 1, 8),
           .least_offloaded = tuning[setting::io_offload],
           .most_unread_bytes = 2 * tuning[setting::client_backlog_bytes],
           .tls = std::move(tls)};

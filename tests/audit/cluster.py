@@ -92,8 +92,9 @@ class Cluster:
         for name in names:
             self.running.pop(name).wait(PATIENCE)
 
-    def threads(self, name):
-        return [task.read_text().strip() for task in Path(f"/proc/{self.running[name].pid}/task").glob("*/comm")]
+    def jobs(self, name: str, kind: str) -> int:
+        report = next(broker["report"] for broker in self.status()["brokers"] if broker["name"] == name) or {}
+        return sum(work["jobs"] for work in report.get("work", []) if work["kind"] == kind)
 
     def check_alive(self):
         for name, process in self.running.items():

@@ -203,13 +203,13 @@ def stopped_while_its_group_moves(cluster, workload, rng):
 
 
 def crowded_edge(cluster, workload, rng):
-    """Many connections, whose edge writes to them from I/O threads. Some fall behind, and some die in the
+    """Many connections, whose edge writes to them from its workers. Some fall behind, and some die in the
     middle of a write. Then a stream's primary dies while the slow ones catch up, and then the edge."""
     cluster.await_calm()
     _, primary, _ = any_stream(cluster, rng)
     edge = rng.choice([name for name in cluster.brokers() if name != primary])
     usual_options = cluster.options
-    cluster.options = [*usual_options, "--set=threads=4", "--set=io_offload_percent=0"]
+    cluster.options = [*usual_options, "--set=threads=4", "--set=io_offload=0s"]
     cluster.kill(edge, how=signal.SIGTERM)
     cluster.start(edge)
     cluster.options = usual_options
@@ -218,7 +218,7 @@ def crowded_edge(cluster, workload, rng):
     throng = [workload.add(Subscriber, name, edge, standing=filters.EVERYTHING) for name in names]
     workload.await_progress(throng)
     workload.record.note("crowded", connections=sum(client.broker == edge for client in throng))
-    wait_until(lambda: "weir-io" in cluster.threads(edge), f"{edge} to start its I/O threads")
+    wait_until(lambda: cluster.jobs(edge, "sockets") > 0, f"{edge} to give its I/O to workers")
     slow, doomed = throng[:4], throng[4:7]
     for client in slow:
         client.send(signal.SIGSTOP)

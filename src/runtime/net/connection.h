@@ -7,16 +7,19 @@ namespace weir::net {
 class IoAgent;
 
 /// What the event loop knows of a connection. TcpNetwork owns it. The socket itself is in the SocketSet of `agent`.
-struct Connection {
-  ConnectionId id{};
-  Output output;           ///< Not yet handed to the agent.
-  bool is_closed = false;  ///< It is destroyed at the end of the turn.
-  bool is_touched = false, is_lingering = false;
-  bool is_paused = false, is_queued_to_read = false;
-  Port port = Port::client;
+/// All that a round of deliveries needs of it is in the first three cache lines, and mostly in the first.
+struct alignas(64) Connection {
+  static constexpr std::size_t kBytesForOutput = 192;
 
+  ConnectionId id{};
+  bool is_closed = false;  ///< It is destroyed at the end of the turn.
+  bool is_touched = false, is_lingering = false, is_expedited = false;
+  Port port = Port::client;
+  std::size_t with_agent = 0;  ///< Bytes of output that have been handed over, and are not known to be sent.
+  Output output;               ///< Not yet handed to the agent.
   IoAgent* agent = nullptr;  ///< Null while a host name is being resolved, and if dialling failed at once.
   int descriptor = -1;
+  bool is_paused = false, is_queued_to_read = false;
   std::uint64_t handed_over = 0;  ///< Bytes of output so far.
   SocketStatus status;            ///< As last reported.
 
@@ -29,7 +32,7 @@ struct Connection {
   std::string caller;
 
   std::size_t on_the_way_to_socket() const { return handed_over - status.taken; }
-  std::size_t backlog() const { return output.size() + on_the_way_to_socket() + status.unsent; }
+  std::size_t backlog() const { return output.size() + with_agent; }
 };
 
 }  // namespace weir::net

@@ -27,9 +27,9 @@ struct Output {
   };
 
   Buffer own;
-  boost::container::small_vector<Splice, 1> splices;
   std::size_t spliced_bytes = 0;
   Instant began;  ///< The start of the turn that wrote its first byte.
+  boost::container::small_vector<Splice, 1> splices;
 
   std::size_t size() const { return own.size() + spliced_bytes; }
 

@@ -34,6 +34,8 @@ class IoAgent {
   /// Returns once no worker has the set.
   void end_job();
 
+  std::size_t connections = 0;  ///< TcpNetwork counts them here.
+
   /// Commands wait here for send().
   std::vector<Command>& commands() { return unsent_; }
   void send(const Offload& offload);

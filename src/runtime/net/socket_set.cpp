@@ -250,9 +250,11 @@ void SocketSet::queue_to_write(Socket& socket) {
 void SocketSet::write(Reports& reports) {
   const Instant stop = Instant::clock::now() + kSlice;
   for (bool has_time = true; has_time && !to_write_.empty(); has_time = Instant::clock::now() < stop) {
-    if (to_write_.size() > 2) prefetch_socket(to_write_[2]);
-    if (const Socket* second = to_write_.size() > 1 ? find(to_write_[1]) : nullptr) {
-      prefetch(second->tls.get(), sizeof(tls::Stream));
+    const auto waiting = [this](std::size_t place) { return place < to_write_.size() ? find(to_write_[place]) : nullptr; };
+    if (to_write_.size() > 3) prefetch_socket(to_write_[3]);
+    if (const Socket* third = waiting(2)) prefetch(third->tls.get(), sizeof(tls::Stream));
+    if (const Socket* second = waiting(1)) {
+      if (second->tls) second->tls->prefetch_state();
       second->next.prefetch_bytes();
     }
     if (Socket* socket = find(to_write_.front())) write(*socket, reports);

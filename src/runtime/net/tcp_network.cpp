@@ -70,8 +70,12 @@ Connection& TcpNetwork::add(Port port) {
 }
 
 void TcpNetwork::attach(Connection& connection, command::Open open) {
-  PortState& port = state_of(connection.port);
-  connection.agent = port.agents[port.connections_made++ % port.agents.size()].get();
+  // Each agent that is in use may wake a worker for its batch, so few connections use few agents.
+  constexpr std::size_t kConnectionsForAnAgent = 64;
+  const std::span all(state_of(connection.port).agents);
+  const auto in_use = all.first(std::min(all.size(), 2 + connections() / kConnectionsForAnAgent));
+  connection.agent = std::ranges::min_element(in_use, {}, &IoAgent::connections)->get();
+  ++connection.agent->connections;
   connection.descriptor = *open.socket;
   connection.agent->commands().push_back({connection.id, std::move(open)});
   touch(connection);

@@ -50,7 +50,7 @@ class TcpNetwork final : public Network {
     Duration longest_client_read = 20ms;
     Duration linger{};
     WriteBudget::Options client_writes;
-    /// Among how many agents each port's sockets are divided, and so how many workers can serve it at once.
+    /// Among how many agents each port's sockets may be divided, and so how many workers can serve it at once.
     std::size_t peer_agents = 1, client_agents = 1;
     /// A port's batch goes to workers if it would take the loop this long, or a quarter as long while the loop is full.
     Duration least_offloaded{};
@@ -114,6 +114,7 @@ class TcpNetwork final : public Network {
   void set_input_group(ConnectionId connection, InputGroup group) override;
   Duration input_delay(ConnectionId connection) const override;
   void end_batch(Port port) override { state_of(port).has_batch_ended = true; }
+  void expedite(ConnectionId connection) override;
   void send_to_peers() override;
   void close(ConnectionId connection) override;
 
@@ -136,7 +137,6 @@ class TcpNetwork final : public Network {
     Instant deadline;
     bool has_batch_ended = false;
     std::vector<std::unique_ptr<IoAgent>> agents;
-    std::size_t connections_made = 0;
   };
 
   PortState& state_of(Port port) { return ports_[raw(port)]; }

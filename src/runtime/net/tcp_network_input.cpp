@@ -54,7 +54,7 @@ void TcpNetwork::collect_reports(Port which) {
     const auto awaited = std::ranges::find(awaited_, agent->descriptor(), &pollfd::fd);
     Reports& reports = agent->collect(awaited != awaited_.end() && awaited->revents != 0, offload_of(port));
     for (std::size_t ahead = kConnectionsAhead; Report & report : reports.list) {
-      if (ahead < reports.list.size()) prefetch_connection(reports.list[ahead++].connection);
+      if (ahead < reports.list.size()) prefetch(slots_[slot_of(reports.list[ahead++].connection)].get(), sizeof(Connection));
       take_report(report);
     }
     reports.list.clear();
@@ -71,6 +71,7 @@ void TcpNetwork::take_report(Report& report) {
   Connection* connection = find(report.connection);
   if (!connection) return;
   connection->status = report.status;
+  connection->with_agent = connection->on_the_way_to_socket() + report.status.unsent;
   if (connection->input.empty()) connection->input_read_at = report.read_at;
   add_input(*connection, std::move(report.frames));
   resume_input(*connection);

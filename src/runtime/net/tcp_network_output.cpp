@@ -43,8 +43,13 @@ void TcpNetwork::share(ConnectionId id, Bytes frames, const std::shared_ptr<cons
   connection->output.spliced_bytes += frames.size();
 }
 
+void TcpNetwork::expedite(ConnectionId id) {
+  Connection* connection = find(id);
+  if (connection && connection->is_touched) connection->is_expedited = true;
+}
+
 void TcpNetwork::prefetch_connection(ConnectionId id) const {
-  if (slot_of(id) < slots_.size()) prefetch(slots_[slot_of(id)].get(), sizeof(Connection));
+  if (slot_of(id) < slots_.size()) prefetch(slots_[slot_of(id)].get(), Connection::kBytesForOutput);
 }
 
 void TcpNetwork::prefetch_output(ConnectionId id) const {
@@ -103,11 +108,12 @@ void TcpNetwork::send_output(Port which, Instant now) {
     if (ahead < port.touched.size()) prefetch_connection(port.touched[ahead++]);
     Connection& connection = *slots_[slot_of(id)];
     connection.is_touched = false;
+    const bool jumps_the_queue = std::exchange(connection.is_expedited, false) && port.is_over_budget && port.write_budget.try_to_expedite(now);
     if (connection.is_closed) {
       destroy(connection);
     } else if (connection.output.size() == 0) {
       pool_.put_back(std::move(connection.output.own));
-    } else if (connection.agent && connection.output.size() >= full_bytes) {
+    } else if (connection.agent && (connection.output.size() >= full_bytes || jumps_the_queue)) {
       ++counters_.sent_when_full;
       hand_over(connection);
     } else if (connection.agent && !std::exchange(connection.is_lingering, true)) {
@@ -146,6 +152,7 @@ std::size_t TcpNetwork::hand_over_lingering(PortState& port, Instant now) {
 void TcpNetwork::hand_over(Connection& connection) {
   if (connection.output.size() == 0) return;
   connection.handed_over += connection.output.size();
+  connection.with_agent += connection.output.size();
   connection.agent->commands().push_back({connection.id, std::exchange(connection.output, {})});
 }
 
@@ -153,6 +160,7 @@ void TcpNetwork::destroy(Connection& connection) {
   if (connection.agent) {
     hand_over(connection);
     connection.agent->commands().push_back({connection.id, command::Close{}});
+    --connection.agent->connections;
   } else {
     --connections_;
   }

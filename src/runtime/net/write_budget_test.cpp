@@ -25,6 +25,15 @@ TEST(WriteBudget, OverdueOutputLeavesAndMakesNoDebt) {
   EXPECT_EQ(writes_allowed(budget, start + 8ms), 8);
 }
 
+TEST(WriteBudget, WritesOutOfTurnHaveASmallerBudgetOfTheirOwn) {
+  WriteBudget budget({.between_writes = 1ms, .longest_wait = 100ms});
+  const Instant start = Instant() + 1h;
+  int expedited = 0;
+  while (expedited < 1000 && budget.try_to_expedite(start)) ++expedited;
+  EXPECT_EQ(expedited, 21);
+  EXPECT_EQ(writes_allowed(budget, start), 101);
+}
+
 TEST(WriteBudget, HasNoLimitByDefault) {
   WriteBudget budget({});
   EXPECT_EQ(writes_allowed(budget, Instant() + 1h), 1000);

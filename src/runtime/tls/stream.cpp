@@ -6,6 +6,7 @@
 
 #include <cerrno>
 
+#include "base/prefetch.h"
 #include "runtime/tls/session_cache.h"
 
 namespace weir::tls {
@@ -65,12 +66,17 @@ Stream::Stream(const Context& context, const std::string& host, const std::strin
     server_ = host + ' ' + port;
     sessions_->offer(server_, ssl_);
   }
-  BIO* bio = make_bio(*this);
-  SSL_set_bio(ssl_, bio, bio);
+  SSL_set_bio(ssl_, bio_, bio_);
   if (!SSL_is_server(ssl_)) on_ssl_error(SSL_do_handshake(ssl_));
 }
 
 Stream::~Stream() { SSL_free(ssl_); }
+
+void Stream::prefetch_state() const {
+  constexpr std::size_t kBytes = 128;
+  prefetch(ssl_, kBytes);
+  prefetch(bio_, kBytes);
+}
 
 bool Stream::was_resumed() const { return SSL_session_reused(ssl_); }
 
@@ -140,6 +146,7 @@ ssize_t Stream::receive(int socket, Buffer& plain, std::size_t most) {
   if (over_) return 0;
   thread_local Buffer encrypted;
   char* const into = encrypted.room(most);
+  prefetch_state();
   const ssize_t count = recv(socket, into, most, 0);
   if (count <= 0) return count;
   const std::size_t before = plain.size();

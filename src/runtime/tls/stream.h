@@ -45,6 +45,8 @@ class Stream {
 
   /// Whether send() would have anything to do.
   bool has_to_send(const Buffer& plain) const { return !outgoing_.empty() || (established_ && !plain.empty()); }
+  /// With thousands of connections, OpenSSL's state is never in the cache. This fetches the parts that it reads first.
+  void prefetch_state() const;
   bool is_established() const { return established_; }
   bool was_resumed() const;
   /// How much has arrived since the last plaintext, and cannot be decrypted until its record is whole.
@@ -67,6 +69,7 @@ class Stream {
   ssize_t send_all(int socket, Buffer& plain);
 
   ssl_st* ssl_;
+  bio_st* bio_ = make_bio(*this);  ///< `ssl_` owns it.
   std::shared_ptr<SessionCache> sessions_;  ///< Null unless it is waiting for a session to keep.
   std::string server_;
   Bytes incoming_;

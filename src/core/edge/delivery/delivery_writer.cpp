@@ -66,6 +66,7 @@ void DeliveryWriter::release(Session& session) {
   if (session.is_holding()) {
     WEIR_CHECK(session.held().empty() || session.state != Session::State::behind);
     pass_on(session, session.held().view());
+    if (!session.held().empty()) network_.expedite(session.connection->id);
     discard_held(session);
   }
   if (!session.is_diverted() || session.diversion()->is_needed()) return;
