@@ -24,7 +24,7 @@ struct alignas(64) Connection {
   SocketStatus status;            ///< As last reported.
 
   std::vector<Buffer> input;  ///< Whole frames that the receiver has yet to get. No buffer is empty.
-  std::size_t input_bytes = 0;
+  std::size_t input_bytes = 0, last_reported_bytes = 0;
   Instant input_read_at;         ///< When the agent read the first of it.
   std::uint64_t read_up_to = 0;  ///< See command::Read.
   InputGroup input_group = 0;

@@ -19,8 +19,8 @@ constexpr std::size_t kMostCopiedBytes = 64 << 10;
 constexpr std::size_t kMostKeptBytes = 4 << 20;
 /// The core may be waiting for a write as large as this to leave before it produces more.
 constexpr std::size_t kLargeWriteBytes = 16 << 10;
-/// A link must keep up with its sender even when the loop, which may be running this, takes milliseconds for a turn.
-constexpr int kMostReadsOfAPeer = 4;
+/// A socket must keep up with its sender even when the loop, which may be running this, takes milliseconds for a turn.
+constexpr int kMostReadsInARow = 4;
 /// With thousands of sockets none is in the cache, so each is fetched this many places ahead.
 constexpr int kSocketsAhead = 4;
 constexpr Duration kSlice = 500us;
@@ -169,7 +169,7 @@ void SocketSet::read(Reports& reports) {
     reports.input_delay = now - socket->queued_to_read_at;
     const std::uint64_t received = socket->received;
     read(*socket, now, reports);
-    for (int reads = 1; port_ == Port::peer && reads < kMostReadsOfAPeer && socket->can_be_read(); ++reads)
+    for (int reads = 1; reads < kMostReadsInARow && socket->can_be_read(); ++reads)
       read(*socket, now, reports);
     socket->last_read_bytes = socket->received - received;
     const Instant began = std::exchange(now, Instant::clock::now());

@@ -15,9 +15,12 @@ constexpr std::size_t kLeastOwnBuffer = 16 << 10;
 
 /// How far a connection's agent may read ahead of the loop. When many clients are waiting for the loop, their input is
 /// better left in the kernel.
-std::size_t read_ahead(Port port, std::size_t waiting) {
-  constexpr std::size_t kForAPeer = 4 << 20, kForAllClients = 16 << 20, kLeast = 16 << 10;
-  return port == Port::peer ? kForAPeer : std::clamp(kForAllClients / (waiting + 1), kLeast, kBytesPerTurn);
+/// Only one that has just sent much gets more than a turn's worth, so that it is not held to the loop's pace.
+std::size_t read_ahead(const Connection& connection, std::size_t waiting) {
+  constexpr std::size_t kMost = 4 << 20, kForAllClients = 16 << 20, kLeast = 16 << 10;
+  if (connection.port == Port::peer) return kMost;
+  const std::size_t wanted = std::clamp(4 * connection.last_reported_bytes, kBytesPerTurn, kMost);
+  return std::clamp(kForAllClients / (waiting + 1), kLeast, wanted);
 }
 
 void record(std::vector<Wait>& waits, DurationHistogram& histogram) {
@@ -128,7 +131,7 @@ void TcpNetwork::resume_input(Connection& connection) {
   }
   if (is_suspended || !connection.agent) return;
   // The agent is told only when it has used half of its allowance, so a quiet connection needs almost no commands.
-  const std::size_t allowance = read_ahead(connection.port, port.to_read.size());
+  const std::size_t allowance = read_ahead(connection, port.to_read.size());
   if (connection.read_up_to + connection.input_bytes > status.received + allowance / 2) return;
   connection.read_up_to = status.received + allowance - connection.input_bytes;
   connection.agent->commands().push_back({connection.id, command::Read{connection.read_up_to, connection.input_group}});
@@ -137,7 +140,7 @@ void TcpNetwork::resume_input(Connection& connection) {
 void TcpNetwork::read_queued(Port port, Receiver& receiver, Instant stop) {
   ReadQueue& queue = state_of(port).to_read;
   Instant now = Instant::clock::now();
-  for (std::size_t left = queue.size(); left > 0; --left) {
+  while (!queue.empty()) {
     const auto [id, group] = queue.pop();
     Connection* connection = find(id);
     if (!connection) continue;
@@ -171,7 +174,8 @@ void TcpNetwork::give_up_if_retained(Buffer& input) {
 void TcpNetwork::read(Connection& connection, Receiver& receiver) {
   const Instant stop = connection.port == Port::peer ? kNever : Instant::clock::now() + options_.longest_client_read;
   std::vector<Buffer>& input = connection.input;
-  for (std::size_t reported = 0; !input.empty() && !connection.is_closed && !is_input_suspended(connection);) {
+  std::size_t reported = 0;
+  while (!input.empty() && !connection.is_closed && !is_input_suspended(connection)) {
     Bytes rest = input.front().view(), frame;
     WEIR_CHECK(wire::split_frame(rest, frame, rest.size()) == wire::Split::frame);
     const std::size_t bytes = input.front().size() - rest.size();
@@ -187,6 +191,7 @@ void TcpNetwork::read(Connection& connection, Receiver& receiver) {
     }
     if (stop != kNever && ((rest.empty() && reported >= kBytesPerTurn) || Instant::clock::now() >= stop)) break;
   }
+  connection.last_reported_bytes = reported;
   if (!input.empty()) give_up_if_retained(input.front());
   if (connection.is_closed) return;
   if (is_input_suspended(connection) ? connection.status.is_broken : input.empty() && connection.status.has_ended) {
