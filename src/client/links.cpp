@@ -184,7 +184,6 @@ Buffer& Links::output_for_events(Link& link, Instant now) {
   if (!network_.output(link.connection).empty()) return output(link);
   const Instant deadline = std::max(link.events.next(), now);
   if (link.waiting_until > deadline) {  // These events begin a packet.
-    static const bool off = getenv("XE"); if (off) link.time_to_answer = {}; //X
     const double lingers = std::max(1.0 * link.time_to_answer / kPacketsForAnAnswer / Link::kLeastLinger, 1.0);
     link.events.on_batch(deadline, lingers * lingers);
   }

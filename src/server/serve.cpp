@@ -82,9 +82,9 @@ net::TcpNetwork::Options network_options(const Settings& tuning, const os::Descr
           .linger = linger_of(tuning),
           // Heartbeats wait too.
           .client_writes = {time_between_client_writes(tuning),
-                            std::min<Duration>(tuning[setting::heartbeat_timeout] / 4, 100ms)},
+                            std::min<Duration>(tuning[setting::heartbeat_timeout] / 4, 175ms)},
           .peer_agents = std::min<std::size_t>((threads + 3) / 4, 4),
-          .client_agents = std::clamp<std::size_t>(threads - 1, 1, 8),
+          .client_agents = std::min<std::size_t>((threads + 1) / 2, 2 + threads / 5),
           .least_offloaded = tuning[setting::io_offload],
           .most_unread_bytes = 2 * tuning[setting::client_backlog_bytes],
           .tls = std::move(tls)};
@@ -278,6 +278,7 @@ class BrokerProcess final : public loop::Protocol {
 
   void begin_turn(Instant now) override {
     if (has_had_sighup && has_had_sighup.exchange(false)) reload_ = std::async(std::launch::async, &Tls::reload, &tls_);
+    pool_.set_slowdown(loop_.slowdown());
     pool_.wait_for_stuck_parts(now);
     thread_loads_.on_turn(now, pool_);
     broker_.begin_turn(now, loop_.slowdown());

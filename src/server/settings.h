@@ -4,7 +4,7 @@
 
 namespace weir::setting {
 
-inline const Time io_offload("io_offload", 600us, {0s, 1s},
+inline const Time io_offload("io_offload", 250us, {0s, 1s},
                              "Reads and writes that would take the event loop this long go to workers.",
                              Audience::tests);
 
@@ -26,7 +26,7 @@ inline const Count brokers_on_host(
 
 inline const Count threads("threads", 0, {1, 256},
                            "How many threads share the broker's matching and other computation. By default it is the "
-                           "cores that the process may use, shared among the machine's brokers, and 32 at most. With "
+                           "cores that the process may use, and 32 at most. Brokers on one machine each take 1.5 shares. With "
                            "1, the broker's loop does all the work of its roles.");
 
 }  // namespace weir::setting

@@ -10,14 +10,15 @@
 
 namespace weir::server {
 
-/// The setting `threads`, or else this broker's share of the cores, to the nearest whole one.
+/// The setting `threads`, or else one and a half shares of the cores, since a machine's brokers are seldom all busy at
+/// the same moment.
 inline std::size_t threads_of(const Settings& tuning) {
   constexpr std::size_t kMostByDefault = 32;           // The broker's one loop cannot feed more.
   constexpr std::uint64_t kMemoryForEach = 256 << 20;  // Stacks and buffers then take a small part of it.
   if (tuning[setting::threads] > 0) return tuning[setting::threads];
-  const std::size_t brokers = tuning[setting::brokers_on_host];
+  const std::size_t brokers = tuning[setting::brokers_on_host], cores = os::available_cores();
   const std::size_t share =
-      std::min((os::available_cores() + brokers / 2) / brokers, os::available_memory() / kMemoryForEach);
+      std::min({cores, (3 * cores + brokers) / (2 * brokers), os::available_memory() / kMemoryForEach});
   return std::clamp<std::size_t>(share, 1, kMostByDefault);
 }
 
@@ -32,9 +33,9 @@ inline Duration linger_of(const Settings& tuning) {
                                               std::clamp(kEnoughCores / cores_of(tuning), 1.0, kMostFactor));
 }
 
-/// A small write and the reply to it take about 30 µs, so at this pace they take a quarter of the broker's cores.
+/// A small write and the reply to it take about 30 µs, so at this pace they take a third of the broker's cores.
 inline Duration time_between_client_writes(const Settings& tuning) {
-  return std::chrono::duration_cast<Duration>(120us / cores_of(tuning));
+  return std::chrono::duration_cast<Duration>(100us / cores_of(tuning));
 }
 
 /// Where brokers outnumber their machine's cores, another relay brings no processor with it, and repeats the upkeep of

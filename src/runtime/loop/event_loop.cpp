@@ -41,7 +41,6 @@ Instant EventLoop::turn(Protocol& protocol, Instant due) {
   const Instant start = Instant::clock::now();
   if (contention_.wants_sample(start)) contention_.on_sample(start, thread_times_.read());
   network_.set_slowdown(slowdown());
-  Stopwatch stopwatch(&work_clock_);
   const std::uint64_t calls_before = network_.calls_for_peers();
   protocol.begin_turn(start);
   if (has_tasks) inbox_.run_all();
@@ -52,7 +51,6 @@ Instant EventLoop::turn(Protocol& protocol, Instant due) {
   network_.send_output(worked);
   const Instant end = Instant::clock::now();
   const Duration taken = end - start;
-  network_.on_turn_ended(end, stopwatch.lap() * 1ns);
   last_turn_ended_ = end;
   linger_.on_batch(start, slowdown() * std::clamp<std::size_t>((network_.calls_for_peers() - calls_before) * 2 / 3, 1,
                                                                most_cost_of_a_turn_));

@@ -233,14 +233,14 @@ TEST_P(EventLoopTest, RetainedInputOutlivesItsTurnThoughReadingIsPaused) {
   EXPECT_GT(uncopied, 100);
 }
 
-TEST_P(EventLoopTest, AnIdleLinkSendsAtOnceAndABusyOneWhenItIsFullOrAtItsDeadline) {
+TEST_P(EventLoopTest, AnIdlePortSendsAtOnceAndABusyOneWhenItIsFullOrAtItsDeadline) {
   start({.linger = 1ms});
-  const ConnectionId peer = connect().first;
+  const ConnectionId client = connect().second;
   const net::TcpNetwork::Counters& counters = network().counters();
   network().set_slowdown(1);
   const Instant now = Instant::clock::now() + 1h;
   const auto send = [&](std::size_t bytes) {
-    network().output(peer).append(framed(std::string(bytes, 'x')));
+    network().output(client).append(framed(std::string(bytes, 'x')));
     network().send_output(now);
   };
   for (int n = 0; n < 20; ++n) send(10);

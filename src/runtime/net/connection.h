@@ -17,6 +17,7 @@ struct alignas(64) Connection {
   Port port = Port::client;
   std::size_t with_agent = 0;  ///< Bytes of output that have been handed over, and are not known to be sent.
   Output output;               ///< Not yet handed to the agent.
+  Instant handed_over_at;
   IoAgent* agent = nullptr;  ///< Null while a host name is being resolved, and if dialling failed at once.
   int descriptor = -1;
   bool is_paused = false, is_queued_to_read = false;

@@ -27,8 +27,8 @@ constexpr Duration kSlice = 500us;
 /// One read and one write in so many is timed. It is prime, so that connections that take turns are all seen.
 constexpr std::uint64_t kTimedOneIn = 17;
 
-Duration cost_of_a_read(std::size_t bytes) { return 3us + Duration(bytes / 3); }
-Duration cost_of_a_write(std::size_t bytes) { return 8us + Duration(bytes / 3); }
+Duration cost_of_a_read(std::size_t bytes) { return 6us + Duration(bytes * 2 / 3); }
+Duration cost_of_a_write(std::size_t bytes) { return 14us + Duration(bytes * 2 / 3); }
 
 }  // namespace
 

@@ -29,7 +29,7 @@ std::string tls_required_reply() {
 TcpNetwork::TcpNetwork(os::Inbox& inbox, Options options)
     : inbox_(inbox),
       options_(std::move(options)),
-      ports_{PortState(options_.linger), PortState(options_.linger, options_.client_writes)} {
+      ports_{PortState(/*linger=*/{}), PortState(options_.linger, options_.client_writes)} {
   for (const auto& [port, count] : {std::pair(Port::peer, options_.peer_agents), {Port::client, options_.client_agents}})
     while (state_of(port).agents.size() < count)
       state_of(port).agents.push_back(std::make_unique<IoAgent>(port, connections_, news_));
@@ -41,15 +41,14 @@ void TcpNetwork::use_workers(Workers* workers) {
   workers_ = workers && workers->count() > 1 ? workers : nullptr;
 }
 
-void TcpNetwork::on_turn_ended(Instant now, Duration worked) {
-  constexpr Duration kAveragedOver = 10ms;
-  busy_share_ = (busy_share_ * kAveragedOver + worked) / (kAveragedOver + (now - std::exchange(turn_ended_, now)));
+Offload TcpNetwork::offload_of(const PortState& port) const {
+  return {workers_, options_.least_offloaded / static_cast<int>(agents_in_use(port))};
 }
 
-Offload TcpNetwork::offload_of(const PortState& port) const {
-  static const double kFull = getenv("XF") ? atof(getenv("XF")) : 0.85; //X
-  const Duration of_port = options_.least_offloaded / (busy_share_ > kFull ? 4 : 1);
-  return {workers_, of_port / std::ssize(port.agents)};
+/// Each agent that is in use may wake a worker for its batch, so few connections use few agents.
+std::size_t TcpNetwork::agents_in_use(const PortState& port) const {
+  constexpr std::size_t kConnectionsForAnAgent = 100;
+  return std::min(port.agents.size(), 2 + connections() / kConnectionsForAnAgent);
 }
 
 Connection* TcpNetwork::find(ConnectionId id) const {
@@ -70,10 +69,8 @@ Connection& TcpNetwork::add(Port port) {
 }
 
 void TcpNetwork::attach(Connection& connection, command::Open open) {
-  // Each agent that is in use may wake a worker for its batch, so few connections use few agents.
-  constexpr std::size_t kConnectionsForAnAgent = 64;
-  const std::span all(state_of(connection.port).agents);
-  const auto in_use = all.first(std::min(all.size(), 2 + connections() / kConnectionsForAnAgent));
+  const PortState& port = state_of(connection.port);
+  const std::span in_use(port.agents.data(), agents_in_use(port));
   connection.agent = std::ranges::min_element(in_use, {}, &IoAgent::connections)->get();
   ++connection.agent->connections;
   connection.descriptor = *open.socket;

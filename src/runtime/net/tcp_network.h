@@ -52,7 +52,7 @@ class TcpNetwork final : public Network {
     WriteBudget::Options client_writes;
     /// Among how many agents each port's sockets may be divided, and so how many workers can serve it at once.
     std::size_t peer_agents = 1, client_agents = 1;
-    /// A port's batch goes to workers if it would take the loop this long, or a quarter as long while the loop is full.
+    /// A port's batch goes to workers if it would take the loop this long.
     Duration least_offloaded{};
     std::size_t most_unread_bytes = 64 << 20;  ///< A client that has more waiting for it is not read.
     TlsContexts tls;
@@ -72,14 +72,12 @@ class TcpNetwork final : public Network {
   /// Makes a listener for an Acceptor, which hands a connection to this network once its first frame has arrived.
   accept::Listener listener(os::Descriptor socket, Port port);
 
-  // A turn calls these four in this order.
+  // A turn calls these three in this order.
   /// Sleeps until there is input, the inbox is notified or `deadline` comes. Returns whether the inbox was.
   bool wait(Instant deadline);
   void report_input(Receiver& receiver);
   /// Sends the output that need not linger.
   void send_output(Instant now);
-  /// Takes the processor time of the turn that has just ended.
-  void on_turn_ended(Instant now, Duration worked);
 
   /// Writes count as so many times dearer from now on. See loop::Contention.
   void set_slowdown(double slowdown) { slowdown_ = slowdown; }
@@ -143,6 +141,7 @@ class TcpNetwork final : public Network {
   /// Returns null if the connection has been closed.
   Connection* find(ConnectionId id) const;
   Offload offload_of(const PortState& port) const;
+  std::size_t agents_in_use(const PortState& port) const;
   Connection& add(Port port);
   ConnectionId dial(std::string_view address, Port port);
   void connect(Connection& connection, const std::optional<os::Endpoint>& target, const std::string& host);
@@ -188,8 +187,8 @@ class TcpNetwork final : public Network {
   std::uint64_t calls_for_peers_ = 0;
   metric::Values<DurationHistogram> timings_;
   Workers* workers_ = nullptr;
-  double slowdown_ = 1, busy_share_ = 0;
-  Instant turn_began_, turn_ended_;
+  double slowdown_ = 1;
+  Instant turn_began_;
   std::array<PortState, 2> ports_;  ///< Last, so that the agents' jobs end first.
 };
 

@@ -42,10 +42,11 @@ bool TcpNetwork::wait(Instant deadline) {
 
 void TcpNetwork::report_input(Receiver& receiver) {
   turn_began_ = Instant::clock::now();
+  const Duration budget = std::min(options_.client_read_budget, options_.longest_client_read);
   for (const Port port : {Port::peer, Port::client}) {
     collect_reports(port);
     take_accepted(port, receiver);
-    read_queued(port, receiver, port == Port::peer ? kNever : Instant::clock::now() + options_.client_read_budget);
+    read_queued(port, receiver, port == Port::peer ? kNever : Instant::clock::now() + budget);
   }
 }
 

@@ -14,11 +14,6 @@ constexpr std::size_t kLeastSharedBytes = 512;
 /// Few connections can have so much, and they need not queue for the WriteBudget behind thousands that have little.
 constexpr std::size_t kBytesWorthAWrite = 8 << 10;
 
-/// An event crosses several links between brokers, and waits at each, so those count for less.
-std::size_t cost_of(Port port, std::size_t writes) {
-  return port == Port::peer ? (writes + 1) / 2 : Linger::cost_of_clients(writes);
-}
-
 }  // namespace
 
 void TcpNetwork::touch(Connection& connection) {
@@ -89,18 +84,12 @@ void TcpNetwork::send_output(Instant now) {
   for (const Port port : {Port::peer, Port::client}) send_output(port, now);
 }
 
-void TcpNetwork::send_to_peers() {
-  const Instant now = Instant::clock::now();
-  // The next turn would come too late for a deadline as near as this.
-  if (Instant& deadline = state_of(Port::peer).deadline; deadline <= now + options_.linger) deadline = now;
-  send_output(Port::peer, now);
-}
+void TcpNetwork::send_to_peers() { send_output(Port::peer, Instant::clock::now()); }
 
 /// A port's connections share one deadline. Each of thousands may be nearly idle while the writes to all of them fill
-/// several processors.
+/// several processors. Output for peers has lingered in the core, and an event crosses several links, so it never waits.
 void TcpNetwork::send_output(Port which, Instant now) {
   PortState& port = state_of(which);
-  static const bool xp = getenv("XP"); if (xp && which == Port::peer) port.deadline = now; //X
   const bool was_ended = std::exchange(port.has_batch_ended, false), is_due = was_ended || port.deadline <= now;
   const bool has_lingered = !port.lingering.empty();
   const std::size_t full_bytes = port.is_over_budget ? kBytesWorthAWrite : Linger::kFullBytes;
@@ -108,12 +97,13 @@ void TcpNetwork::send_output(Port which, Instant now) {
     if (ahead < port.touched.size()) prefetch_connection(port.touched[ahead++]);
     Connection& connection = *slots_[slot_of(id)];
     connection.is_touched = false;
-    const bool jumps_the_queue = std::exchange(connection.is_expedited, false) && port.is_over_budget && port.write_budget.try_to_expedite(now);
+    const bool is_late = std::exchange(connection.is_expedited, false) ||
+                         (!connection.is_lingering && port.write_budget.has_been_quiet(now, connection.handed_over_at));
     if (connection.is_closed) {
       destroy(connection);
     } else if (connection.output.size() == 0) {
       pool_.put_back(std::move(connection.output.own));
-    } else if (connection.agent && (connection.output.size() >= full_bytes || jumps_the_queue)) {
+    } else if (connection.agent && (connection.output.size() >= full_bytes || (is_late && port.is_over_budget))) {
       ++counters_.sent_when_full;
       hand_over(connection);
     } else if (connection.agent && !std::exchange(connection.is_lingering, true)) {
@@ -124,7 +114,7 @@ void TcpNetwork::send_output(Port which, Instant now) {
 
   if (is_due && !port.lingering.empty()) {
     const std::size_t writes = hand_over_lingering(port, now);
-    port.linger.on_batch(now, slowdown_ * cost_of(which, writes));
+    port.linger.on_batch(now, slowdown_ * Linger::cost_of_clients(writes));
     // Whoever ended this batch will end the next at about the same time, and should not be forestalled.
     port.deadline = port.linger.next() + (was_ended ? (port.linger.next() - now) / 2 : Duration{});
     (has_lingered ? counters_.sent_at_deadline : counters_.sent_at_once) += writes;
@@ -140,7 +130,7 @@ std::size_t TcpNetwork::hand_over_lingering(PortState& port, Instant now) {
     Connection* connection = find(port.lingering.front());
     if (!connection) continue;
     const bool has_output = connection->output.size() > 0;
-    if (has_output && !port.write_budget.try_write(now, connection->output.began)) break;
+    if (has_output && !port.write_budget.try_write(now, connection->output.began, slowdown_)) break;
     connection->is_lingering = false;
     writes += has_output;
     hand_over(*connection);
@@ -152,6 +142,7 @@ std::size_t TcpNetwork::hand_over_lingering(PortState& port, Instant now) {
 void TcpNetwork::hand_over(Connection& connection) {
   if (connection.output.size() == 0) return;
   connection.handed_over += connection.output.size();
+  connection.handed_over_at = turn_began_;
   connection.with_agent += connection.output.size();
   connection.agent->commands().push_back({connection.id, std::exchange(connection.output, {})});
 }

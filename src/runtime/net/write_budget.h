@@ -19,23 +19,21 @@ class WriteBudget {
 
   explicit WriteBudget(Options options) : options_(options) {}
 
-  /// Returns whether output that has waited since then may be written, and if so charges for it.
-  bool try_write(Instant now, Instant waiting_since) {
-    return try_to_spend(spent_until_, now, options_.between_writes) || now - waiting_since >= options_.longest_wait;
-  }
-
-  /// Returns whether a write may go out of turn. That adds at most a fifth to the rate.
-  bool try_to_expedite(Instant now) { return try_to_spend(expedited_until_, now, 5 * options_.between_writes); }
-
- private:
-  bool try_to_spend(Instant& until, Instant now, Duration time) const {
-    if (until > now) return false;
-    until = std::max(until, now - options_.longest_wait) + time;
+  /// Returns whether output that has waited since then may be written, and if so charges for it. A write counts as
+  /// `slowdown` writes (see loop::Contention).
+  bool try_write(Instant now, Instant waiting_since, double slowdown = 1) {
+    if (spent_until_ > now) return now - waiting_since >= options_.longest_wait;
+    spent_until_ = std::max(spent_until_, now - options_.longest_wait) +
+                   std::chrono::duration_cast<Duration>(slowdown * options_.between_writes);
     return true;
   }
 
+  /// A connection that has been quiet for so long must not wait as well, or its client might take the broker for dead.
+  bool has_been_quiet(Instant now, Instant last_written) const { return now - last_written > options_.longest_wait; }
+
+ private:
   Options options_;
-  Instant spent_until_, expedited_until_;
+  Instant spent_until_;
 };
 
 }  // namespace weir::net

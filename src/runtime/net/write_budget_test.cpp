@@ -25,13 +25,12 @@ TEST(WriteBudget, OverdueOutputLeavesAndMakesNoDebt) {
   EXPECT_EQ(writes_allowed(budget, start + 8ms), 8);
 }
 
-TEST(WriteBudget, WritesOutOfTurnHaveASmallerBudgetOfTheirOwn) {
+TEST(WriteBudget, AllowsFewerWritesWhileProcessorsAreScarce) {
   WriteBudget budget({.between_writes = 1ms, .longest_wait = 100ms});
-  const Instant start = Instant() + 1h;
-  int expedited = 0;
-  while (expedited < 1000 && budget.try_to_expedite(start)) ++expedited;
-  EXPECT_EQ(expedited, 21);
-  EXPECT_EQ(writes_allowed(budget, start), 101);
+  const Instant now = Instant() + 1h;
+  int writes = 0;
+  while (writes < 1000 && budget.try_write(now, now, /*slowdown=*/2)) ++writes;
+  EXPECT_EQ(writes, 51);
 }
 
 TEST(WriteBudget, HasNoLimitByDefault) {

@@ -102,7 +102,6 @@ Pool::Pool(Options options)
     if (!os::try_to_start_thread([&] { next->thread = std::thread(&Pool::work, this, std::ref(*next), index); })) break;
     threads_.push_back(std::move(next));
   }
-  most_in_background_ = std::max<std::size_t>(threads_.size(), 2) - 1;
   thread_ids_.resize(count());
   thread_ids_.front() = os::ThreadId::of_this_thread();
   wait_on_own_thread(lock, [this] { return asleep_.size() == threads_.size(); });
@@ -127,6 +126,26 @@ std::unique_ptr<Job> Pool::start(Priority priority, Stages stages, Task task) {
   return job;
 }
 
+void Pool::set_slowdown(double slowdown) {
+  static const bool off = getenv("XL"); if (off) return; //Y
+  constexpr long kLeast = 2;
+  most_computing_.store(std::max(std::lround(threads_.size() / (slowdown * slowdown)), kLeast), std::memory_order_relaxed);
+}
+
+/// One thread is kept from background jobs, unless it is the only one.
+std::size_t Pool::room_for(Priority priority) const {
+  std::size_t most = threads_.size();
+  if (priority != Priority::sockets) most = std::min(most, most_computing_.load(std::memory_order_relaxed));
+  if (priority == Priority::background && most > 1) --most;
+  return most - std::min(most, running_[raw(priority)]);
+}
+
+std::size_t Pool::parts_to_begin(Priority priority) {
+  std::size_t parts = 0;
+  for (const QueuedJob* job : queue_of(priority)) parts += job->ready - job->begun;
+  return std::min(parts, room_for(priority));
+}
+
 void Pool::wait_for_stuck_parts(Instant now) {
   if (now < next_check_) return;
   next_check_ = now + longest_part_;
@@ -148,14 +167,12 @@ Pool::Usage Pool::usage(Priority priority) {
 }
 
 void Pool::wake_and_unlock(Lock& lock, Priority priority, std::size_t most) {
-  std::size_t parts = 0, coming = waking_;
-  for (const QueuedJob* job : queue_of(priority)) parts += job->ready - job->begun;
-  if (priority != Priority::background)  // A thread that was woken for one kind may take the other.
-    for (const QueuedJob* job : queue_of(priority == Priority::live ? Priority::sockets : Priority::live))
-      parts += job->ready - job->begun;
+  std::size_t parts = parts_to_begin(priority), coming = waking_;
   if (priority == Priority::background) {
-    parts = std::min(parts, room_for_background());
     coming += running_[raw(Priority::live)];  // A live part ends soon, and background work can wait for that.
+  } else {
+    // A thread that was woken for one of these kinds may take the other.
+    parts += parts_to_begin(priority == Priority::live ? Priority::sockets : Priority::live);
   }
   most = std::min(most, parts - std::min(parts, coming));
   boost::container::small_vector<Thread*, kMostWokenByAWorker> waking;
@@ -170,9 +187,9 @@ void Pool::wake_and_unlock(Lock& lock, Priority priority, std::size_t most) {
 
 Pool::QueuedJob* Pool::next_job() {
   for (const Priority priority : {Priority::sockets, Priority::live})
-    if (!queue_of(priority).empty()) return queue_of(priority).front();
+    if (!queue_of(priority).empty() && room_for(priority) > 0) return queue_of(priority).front();
   std::deque<QueuedJob*>& background = queue_of(Priority::background);
-  if (background.empty() || room_for_background() == 0) return nullptr;
+  if (background.empty() || room_for(Priority::background) == 0) return nullptr;
   background.push_back(background.front());
   background.pop_front();
   return background.back();
@@ -195,7 +212,6 @@ bool Pool::end_part(QueuedJob& job) {
 
 void Pool::work(Thread& self, std::size_t index) {
   os::name_this_thread("weir-worker");
-  if (getenv("XS")) { struct { unsigned size = 48, policy = 0; unsigned long flags = 0; int nice = 0, prio = 0; unsigned long run = 500000, d = 0, p = 0; } a; syscall(314, 0, &a, 0); } //X
   const os::SignalStack signal_stack;
   ThreadWorkClock clock;
   Lock lock(mutex_);

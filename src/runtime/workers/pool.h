@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -48,6 +49,8 @@ class Pool final : public Workers {
   Duration least_part() const override { return 1ns; }
 #endif
 
+  /// Takes loop::Contention::slowdown(). While the broker's own thread waits for a processor, fewer threads compute.
+  void set_slowdown(double slowdown);
   /// Call it in each turn. It waits for any part that has run for between one and two times `longest_part`. A broker
   /// with a hung worker then falls silent and is failed over, where its heartbeats would have kept its sessions stuck.
   void wait_for_stuck_parts(Instant now);
@@ -73,8 +76,8 @@ class Pool final : public Workers {
   // These are called with the lock held, and return with it held unless they say otherwise.
   std::deque<QueuedJob*>& queue_of(Priority priority) { return queues_[raw(priority)]; }
   QueuedJob* next_job();
-  /// One thread is kept for live jobs, unless it is the only one.
-  std::size_t room_for_background() const { return most_in_background_ - running_[raw(Priority::background)]; }
+  std::size_t room_for(Priority priority) const;
+  std::size_t parts_to_begin(Priority priority);
   /// Wakes up to `most` threads for the parts of that priority which no thread is coming for.
   void wake_and_unlock(Lock& lock, Priority priority, std::size_t most);
   /// Returns whether that was the job's last part. The job may have been destroyed by then.
@@ -89,13 +92,13 @@ class Pool final : public Workers {
   std::vector<os::ThreadId> thread_ids_;
   Instant next_check_;
 
+  std::atomic<std::size_t> most_computing_ = SIZE_MAX;
   std::mutex mutex_;
   std::condition_variable part_ended_;
   std::array<std::deque<QueuedJob*>, kPriorities> queues_;  ///< The jobs with parts that can begin.
   std::vector<Thread*> asleep_;               ///< The last to fall asleep is woken first, since its cache is warm.
   std::size_t waking_ = 0;                    ///< Threads that have been woken, and have yet to take a part.
   std::array<std::size_t, kPriorities> running_{};
-  std::size_t most_in_background_ = 0;
   std::array<Usage, kPriorities> usage_;
   Instant in_live_since_;
   Duration time_in_live_jobs_{};
