@@ -1,6 +1,6 @@
 # Sockets and TLS on other threads
 
-**Status: partly replaced.** [where-the-time-goes.md](where-the-time-goes.md) has the present rule for when sockets leave the loop.
+**Status: partly replaced.** The threads are gone: see [sockets-on-workers.md](sockets-on-workers.md).
 
 ## The problem
 

@@ -19,3 +19,14 @@ where it could afford more.
 
 **The target of 100 ms is missed.** The wrong guess was that writes were the whole cost. There are nearly as many reads, since each change and each confirmation is a packet, and the machine is full
 before the burst begins. Only fewer packets from clients, or cheaper ones, can mend that.
+
+## Following the load
+
+A write and its reading cost about 28 µs in all, so the interval between a connection's writes is the one large cost that can give way in a burst.
+
+- A write now counts for 100 µs times the loop's [slowdown](linger.md#following-the-wait-for-a-processor), and may wait 175 ms. A connection that has been quiet for that long skips the queue, so no silence is longer than before.
+- 1.2% of deliveries were held by a change, and so queued twice: once for the checkpoint and once for themselves. They now skip the queue when released.
+- A publisher sends five packets in the time that an answer takes, at most 3 ms apart. On nine brokers, reads fell from 143,000 a second to about 105,000, with [sockets on workers](sockets-on-workers.md).
+- What a round needs of a connection is at its start. `TcpNetwork::find` fell from 0.20 cores to 0.04, and `backlog` rose from 0.03 to 0.11.
+
+These were not timed apart. On a machine that was also compiling, single runs had a p99 of 336 before and 258 after, with 320,000 and 249,000 writes a second.

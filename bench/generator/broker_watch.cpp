@@ -108,8 +108,8 @@ void BrokerWatch::take_report(Broker& broker, const std::string& text_of_report,
     if (name == "events_pulled" || name == "events_wanted" || name.ends_with("summary_updates")) moment[name] += rise;
   }
   const json::value& runtime = member(report, "runtime");
-  for (const char* name : {"turns", "busy_us", "input_us", "output_us", "reads", "writes", "bytes_written",
-                           "io_busy_us"})
+  for (const char* name :
+       {"turns", "busy_us", "input_us", "output_us", "reads", "writes", "bytes_written", "io_busy_us"})
     broker.counters[name].observe(number(member(runtime, name)), first);
   for (const auto& written : admin::table(report, "timings")) {
     const DurationHistogram durations = admin::histogram(report, written.key());

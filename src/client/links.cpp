@@ -17,8 +17,8 @@ constexpr Duration kBetweenDirectTrials = 3s, kSteadyAfter = 3s;
 constexpr std::size_t kMostTrials = 3;  ///< For one address at a time.
 constexpr Duration kLeastSilence = 10ms;
 constexpr std::size_t kMostWaitingBytes = 16 << 10;
-/// A busy publisher sends this many packets in the time that an answer takes. More would hardly make its events earlier,
-/// and a broker that is slow to answer is often short of time.
+/// A busy publisher sends this many packets in the time that an answer takes. More would hardly make its events
+/// earlier, and a broker that is slow to answer is often short of time.
 constexpr int kPacketsForAnAnswer = 5;
 constexpr Duration kLongestLinger = 3ms;
 /// A change whose answer is slow to come holds up no others beyond this. A busy edge's checkpoints come more often.

@@ -92,7 +92,7 @@ struct Link {
   Instant waiting_until = kNever;
   static constexpr Duration kLeastLinger = 250us;
   Linger events{kLeastLinger};
-  SentRequest timed_event;  ///< One event at a time, until it is answered.
+  SentRequest timed_event;    ///< One event at a time, until it is answered.
   Duration time_to_answer{};  ///< The recent mean of those.
   wire::Channel last_to_publish = 0;
   /// The last change that has been written, until it is answered, and the last that is in `waiting`.

@@ -24,9 +24,10 @@ inline const Count brokers_on_host(
     "brokers_on_host", 1, {1, 100'000},
     "How many brokers share the machine's memory and cores, unless `memory_limit` and `threads` are set.");
 
-inline const Count threads("threads", 0, {1, 256},
-                           "How many threads share the broker's matching and other computation. By default it is the "
-                           "cores that the process may use, and 32 at most. Brokers on one machine each take 1.5 shares. With "
-                           "1, the broker's loop does all the work of its roles.");
+inline const Count threads(
+    "threads", 0, {1, 256},
+    "How many threads share the broker's matching and other computation. By default it is the "
+    "cores that the process may use, and 32 at most. Brokers on one machine each take 1.5 shares. With "
+    "1, the broker's loop does all the work of its roles.");
 
 }  // namespace weir::setting

@@ -5,8 +5,8 @@
 #include "base/duration_histogram.h"
 #include "base/linger.h"
 #include "runtime/loop/contention.h"
-#include "runtime/workers/thread_work_clock.h"
 #include "runtime/net/tcp_network.h"
+#include "runtime/workers/thread_work_clock.h"
 
 namespace weir::loop {
 

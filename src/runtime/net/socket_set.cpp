@@ -169,8 +169,7 @@ void SocketSet::read(Reports& reports) {
     reports.input_delay = now - socket->queued_to_read_at;
     const std::uint64_t received = socket->received;
     read(*socket, now, reports);
-    for (int reads = 1; reads < kMostReadsInARow && socket->can_be_read(); ++reads)
-      read(*socket, now, reports);
+    for (int reads = 1; reads < kMostReadsInARow && socket->can_be_read(); ++reads) read(*socket, now, reports);
     socket->last_read_bytes = socket->received - received;
     const Instant began = std::exchange(now, Instant::clock::now());
     to_read_.charge(group, now - began);
@@ -250,7 +249,9 @@ void SocketSet::queue_to_write(Socket& socket) {
 void SocketSet::write(Reports& reports) {
   const Instant stop = Instant::clock::now() + kSlice;
   for (bool has_time = true; has_time && !to_write_.empty(); has_time = Instant::clock::now() < stop) {
-    const auto waiting = [this](std::size_t place) { return place < to_write_.size() ? find(to_write_[place]) : nullptr; };
+    const auto waiting = [this](std::size_t place) {
+      return place < to_write_.size() ? find(to_write_[place]) : nullptr;
+    };
     if (to_write_.size() > 3) prefetch_socket(to_write_[3]);
     if (const Socket* third = waiting(2)) prefetch(third->tls.get(), sizeof(tls::Stream));
     if (const Socket* second = waiting(1)) {

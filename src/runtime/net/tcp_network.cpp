@@ -30,7 +30,8 @@ TcpNetwork::TcpNetwork(os::Inbox& inbox, Options options)
     : inbox_(inbox),
       options_(std::move(options)),
       ports_{PortState(/*linger=*/{}), PortState(options_.linger, options_.client_writes)} {
-  for (const auto& [port, count] : {std::pair(Port::peer, options_.peer_agents), {Port::client, options_.client_agents}})
+  for (const auto& [port, count] :
+       {std::pair(Port::peer, options_.peer_agents), {Port::client, options_.client_agents}})
     while (state_of(port).agents.size() < count)
       state_of(port).agents.push_back(std::make_unique<IoAgent>(port, connections_, news_));
 }

@@ -121,8 +121,7 @@ class TcpNetwork final : public Network {
   static constexpr std::size_t kConnectionsAhead = 6;
 
   struct PortState {
-    explicit PortState(Duration linger, WriteBudget::Options writes = {})
-        : linger(linger), write_budget(writes) {}
+    explicit PortState(Duration linger, WriteBudget::Options writes = {}) : linger(linger), write_budget(writes) {}
 
     std::deque<std::shared_ptr<accept::AcceptedConnection>> accepted;
     ReadQueue to_read;

@@ -58,7 +58,8 @@ void TcpNetwork::collect_reports(Port which) {
     const auto awaited = std::ranges::find(awaited_, agent->descriptor(), &pollfd::fd);
     Reports& reports = agent->collect(awaited != awaited_.end() && awaited->revents != 0, offload_of(port));
     for (std::size_t ahead = kConnectionsAhead; Report & report : reports.list) {
-      if (ahead < reports.list.size()) prefetch(slots_[slot_of(reports.list[ahead++].connection)].get(), sizeof(Connection));
+      if (ahead < reports.list.size())
+        prefetch(slots_[slot_of(reports.list[ahead++].connection)].get(), sizeof(Connection));
       take_report(report);
     }
     reports.list.clear();

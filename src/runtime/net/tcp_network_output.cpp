@@ -87,7 +87,8 @@ void TcpNetwork::send_output(Instant now) {
 void TcpNetwork::send_to_peers() { send_output(Port::peer, Instant::clock::now()); }
 
 /// A port's connections share one deadline. Each of thousands may be nearly idle while the writes to all of them fill
-/// several processors. Output for peers has lingered in the core, and an event crosses several links, so it never waits.
+/// several processors. Output for peers has lingered in the core, and an event crosses several links, so it never
+/// waits.
 void TcpNetwork::send_output(Port which, Instant now) {
   PortState& port = state_of(which);
   const bool was_ended = std::exchange(port.has_batch_ended, false), is_due = was_ended || port.deadline <= now;

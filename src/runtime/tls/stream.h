@@ -69,7 +69,7 @@ class Stream {
   ssize_t send_all(int socket, Buffer& plain);
 
   ssl_st* ssl_;
-  bio_st* bio_ = make_bio(*this);  ///< `ssl_` owns it.
+  bio_st* bio_ = make_bio(*this);           ///< `ssl_` owns it.
   std::shared_ptr<SessionCache> sessions_;  ///< Null unless it is waiting for a session to keep.
   std::string server_;
   Bytes incoming_;

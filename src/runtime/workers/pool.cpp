@@ -5,10 +5,10 @@
 #include <boost/container/small_vector.hpp>
 
 #include "base/check.h"
-#include "runtime/workers/thread_work_clock.h"
 #include "runtime/os/process.h"
 #include "runtime/os/signal_stack.h"
 #include "runtime/os/try_thread.h"
+#include "runtime/workers/thread_work_clock.h"
 
 namespace weir::workers {
 namespace {
@@ -127,9 +127,9 @@ std::unique_ptr<Job> Pool::start(Priority priority, Stages stages, Task task) {
 }
 
 void Pool::set_slowdown(double slowdown) {
-  static const bool off = getenv("XL"); if (off) return; //Y
   constexpr long kLeast = 2;
-  most_computing_.store(std::max(std::lround(threads_.size() / (slowdown * slowdown)), kLeast), std::memory_order_relaxed);
+  most_computing_.store(std::max(std::lround(threads_.size() / (slowdown * slowdown)), kLeast),
+                        std::memory_order_relaxed);
 }
 
 /// One thread is kept from background jobs, unless it is the only one.

@@ -96,8 +96,8 @@ class Pool final : public Workers {
   std::mutex mutex_;
   std::condition_variable part_ended_;
   std::array<std::deque<QueuedJob*>, kPriorities> queues_;  ///< The jobs with parts that can begin.
-  std::vector<Thread*> asleep_;               ///< The last to fall asleep is woken first, since its cache is warm.
-  std::size_t waking_ = 0;                    ///< Threads that have been woken, and have yet to take a part.
+  std::vector<Thread*> asleep_;  ///< The last to fall asleep is woken first, since its cache is warm.
+  std::size_t waking_ = 0;       ///< Threads that have been woken, and have yet to take a part.
   std::array<std::size_t, kPriorities> running_{};
   std::array<Usage, kPriorities> usage_;
   Instant in_live_since_;

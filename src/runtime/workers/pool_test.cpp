@@ -167,5 +167,18 @@ TEST(Pool, DestroyingAJobCancelsWhatHasNotBegunAndWaitsForTheRest) {
   EXPECT_FALSE(has_run);
 }
 
+TEST(Pool, FewerThreadsComputeWhileTheLoopQueuesButSocketsStillRun) {
+  Pool pool(with_threads(4));
+  pool.set_slowdown(2);
+  Blocker first(pool, live), second(pool, live);
+  const auto third = pool.start(live, 1, [](std::size_t, Worker) { ADD_FAILURE(); });
+  std::promise<void> ran;
+  const auto sockets = pool.start(Workers::Priority::sockets, 1, [&](std::size_t, Worker) { ran.set_value(); });
+  ran.get_future().wait();
+  EXPECT_FALSE(sockets->cancel_unless_begun());
+  EXPECT_TRUE(third->cancel_unless_begun());
+  EXPECT_EQ(pool.usage(live).jobs, 2);
+}
+
 }  // namespace
 }  // namespace weir::workers

@@ -1,0 +1,52 @@
+# Sockets as jobs in the workers' pool
+
+**Status: stands.** It replaces the threads of [io-threads.md](io-threads.md), and step 1 and 4 of [where-the-time-goes.md](where-the-time-goes.md).
+
+## The problem
+
+On nine brokers the I/O threads took 3.1 cores for work that cost the loops 1.1 when it was left with them. Each of 18 threads woke a thousand times a second to look for input,
+with a timer, a cold cache and a wake-up of the loop. A publisher's packet waited 1.0 ms for them, against 0.3 on the loop. Yet the loops of heavy loads were full of their peers' bytes,
+which left only at 100%, after an average over 25 ms had noticed.
+
+| Tidewater on nine brokers, with [our own TLS records](tls-records.md) | p50, p99, worst second | Cores |
+|---|---|--:|
+| I/O threads | 9.0, 29, 42 | 13.6 |
+| The same, with workers at `SCHED_IDLE` | 8.4, 32, 44 | 12.8 |
+| All I/O on the loop | 8.2, 22, 26 | 11.2 |
+
+Times are in ms. Each row here is **one run of 5 or 6 s** on 32 quiet virtual cores, where worst seconds of the same build differ by up to a half.
+
+## The design
+
+The choice is made for each batch, by its estimated cost: 14 µs a write, 6 a read, and 0.7 ns a byte. Under 250 µs the loop does it. Otherwise it is a job for the pool, which runs until its sockets
+have nothing left to do, and then gives them back. No thread polls, a burst moves the work in its first turn, and there is no average to tune.
+
+The pool is now the one scheduler of everything that leaves the loop: sockets, then live events, then background work. `/metrics` has each class's jobs, wait and time.
+
+- If no worker takes the job within 1 ms, the loop takes it back. So a tenant's slow filters cannot hold up heartbeats or transit.
+- Brokers that share a machine each take 1.5 shares of its cores as threads, since they have lost their I/O threads.
+- While the loop queues for a core, the pool's size is divided by the square of the [slowdown](linger.md#following-the-wait-for-a-processor). The kernel shares cores equally, but only the loop is serial.
+- Output for peers no longer lingers in the runtime. Entries, relays and turns already have.
+
+## Measurements
+
+These have OpenSSL, and a threshold that then was 600 µs at about half the present estimates.
+
+| | p50, p99, worst second | Cores |
+|---|---|--:|
+| Nine brokers, I/O threads (half an hour earlier) | 10.8, 44, 58 | 15.9 |
+| Jobs, with a quarter of the threshold while the loop is 85% busy | 11.0, 40, 49 | 14.0 |
+| Jobs, with one threshold | 11.3, 31, 36 | 13.1 |
+| And no linger for peers, and slices of 0.5 ms for workers (not kept) | 10.2, 28, 36 | 13.0 |
+| `payments` on six, I/O threads (earlier) | 10.0, 49, 59 | 12.6 |
+| Jobs, 5 threads | 10.0, 47, 57 | 12.6 |
+| 10 threads | 11.3, 60, 82 | 13.9 |
+| 10 threads, and nearly every batch a job | 10.5, 27, 32 | 13.3 |
+
+With 30,000 connections, 10 threads starved the loops: the p99 was 590 and 786. On a machine that was also compiling, the limit by slowdown took it from 410 to 258.
+
+## Wrong guesses
+
+- **That the kernel puts woken threads on busy cores while others idle.** In a small test a woken thread started after 45 µs, pinned or not, and never on its waker's core. In a trace of nine brokers
+  it happened only with over 23 of 32 cores busy, which on 16 real ones leaves little to gain.
+- **That a busy loop is a full one.** A loop of nine brokers is 80 to 90% busy when calm, because it takes as many turns as it has time for. Offloading by that share cost a core.
