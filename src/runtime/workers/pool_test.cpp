@@ -178,6 +178,8 @@ TEST(Pool, FewerThreadsComputeWhileTheLoopQueuesButSocketsStillRun) {
   EXPECT_FALSE(sockets->cancel_unless_begun());
   EXPECT_TRUE(third->cancel_unless_begun());
   EXPECT_EQ(pool.usage(live).jobs, 2);
+  first.is_open.count_down();
+  second.is_open.count_down();
 }
 
 }  // namespace
