@@ -63,10 +63,12 @@ void Inbox::remove(Listener& listener) {
   // The callback may own other sessions, so it is destroyed last.
   const auto on_event = std::exchange(listener.on_event, nullptr);
   free_columns_.push_back(listener.column);
-  if (free_columns_.size() == columns_)
-    dedup_table_.clear();
-  else
-    dedup_table_.clear_column(listener.column);
+  for (DedupTable* table : {&dedup_table_, &leaves_table_}) {
+    if (free_columns_.size() == columns_)
+      table->clear();
+    else
+      table->clear_column(listener.column);
+  }
 }
 
 /// Some of a frame's events, decoded. It lives on the stack, which is in the CPU cache whichever client's turn it is.

@@ -29,16 +29,23 @@ class Inbox {
   bool deliver(Link& link, Bytes body);
   /// The highest number that the session has had from the publisher, in the series of that number.
   std::uint64_t& highest(const Listener& listener, Bytes publisher, std::uint64_t number) {
-    dedup_table_.widen(columns_);
-    const std::size_t cell = dedup_table_.first_cell_of(publisher, number) + listener.column;
-    return dedup_table_.cells()[cell];
+    return cell_of(dedup_table_, listener, publisher, number);
   }
-  std::size_t dedup_table_bytes() const { return dedup_table_.bytes(); }
+  /// The same for the last leave that it has been told of.
+  std::uint64_t& last_left(const Listener& listener, Bytes publisher, std::uint64_t number) {
+    return cell_of(leaves_table_, listener, publisher, number);
+  }
+  std::size_t dedup_table_bytes() const { return dedup_table_.bytes() + leaves_table_.bytes(); }
   void prefetch_for_turn() const {
     if (columns_ > 0) prefetch(&listeners_.front(), sizeof(Listener));
   }
 
  private:
+  std::uint64_t& cell_of(DedupTable& table, const Listener& listener, Bytes publisher, std::uint64_t number) const {
+    table.widen(columns_);
+    const std::size_t cell = table.first_cell_of(publisher, number) + listener.column;
+    return table.cells()[cell];
+  }
   struct Batch;
 
   bool read(Link& link, Reader& in, Batch& batch);
@@ -48,6 +55,7 @@ class Inbox {
   DedupTable dedup_table_;
   std::deque<Listener> listeners_;  ///< By column.
   std::vector<std::uint32_t> free_columns_;
+  DedupTable leaves_table_;
 };
 
 }  // namespace weir::client

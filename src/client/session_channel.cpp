@@ -110,9 +110,7 @@ void SessionChannel::on(const wire::Left& left) {
   const Delivery delivery = delivery_of(left.source, left.number, left.key, left.subscriptions);
   std::uint64_t& highest = inbox_.highest(listener_, delivery.publisher, left.number);
   if (left.number < highest || (conflate_ > 0s && is_of_an_older_series(delivery))) return;
-  if (std::exchange(last_left_[{std::string(delivery.publisher), wire::series_of(left.number)}], left.number) ==
-      left.number)
-    return;
+  if (std::exchange(inbox_.last_left(listener_, delivery.publisher, left.number), left.number) == left.number) return;
 
   highest = left.number;
   if (on_left_) on_left_(delivery);

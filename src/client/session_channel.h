@@ -103,9 +103,8 @@ class SessionChannel final : public Channel {
   std::set<std::string, std::less<>> started_publishers_;  ///< Those whose events have reached `from_`.
   std::function<void(const Delivery&)> on_snapshot_, on_left_;
   std::function<void(SubscriptionId, const Error&)> on_snapshot_end_;
-  std::map<std::uint64_t, Snapshot> snapshots_;                               ///< By the numbers of unanswered changes.
-  std::map<std::pair<std::string, std::uint16_t>, std::uint64_t> last_left_;  ///< By publisher and series.
-  std::map<std::string, std::uint16_t, std::less<>> newest_series_;           ///< By publisher, if it conflates.
+  std::map<std::uint64_t, Snapshot> snapshots_;                      ///< By the numbers of unanswered changes.
+  std::map<std::string, std::uint16_t, std::less<>> newest_series_;  ///< By publisher, if it conflates.
 };
 
 }  // namespace weir::client

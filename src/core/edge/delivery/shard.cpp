@@ -281,7 +281,7 @@ void ShardEncoder::divert(Output& output, Diversion& diversion, const DeliveryLi
   const Bytes recipient = list.recipient_of(item);
   if (recipient.empty()) return;
   leave_.clear();
-  if (diversion.passes(list.publication_of(item), recipient, leave_)) return send(output, list, item);
+  if (diversion.passes(list.publication_of(item), recipient, key_of_leave_, leave_)) return send(output, list, item);
   if (leave_.empty()) return;
   end_frame(output);
   // It has only some of the event's attributes and recipients, so it fits in the room that was measured for those.

@@ -99,6 +99,7 @@ class alignas(64) ShardEncoder {
   std::vector<std::array<std::uint32_t, 2>> publisher_numbers_;
   boost::unordered_flat_map<Bytes, std::uint32_t, KeyedHash> publishers_;  ///< Numbered from 1.
   std::vector<Output> outputs_;
+  KeyOfLeave key_of_leave_;
   Buffer leave_;
   std::vector<std::uint32_t> output_of_;  ///< By slot, one more than its index in `outputs_`. Zero between rounds.
   boost::unordered_flat_map<Recipient, Withheld, KeyedHash> withheld_;

@@ -6,6 +6,22 @@
 
 namespace weir {
 
+Bytes KeyOfLeave::of(const wire::SplitPublication& replaced) {
+  const Bytes positions = wire::Source(replaced.publisher).key_positions();
+  if (positions != positions_ || !event_.starts_with(replaced.shape) ||
+      Bytes(event_).substr(replaced.shape.size()) != replaced.values) {
+    positions_ = positions;
+    event_.assign(replaced.shape).append(replaced.values);
+    key_ = wire::key_alone(Bytes(event_), positions);
+  }
+  return key_.bytes();
+}
+
+void Diversion::read_ids(Reader& in, Ids& ids) {
+  ids.resize(in.varint());
+  for (wire::SubscriptionId& id : ids) decode(in, id);
+}
+
 void Diversion::set_leaves(wire::SubscriptionId id, bool are_wanted) {
   if (are_wanted)
     wanting_leaves_.insert(id);
@@ -26,51 +42,53 @@ void Diversion::take(Bytes frames, Buffer& out) {
     wire::DeltaDecoder event;
     const bool is_readable = event.read_next(in) && in.varint() == channel_;
     WEIR_CHECK(is_readable);
-    decode(in, ids_);
-    take(event, frames.substr(0, frames.size() - rest.size()), out);
+    Ids ids;
+    read_ids(in, ids);
+    take(event, ids, frames.substr(0, frames.size() - rest.size()), out);
     frames = rest;
     joined.clear();
   }
   if (conflate_ > 0s) reservation_ = MemoryReservation(tenants_bytes_, queue_.bytes());
 }
 
-/// For a leave, this narrows `ids_` to the subscriptions that are to be told.
-bool Diversion::is_wanted(wire::Source source, std::uint64_t number) {
+/// For a leave, this narrows `ids` to the subscriptions that are to be told.
+bool Diversion::is_wanted(wire::Source source, std::uint64_t number, Ids& ids) {
+  const Bytes publisher = source.name();
   if (source.kind() == wire::Source::Kind::replaced) {
-    const bool has_new_value = last_value_.number == number && last_value_.source == source.name();
-    std::erase_if(ids_, [&](wire::SubscriptionId id) {
+    const bool has_new_value = last_value_.number == number && std::ranges::equal(last_value_.publisher, publisher);
+    const auto is_not_told = [&](wire::SubscriptionId id) {
       return (has_new_value && std::ranges::binary_search(last_value_.ids, id)) || !wanting_leaves_.contains(id);
-    });
-    return !ids_.empty();
+    };
+    ids.erase(std::remove_if(ids.begin(), ids.end(), is_not_told), ids.end());
+    return !ids.empty();
   }
-  if (source.kind() == wire::Source::Kind::value && !wanting_leaves_.empty()) {
-    last_value_.source = source.name();
+  if (source.kind() == wire::Source::Kind::value) {
     last_value_.number = number;
-    last_value_.ids = ids_;
+    last_value_.ids = ids;
+    last_value_.publisher.assign(publisher.begin(), publisher.end());
   }
   return true;
 }
 
-bool Diversion::passes(const wire::SplitPublication& event, Bytes recipient, Buffer& out) {
+bool Diversion::passes(const wire::SplitPublication& event, Bytes recipient, KeyOfLeave& keys, Buffer& out) {
   Reader in(recipient);
   in.varint();
-  decode(in, ids_);
+  Ids ids;
+  read_ids(in, ids);
   const wire::Source source(event.publisher);
-  if (!is_wanted(source, event.number)) return false;
+  if (!is_wanted(source, event.number, ids)) return false;
   if (source.kind() != wire::Source::Kind::replaced) return true;
-  write({/*is_leave=*/true, std::string(event.publisher), event.number, std::string(event.shape).append(event.values),
-         ids_},
-        out);
+  wire::write(out, wire::Left{channel_, event.publisher, event.number, keys.of(event), {ids.begin(), ids.end()}});
   return false;
 }
 
 /// `frames` are those of this event alone.
-void Diversion::take(const wire::DeltaDecoder& event, Bytes frames, Buffer& out) {
+void Diversion::take(const wire::DeltaDecoder& event, Ids& ids, Bytes frames, Buffer& out) {
   const wire::Source source(event.publisher);
   const bool is_leave = source.kind() == wire::Source::Kind::replaced;
-  if (!is_wanted(source, event.number)) return;
+  if (!is_wanted(source, event.number, ids)) return;
   if (conflate_ == 0s && !is_leave) return out.append(frames);
-  Update update{is_leave, std::string(event.publisher), event.number, {}, ids_};
+  Update update{is_leave, std::string(event.publisher), event.number, {}, {ids.begin(), ids.end()}};
   update.event.reserve(event.shape.size() + event.values.size());
   update.event.append(event.shape).append(event.values);
   if (conflate_ == 0s) return write(update, out);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
 
@@ -12,6 +13,17 @@
 #include "protocol/source.h"
 
 namespace weir {
+
+/// Extracts the key that a leave shows. It remembers the last, since one event often leaves many sessions.
+class KeyOfLeave {
+ public:
+  /// The result is valid until the next call.
+  Bytes of(const wire::SplitPublication& replaced);
+
+ private:
+  std::string event_, positions_;
+  Event key_;
+};
 
 /// The last step for the deliveries of a session that is told of leaves, or conflates. Rounds *divert* such a
 /// session's matches here, in order. The Session owns it. During a round, only the worker that has its connection uses
@@ -34,7 +46,7 @@ class Diversion {
   bool conflates() const { return conflate_ > 0s; }
   /// Takes one event of a session that does not conflate, with the session's part of a delivery. Returns true if that
   /// is to be sent as it is. Otherwise it writes the leave that it makes, if any.
-  bool passes(const wire::SplitPublication& event, Bytes recipient, Buffer& out);
+  bool passes(const wire::SplitPublication& event, Bytes recipient, KeyOfLeave& keys, Buffer& out);
 
   std::size_t queued_bytes() const { return queue_.bytes(); }
   /// When what is queued may be sent.
@@ -45,18 +57,24 @@ class Diversion {
   OffsetVector take_confirmable(OffsetVector reached);
 
  private:
-  void take(const wire::DeltaDecoder& event, Bytes frames, Buffer& out);
-  bool is_wanted(wire::Source source, std::uint64_t number);
+  using Ids = boost::container::small_vector<wire::SubscriptionId, 4>;
+
+  static void read_ids(Reader& in, Ids& ids);
+  void take(const wire::DeltaDecoder& event, Ids& ids, Bytes frames, Buffer& out);
+  bool is_wanted(wire::Source source, std::uint64_t number, Ids& ids);
   bool is_repeat(const Update& update);
   void write(const Update& update, Buffer& out) const;
 
   const wire::Channel channel_;
   const Duration conflate_;
-  std::uint64_t& tenants_bytes_;
+  struct {
+    std::uint64_t number = 0;
+    Ids ids;
+    boost::container::small_vector<char, 32> publisher;
+  } last_value_;  ///< Every delivery writes it, so it lies within this object.
   boost::unordered_flat_set<wire::SubscriptionId, KeyedHash> wanting_leaves_;
-  std::vector<wire::SubscriptionId> ids_;  ///< Of the event that is being taken.
-  Update last_value_;                      ///< With only a name as its source, and no event.
 
+  std::uint64_t& tenants_bytes_;
   ConflationQueue queue_;
   MemoryReservation reservation_;
   /// For each publisher and series, the number of the last update that was queued, and whether that was a leave.

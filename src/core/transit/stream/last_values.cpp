@@ -28,8 +28,8 @@ void note_first_attribute(LastValues::Table& table, EventView event, Bytes posit
 Bytes LastValues::find(Bytes publisher, Bytes key) const {
   const auto table = tables_.find(publisher);
   if (table == tables_.end()) return {};
-  const auto found = table->second.values.find(key);
-  return found == table->second.values.end() ? Bytes() : found->second.stored;
+  const Value* found = table->second.values.find(key);
+  return found ? found->stored : Bytes();
 }
 
 Bytes LastValues::stored_at(const Value& value, Offset offset) const {
@@ -93,8 +93,8 @@ void LastValues::erase_if_deleted_at(Offset offset, Bytes publisher, Bytes key) 
   const auto table = tables_.find(publisher);
   if (table == tables_.end()) return;
   auto& values = table->second.values;
-  const auto found = values.find(key);
-  if (found != values.end() && found->second.stored.empty() && found->second.offset == offset) values.erase(found);
+  const Value* found = values.find(key);
+  if (found && found->stored.empty() && found->offset == offset) values.erase(values.lower_bound(key));
   if (values.empty()) tables_.erase(table);
 }
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/offset.h"
+#include "core/transit/stream/cached_map.h"
 #include "protocol/event_key.h"
 
 namespace weir {
@@ -23,9 +24,9 @@ class LastValues {
   };
   /// One publisher's values.
   struct Table {
-    std::map<std::string, Value, std::less<>> values;  ///< By wire::write_key().
-    std::string first_attribute;                       ///< Of the key.
-    bool has_untyped = false;  ///< That attribute has been text which also reads as a number or a boolean.
+    CachedMap<Value> values;      ///< By wire::write_key().
+    std::string first_attribute;  ///< Of the key.
+    bool has_untyped = false;     ///< That attribute has been text which also reads as a number or a boolean.
     std::uint64_t bytes = 0;
   };
   using Tables = std::map<std::string, Table, std::less<>>;
