@@ -84,6 +84,9 @@ class Keys(WeirTest):
         self.assertEqual([event["n"] for event in by_time.events(100)], list(range(2, 102)))
         self.assertEqual([event["n"] for event in by_id.events(12)], list(range(90, 102)))
         self.assertEqual(self.resume("a3", "by-id", "--from", ids[0], "n >= 0").next()["code"], "session_exists")
+        self.assertEqual(self.resume("a3", "by-id", "--from", "feed:99999999999", "n >= 0").next()["code"], "session_exists")
+        self.quote({"n": 102}, key="")
+        self.assertEqual(by_id.events(1), [{"n": 102}])
 
     def test_each_mistake_is_refused_clearly(self) -> None:
         self.start("--set", "last_value_bytes=2KiB")

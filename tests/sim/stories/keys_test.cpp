@@ -209,6 +209,30 @@ TEST_F(Keyed, AReplayThatHasBegunKeepsItsEventsAndOneThatIsTooLateIsTold) {
   EXPECT_EQ(second.received(), expected);
 }
 
+TEST_F(Keyed, AReplayWhoseAnswerWasLostGoesOnThoughItsStartIsTooOldByThen) {
+  plan.settings[setting::keep] = 5s;
+  begin();
+  const Time start = time_now();
+  const std::vector<std::uint64_t> expected = publish_bulk(publisher(), "oak", 10);
+  Subscriber& subscriber = screen({}, ReplayStart{start});
+  bool is_cut = false;
+  cluster->network().tamper = [&](std::string& frame) {
+    wire::dispatch<wire::Answered>(frame, [&](const wire::Answered& answer) { is_cut |= answer.through > 0; });
+    if (is_cut && frame[0] == raw(wire::ClientType::answered)) frame.assign(1, raw(wire::ClientType::heartbeat));
+  };
+  const Change& change = subscriber.subscribe(1, everything());
+  ASSERT_TRUE(world.run_until([&] { return is_cut; }, 5s, 10us));
+  cluster->network().tamper = nullptr;
+  for (Machine* machine : cluster->machines()) cluster->cut({&subscriber.app().host()}, {&machine->host()});
+  kill_for_good(edge());
+  pass(40s);
+  ASSERT_EQ(change.answered, kNotYet);
+  release_all();
+  acknowledged(change);
+  until([&] { return subscriber.received().size() >= expected.size(); });
+  EXPECT_EQ(subscriber.received(), expected);
+}
+
 TEST_F(Keyed, ALaterPrimaryReplaysFromAnyTimeSinceTheLastTrimmedEvent) {
   begin();
   Publisher& feed = publisher();

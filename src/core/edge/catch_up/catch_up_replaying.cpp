@@ -189,12 +189,13 @@ bool CatchUp::read_batch(ReplayGroup& replay_group, flow::Stream stream, std::pt
 }
 
 void CatchUp::read_streams(ReplayGroup& replay_group) {
+  if (replay_group.is_lone() && !flows_.context.clock.due(replay_group.last_delivery + 1us)) return;
   // The group reads more than has just arrived, so that it gains however long the edge's turns are. That lengthens
   // them, and every step of a failover waits for one, so borrowers take less.
   constexpr std::size_t kMostWorkers = 4;
   const Context& context = flows_.context;
-  const std::size_t chunks =
-      is_failing_over(replay_group) ? 4 : 2 * std::min(context.workers.count(), kMostWorkers) - 1;
+  const std::size_t workers = replay_group.is_lone() ? 1 : std::min(context.workers.count(), kMostWorkers);
+  const std::size_t chunks = is_failing_over(replay_group) ? 4 : 2 * workers - 1;
   const std::size_t to_gain = is_failing_over(replay_group) ? newly_buffered_bytes_ * 3 / 2 : newly_buffered_bytes_ * 4;
   std::ptrdiff_t budget = chunks * context.settings[setting::chunk_bytes] + to_gain;
   const auto urgency = [&](flow::Stream stream) { return replay_group.urgency_of(stream, offsets_.cursor(stream)); };

@@ -83,7 +83,8 @@ bool ReplayFeed::poll(flow::Stream stream) {
 ReplayFeed::Range ReplayFeed::read(flow::Stream stream, Offset stop, flow::EventList& events) {
   // The workers must be woken and waited for once for each range, so they get more at a time.
   const Context& context = services_.flows.context;
-  const std::size_t enough = context.settings[setting::chunk_bytes] * (context.workers.count() > 1 ? 5 : 1) / 2;
+  const std::size_t enough =
+      context.settings[setting::chunk_bytes] * (context.workers.count() > 1 && !group_.is_lone() ? 5 : 1) / 2;
   Range range{group_.cursor[stream], group_.cursor[stream], false, 0};
   if (std::unique_ptr<Replay>& replay = replays_[stream]) {
     range.from = replay->peek().from;

@@ -85,12 +85,13 @@ bool StreamQueries::begin(Session& session, const OffsetVector& at, std::vector<
   return true;
 }
 
-/// The session has no filters yet. It is deleted, so that nobody resumes it in the belief that the replay had begun.
+/// A session that has never had a change is deleted, so that nobody resumes it as if the replay had begun.
 void StreamQueries::refuse_replay(Session& session, const Error& why) {
   SessionGroup& group = *session.group;
   const SessionTable::Session& record = session.record();
+  const bool is_unused = record.selectors.empty() && record.outcomes.taken == 0 && !session.logged();
   sessions_.end(session, why);
-  sessions_.erase(group, &record, record.name, record.binding);
+  if (is_unused) sessions_.erase(group, &record, record.name, record.binding);
 }
 
 void StreamQueries::ask_every_stream(Task& task) {
