@@ -26,8 +26,7 @@ constexpr std::size_t kMostBytesInABatch = 1 << 20;
 /// once the record has as many, the next batch waits for a checkpoint that proves that they were heard.
 constexpr std::size_t kMostRefusalBytes = 16 << 10;
 
-/// The cost of an opening, for its Linger. Changes may wait longer than events, so it is counted dearly. But a client
-/// that gets no checkpoint soon sends its changes by themselves, so a wait beyond about 8 ms saves little.
+/// The cost of an opening, for its Linger. Changes may wait longer than events, so it is counted dearly.
 std::size_t writes_of_an_opening(std::size_t clients, Duration linger) {
   constexpr std::size_t kWritesForAClient = 24, kLeastLimit = 100;
   const std::size_t most_lingers = 8ms / std::max<Duration>(linger, 1us);
@@ -53,6 +52,11 @@ bool may_open_another(const Session& session) {
   if (session.is_diverted() || session.changes().may_need_queries) return false;
   return session.state == State::live && !session.is_holding() && session.logged() &&
          session.batch_size() <= kMostChangesOverlapped && session.changes().unheard_refusal_bytes == 0;
+}
+
+/// The round's events follow the answer. Whichever phases it sees, it gives them the ids of the new filters.
+bool may_acknowledge_in_round(const Session& session) {
+  return session.is_direct() && !session.changes().may_need_queries;
 }
 
 /// The count of unheard refusals must not change while a batch is open, so none opens behind a refusal.
@@ -85,6 +89,7 @@ ChangeCommitter::ChangeCommitter(Context& context, Network& network, Upstream& u
       network_(network),
       upstream_(upstream),
       sessions_(sessions),
+      dispatcher_(dispatcher),
       filters_(dispatcher.filters()),
       sweeper_(dispatcher.sweeper()),
       writer_(dispatcher.writer()),
@@ -132,7 +137,7 @@ void ChangeCommitter::mark_queues(const SessionRef& marker) {
 
 // ---- Step 3: open a batch ----
 
-void ChangeCommitter::open_batches() {
+void ChangeCommitter::open_batches(Duration delay) {
   sweeper_.collect();
   queries_.work();
   has_just_opened_ = false;
@@ -142,15 +147,17 @@ void ChangeCommitter::open_batches() {
   has_just_opened_ = take_fenced();
   advance_queued();
   const std::size_t clients = std::min(opened_, sessions_.connections().size());
-  if (has_just_opened_)
-    linger_.on_batch(context_.clock.now,
-                     context_.clock.slowdown * writes_of_an_opening(clients, context_.settings[setting::linger]));
+  if (!has_just_opened_) return;
+  linger_.on_batch(context_.clock.now,
+                   context_.clock.slowdown * writes_of_an_opening(clients, context_.settings[setting::linger]));
+  constexpr Duration kLongestInterval = 24ms;
+  next_opening_ = std::max(linger_.next(), context_.clock.now + std::min(delay / 2, kLongestInterval));
 }
 
 bool ChangeCommitter::take_fenced() {
   auto& admitted = admitter_.admitted();
   const auto has_fenced = [&] { return !admitted.empty() && admitted.front().fence <= passed_; };
-  if (!has_fenced() || !context_.clock.due(linger_.next())) return false;
+  if (!has_fenced() || !context_.clock.due(next_opening_)) return false;
   for (; has_fenced() && filters_.is_indexed(admitted.front().ticket); admitted.pop_front())
     std::ranges::move(admitted.front().sessions, std::back_inserter(to_open_));
   if (has_fenced() && !filters_.has_update_under_way()) context_.clock.wake_at(context_.clock.now);
@@ -332,15 +339,25 @@ void ChangeCommitter::log_batch(Session& session, const OffsetVector& offsets) {
 // ---- Step 6: acknowledge ----
 
 void ChangeCommitter::on_batches_saved(std::vector<SessionRef> sessions) {
-  std::ranges::move(sessions, std::back_inserter(to_acknowledge_));
+  for_each_pipelined(
+      sessions, [](const SessionRef& session) { session->prefetch(); },
+      [this](SessionRef& session) {
+        (may_acknowledge_in_round(*session) ? to_acknowledge_ : to_acknowledge_between_rounds_)
+            .push_back(std::move(session));
+      });
 }
 
 void ChangeCommitter::acknowledge() {
+  if (!dispatcher_.is_in_round()) acknowledge_indirect();
+  acknowledge(to_acknowledge_);
+}
+
+void ChangeCommitter::acknowledge(std::vector<SessionRef>& sessions) {
   const auto first_of_batch = [](const SessionRef& session) {
     return first_pending(*session, std::min<std::size_t>(session->batch_size(), Session::kChangesPrefetched));
   };
   for_each_pipelined(
-      to_acknowledge_, [](const SessionRef& session) { session->prefetch(); },
+      sessions, [](const SessionRef& session) { session->prefetch(); },
       [](const SessionRef& session) { session->prefetch_pending(); },
       [](const SessionRef& session) { session->prefetch_changes(); },
       [&](const SessionRef& session) {
@@ -352,8 +369,13 @@ void ChangeCommitter::acknowledge() {
       [&](const SessionRef& session) {
         for (const ChangePtr& change : first_of_batch(session)) filters_.prefetch_for_retiring(change->replaces);
       },
-      [this](const SessionRef& session) { acknowledge(*session); });
-  to_acknowledge_.clear();
+      [this](const SessionRef& session) {
+        if (dispatcher_.is_in_round() && !may_acknowledge_in_round(*session))
+          to_acknowledge_between_rounds_.push_back(session);
+        else
+          acknowledge(*session);
+      });
+  sessions.clear();
 }
 
 void ChangeCommitter::acknowledge(Session& session) {

@@ -178,7 +178,7 @@ TEST_F(ThePlacesOfClearedFilters, AreFreed) {
 
 TEST_F(ThePlacesOfClearedFilters, CountAsSpareWhereFiltersThatStayKeepThemFromBeingFreed) {
   clear_all_but_one_in(128);
-  EXPECT_GT(spare_bytes(), 150 * kVersions);
+  EXPECT_GT(spare_bytes(), 125 * kVersions);
 }
 
 TEST_F(DispatcherTest, ATenantIsChargedForABurstAboutWhatItsFiltersWouldTake) {

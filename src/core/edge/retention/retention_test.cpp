@@ -69,6 +69,23 @@ TEST_F(RetentionTest, ASessionThatIsAwayBeyondItsLimitIsEndedAndNoLongerHoldsThe
   EXPECT_GT(group->saved_low_watermark().front(), kFirstHead);
 }
 
+TEST_F(RetentionTest, AGroupThatIsReviewedInSlicesKeepsItsWatermarkAndItsLimits) {
+  context.settings[setting::chunk_bytes] = 2 * setting::kKiB;
+  context.settings[setting::session_limit] = 30s;
+  for (wire::Channel channel = 1; channel <= 6; ++channel)
+    add_session(fmt::format("open {}", channel), {kOtherClient, channel});
+  const Offset left_at = head;
+  add_absent_session("absent");
+  for (int turn = 0; turn < 30s / context.settings[setting::heartbeat]; ++turn) {
+    run_for(context.settings[setting::heartbeat]);
+    ASSERT_THAT(group->saved_low_watermark(), testing::Each(left_at));
+  }
+  EXPECT_EQ(fate_of("absent"), Code::ok);
+  run_for(30s);
+  EXPECT_EQ(fate_of("absent"), Code::session_expired);
+  EXPECT_GT(group->saved_low_watermark().front(), left_at);
+}
+
 TEST_F(RetentionTest, ATemporarySessionOfAnEarlierProcessIsDeletedAndNoOtherIs) {
   context.cluster.membership.members[0].name = "a1";
   const std::string earlier = owner_suffix("a1", peers.incarnation() + 1);
