@@ -48,8 +48,6 @@ struct ReplayGroup : ReplayMembers {
   bool is_starved() const { return !is_paused && feed->is_starved(); }
   /// Those that wait for a client or a stream do not count as running, so that they cannot keep others from starting.
   bool holds_a_place(bool far) const { return is_far == far && !is_paused && !is_starved(); }
-  /// A lone session, such as a back-test, reads little, and only once in a turn, since the live ones all wait for it.
-  bool is_lone() const { return members.size() == 1; }
 };
 
 }  // namespace weir

@@ -21,6 +21,8 @@ struct ReplayMembers {
   bool has_several_tenants() const;
   BorrowedIndexes::Sources sources() const;
   std::unique_ptr<Summary> summarise(LoadMarker& marker) const;
+  /// A lone session, such as a back-test, reads little, and only once in a turn, since the live ones all wait for it.
+  bool is_lone() const { return members.size() == 1; }
 };
 
 }  // namespace weir
