@@ -189,7 +189,7 @@ bool CatchUp::read_batch(ReplayGroup& replay_group, flow::Stream stream, std::pt
 }
 
 void CatchUp::read_streams(ReplayGroup& replay_group) {
-  if (replay_group.is_lone() && !flows_.context.clock.due(replay_group.last_delivery + 1us)) return;
+  if (!flows_.context.clock.due(replay_group.next_read)) return;
   // The group reads more than has just arrived, so that it gains however long the edge's turns are. That lengthens
   // them, and every step of a failover waits for one, so borrowers take less.
   constexpr std::size_t kMostWorkers = 4;
@@ -206,6 +206,7 @@ void CatchUp::read_streams(ReplayGroup& replay_group) {
     streams.pop();
     if (read_batch(replay_group, stream, budget)) streams.emplace(urgency(stream), stream);
   }
+  if (replay_group.is_lone() && budget <= 0) replay_group.next_read = context.clock.now + 1us;
 }
 
 void CatchUp::skip_ahead(ReplayGroup& replay_group) {
