@@ -20,7 +20,7 @@ Only the chosen one was built, so the others have reasons and no numbers.
 | **JNI with callbacks on the library's thread** | An event is handled when the handler returns, exactly as in C++. Chosen |
 
 The C interface never waits, apart from freeing and deleting. So Java does all its waiting on its own monitors, where it can be interrupted, and a native handle is only
-used under a lock that no callback holds. The event's encoding is not repeated in Java either: one native call gives the places of its attributes, when the first is read.
+used under a lock that no callback holds. The event's encoding is not repeated in Java either: the native side gives the places of its attributes.
 
 **A handler that throws** must leave its event to the next process. Freeing a session inside its callback does that. But if another thread has just begun to abandon it, the
 callback returns before the library has let go, and the event would count as handled. Making the two exclude each other deadlocks, since freeing waits for the callback. So
@@ -38,6 +38,9 @@ dictionary reuses the strings of the last one's names, which helps single reads 
 | Java, with the library's own work on the same thread | 943,000 |
 | Python, one at a time | 317,000 |
 | Python, in batches | 619,000 |
+
+On 32 quiet cores, in one run, Python took 300,000 and 680,000, and Java only 675,000. Java reads first there, so it may also have paid for a cold disk. Each delivery made about 16 calls into the JVM, mostly to build arrays.
+It is now laid out in a direct buffer that Java copies from, with one upcall. Run alternately on the development machine at high priority, Java took 1,457,000 and 901,000 before, and 1,820,000 and 1,585,000 after.
 
 ## Packages
 

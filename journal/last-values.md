@@ -53,7 +53,23 @@ These are single runs on 32 quiet cores, with 9 brokers. `bench/keys` gave the f
 | `--key symbol` | 13 / 152 ms | 18.5. The busiest loop is at 92%, since each event is followed by the value that it replaced |
 | `--key symbol --leaves`, with leaves made on the loop | 1.5 / 3.9 s. The load is not carried | 17.8 |
 
-Leaves are therefore now made by the worker that encodes the connection, unless the session conflates or has a change open. That has not been measured at full load.
+Leaves are therefore now made by the worker that encodes the connection, unless the session conflates or has a change open.
+
+| `hops --seconds 6`, single runs, p50 / p99 | No keys | `--key symbol` | And `--leaves` |
+|---|---|---|---|
+| Leaves on the workers | 12 / 46 ms, 15.0 cores | 30 / 160 ms, 16.9 cores | 2.3 / 5.9 s, 19.2 cores |
+| After the changes below, and others to rounds | | 25 / 180 ms, 17.7 cores | 0.54 / 2.4 s, 19.8 cores |
+
+The host took time from all of these runs but the last, so the two rows say little about each other. Leaves for every subscription are still not carried. Each trade draws its volume afresh, so a key
+often leaves a filter with its next event, and the bytes written are 2.3 times those without keys.
+
+| Change | Profile samples at 8% of the load, before and after |
+|---|---|
+| `CachedMap` puts a direct-mapped cache before the ordered map. It showed no gain in latency | About 1,070, and 520 |
+| The client finds repeated leaves in a `DedupTable`, not a `std::map` | 340, and 170 |
+| A `Diversion` keeps its last value inline, and a leave's key is extracted once for all its sessions | No gain was shown. What remains is a cache miss on the session for each match |
+
+Those misses would go if a round subtracted an event's matches from those of the value that it replaced, before it looked at any session. Leaves could also travel within frames of deliveries. Neither is built, and conflation still runs on the loop.
 
 ## Checks
 

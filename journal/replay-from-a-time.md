@@ -24,3 +24,16 @@ Turning `keep` on, and `weir recover --empty`, left a stream in the same state.
 
 Now each entry's stamp has the time of the event before it, for 10 bytes. The first entry that is late enough proves by itself that none is missing, whoever leads and however the log was trimmed.
 Logging the time at each trim would have needed a read of the disk and an entry for each trim, even with `keep` off. A recovery that loses the stream's state puts its own time in the placement, and that stands for the lost events'.
+
+## A replay delayed the live sessions of its edge
+
+In `bench/keys`, a bystander waited up to 134 ms while one session replayed a million events in 254 ms. A replay group read seven chunks at a time, to keep the workers busy. Its credits to streams on the same broker
+then made the turn come round up to four times. A live event waits for several such turns.
+
+| A group of one session | The replay | The bystander's longest delay |
+|---|---|---|
+| As any other | 254 ms | 134 ms |
+| Has a budget of one chunk (on a busier machine, where the first row gave 119 and 129 ms) | 250, 270 ms | 45, 90 ms |
+| Also reads half a chunk at a time, and spends its budget once in a turn | 278 to 329 ms | 26, 26, 36 ms |
+
+That is still six times the live feed of 500,000 a second.

@@ -5,6 +5,7 @@
 #include <bit>
 #include <cerrno>
 #include <cstring>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -14,7 +15,7 @@ namespace {
 
 JavaVM* vm;
 jmethodID on_checkpoint, on_unreachable, on_event, on_answer, on_status, on_ended, on_waiting, on_snapshot_end;
-jmethodID on_caught_up, on_held, on_listed;
+jmethodID on_caught_up, on_held, on_listed, on_memory_moved;
 
 /// The calling thread's way into Java. A client's thread is attached by its first callback, until it ends.
 struct Attachment {
@@ -33,24 +34,19 @@ struct Attachment {
 };
 thread_local Attachment attachment;
 
-/// A Java array that is passed to a callback. A client's thread never returns to Java, which would drop the reference.
-template <class Array>
+/// A Java object that is passed to a callback. A client's thread never returns to Java, which would drop the reference.
+template <class Reference>
 struct Local {
-  ~Local() { attachment.env->DeleteLocalRef(array); }
-  Array array;
+  ~Local() {
+    if (reference) attachment.env->DeleteLocalRef(reference);
+  }
+  Reference reference;
 };
 
 jbyteArray to_java(JNIEnv* env, weir_bytes bytes) {
   if (env->ExceptionCheck()) return nullptr;
   jbyteArray array = env->NewByteArray(bytes.size);
   if (array) env->SetByteArrayRegion(array, 0, bytes.size, reinterpret_cast<const jbyte*>(bytes.data));
-  return array;
-}
-
-jlongArray to_java(JNIEnv* env, const jlong* numbers, std::size_t count) {
-  if (env->ExceptionCheck()) return nullptr;
-  jlongArray array = env->NewLongArray(count);
-  if (array) env->SetLongArrayRegion(array, 0, count, numbers);
   return array;
 }
 
@@ -69,7 +65,6 @@ class Text {
 
   // A part of it is named as weir.Event says.
   weir_bytes part(jlong span) const { return {text_.data() + (span >> 32), static_cast<std::uint32_t>(span)}; }
-  jlong span(weir_bytes part) const { return part.size ? (part.data - text_.data()) << 32 | part.size : 0; }
 
  private:
   std::string text_;
@@ -78,6 +73,7 @@ class Text {
 struct Listener {
   jobject object;
   std::string publisher;  ///< Of the last delivery. It is passed again only when it changes.
+  std::vector<jlong> delivery;
 };
 
 weir_context context_for(JNIEnv* env, jobject object) {
@@ -101,37 +97,69 @@ void call(void* listener, jmethodID method, Arguments... arguments) {
 /// The ordinals of weir.Delivery.Kind.
 constexpr jint kEvent = 0, kSnapshot = 1, kLeft = 2;
 
+/// Describes the event's attributes and payload as weir.Event says.
+void append_layout(std::vector<jlong>& words, weir_bytes event) {
+  const auto span = [event](weir_bytes part) -> jlong {
+    return part.size ? (part.data - event.data) << 32 | part.size : 0;
+  };
+  weir_attribute attributes[WEIR_MAX_ATTRIBUTES];
+  weir_bytes payload;
+  const std::size_t count = weir_read_event(event, attributes, WEIR_MAX_ATTRIBUTES, &payload);
+  for (const weir_attribute& attribute : std::span(attributes, count)) {
+    words.push_back(span(attribute.name));
+    words.push_back(attribute.type);
+    if (attribute.type == WEIR_STRING) words.push_back(span(attribute.value.string));
+    if (attribute.type == WEIR_INTEGER) words.push_back(attribute.value.integer);
+    if (attribute.type == WEIR_REAL) words.push_back(std::bit_cast<jlong>(attribute.value.real));
+    if (attribute.type == WEIR_BOOLEAN) words.push_back(attribute.value.boolean);
+  }
+  words.push_back(span(payload));
+}
+
+/// Each call into the JVM is dear. So a delivery is laid out in memory that Session.onEvent() copies it from.
 template <jint kKind>
 void deliver(void* data, const weir_delivery* delivery) {
-  std::string& last = static_cast<Listener*>(data)->publisher;
+  Listener& listener = *static_cast<Listener*>(data);
   const std::string_view publisher(delivery->publisher.data, delivery->publisher.size);
-  const bool is_new = publisher != last;
-  if (is_new) last = publisher;
-  const Local<jlongArray> ids{to_java(attachment.env, delivery->subscriptions, delivery->subscription_count)};
-  call(data, on_event, local_unless_empty(is_new ? delivery->publisher : weir_bytes{}).array, jlong(delivery->number),
-       local(delivery->event).array, ids.array, kKind, jlong(delivery->time_ns));
+  const bool is_new = publisher != listener.publisher;
+  if (is_new) listener.publisher = publisher;
+
+  std::vector<jlong>& words = listener.delivery;
+  const std::size_t capacity = words.capacity();
+  words.assign(delivery->subscriptions, delivery->subscriptions + delivery->subscription_count);
+  append_layout(words, delivery->event);
+  const std::size_t event_at = words.size();
+  words.resize(event_at + delivery->event.size / sizeof(jlong) + 1);
+  std::memcpy(&words[event_at], delivery->event.data, delivery->event.size);
+  if (words.capacity() != capacity) {
+    const Local<jobject> memory{attachment.env->NewDirectByteBuffer(words.data(), words.capacity() * sizeof(jlong))};
+    call(data, on_memory_moved, memory.reference);
+  }
+  call(data, on_event, local_unless_empty(is_new ? delivery->publisher : weir_bytes{}).reference,
+       jlong(delivery->number), jint(delivery->subscription_count), jint(event_at), jint(delivery->event.size), kKind,
+       jlong(delivery->time_ns));
 }
 
 void end_snapshot(void* data, std::int64_t id, weir_outcome outcome) {
-  call(data, on_snapshot_end, jlong(id), local_unless_empty(outcome.code).array, local(outcome.message).array);
+  call(data, on_snapshot_end, jlong(id), local_unless_empty(outcome.code).reference, local(outcome.message).reference);
 }
 
 void answer(void* data, weir_outcome outcome, weir_bytes publisher, std::uint64_t number) {
-  call(data, on_answer, local_unless_empty(outcome.code).array, local_unless_empty(outcome.message).array,
-       local_unless_empty(publisher).array, jlong(number));
+  call(data, on_answer, local_unless_empty(outcome.code).reference, local_unless_empty(outcome.message).reference,
+       local_unless_empty(publisher).reference, jlong(number));
 }
 
 void tell_status(void* data, const weir_status* status) {
   call(data, on_status, jboolean(status->connected), jboolean(status->resumed), jboolean(status->is_standing_by),
-       local(status->broker).array, local(status->reason).array, jboolean(status->last_sequence != nullptr),
+       local(status->broker).reference, local(status->reason).reference, jboolean(status->last_sequence != nullptr),
        jlong(status->last_sequence ? *status->last_sequence : 0));
 }
 
 void tell_end(void* data, weir_outcome outcome) {
-  call(data, on_ended, local(outcome.code).array, local(outcome.message).array);
+  call(data, on_ended, local(outcome.code).reference, local(outcome.message).reference);
 }
 
-void tell_wait(void* data, weir_bytes waiting_for) { call(data, on_waiting, local(waiting_for).array); }
+void tell_wait(void* data, weir_bytes waiting_for) { call(data, on_waiting, local(waiting_for).reference); }
 
 void tell_caught_up(void* data) { call(data, on_caught_up); }
 
@@ -139,7 +167,7 @@ void tell_caught_up(void* data) { call(data, on_caught_up); }
 void tell_held(void* data, weir_outcome outcome, const std::int64_t* ids, const weir_bytes* filters,
                std::size_t count) {
   if (outcome.code.size != 0) return;
-  for (std::size_t at = 0; at < count; ++at) call(data, on_held, jlong(ids[at]), local(filters[at]).array);
+  for (std::size_t at = 0; at < count; ++at) call(data, on_held, jlong(ids[at]), local(filters[at]).reference);
   call(data, on_listed);
 }
 
@@ -158,7 +186,8 @@ extern "C" JNIEXPORT jint JNI_OnLoad(JavaVM* loader, void*) {
   on_status = env->GetMethodID(channel, "onStatus", "(ZZZ[B[BZJ)V");
   on_ended = env->GetMethodID(channel, "onEnded", "([B[B)V");
   const jclass session = env->FindClass("weir/Session");
-  on_event = env->GetMethodID(session, "onEvent", "([BJ[B[JIJ)V");
+  on_event = env->GetMethodID(session, "onEvent", "([BJIIIIJ)V");
+  on_memory_moved = env->GetMethodID(session, "onMemoryMoved", "(Ljava/nio/ByteBuffer;)V");
   on_snapshot_end = env->GetMethodID(session, "onSnapshotEnd", "(J[B[B)V");
   on_waiting = env->GetMethodID(session, "onWaiting", "([B)V");
   on_caught_up = env->GetMethodID(session, "onCaughtUp", "()V");
@@ -175,7 +204,7 @@ jlong Java_weir_Native_newClient(JNIEnv* env, jclass, jobject listener, jbyteArr
   weir_client_options options{texts[0], texts[1], texts[2], context_for(env, listener)};
   options.on_checkpoint = [](void* data, std::uint64_t checkpoint) { call(data, on_checkpoint, jlong(checkpoint)); };
   options.on_unreachable = [](void* data, weir_bytes address, weir_bytes reason) {
-    call(data, on_unreachable, local(address).array, local(reason).array);
+    call(data, on_unreachable, local(address).reference, local(reason).reference);
   };
   weir_client* const client = weir_client_new(&options);
   if (const int error = errno; !client)
@@ -272,22 +301,4 @@ jint Java_weir_Native_publish(JNIEnv* env, jclass, jlong publisher, jbyteArray b
     row += 3;
   }
   return weir_publish(channel_of(publisher), attributes.data(), attributes.size(), text.part(layout.back()));
-}
-
-jlongArray Java_weir_Native_layout(JNIEnv* env, jclass, jbyteArray event) {
-  const Text text(env, event);
-  weir_attribute attributes[WEIR_MAX_ATTRIBUTES];
-  weir_bytes payload;
-  const std::size_t count = weir_read_event(text, attributes, WEIR_MAX_ATTRIBUTES, &payload);
-  jlong layout[3 * WEIR_MAX_ATTRIBUTES + 1], *row = layout;
-  for (const weir_attribute* attribute = attributes; attribute < attributes + count; ++attribute, row += 3) {
-    row[0] = text.span(attribute->name);
-    row[1] = attribute->type;
-    if (attribute->type == WEIR_STRING) row[2] = text.span(attribute->value.string);
-    if (attribute->type == WEIR_INTEGER) row[2] = attribute->value.integer;
-    if (attribute->type == WEIR_REAL) row[2] = std::bit_cast<jlong>(attribute->value.real);
-    if (attribute->type == WEIR_BOOLEAN) row[2] = attribute->value.boolean;
-  }
-  *row = text.span(payload);
-  return to_java(env, layout, 3 * count + 1);
 }

@@ -14,12 +14,13 @@ public final class Event {
     private final byte[] bytes;
     /**
      * Three numbers for each attribute, which are its name, type and value, and then the payload. Text is given as its
-     * offset in the bytes, shifted left by 32, and its length. A delivered event has none until it is read.
+     * offset in the bytes, shifted left by 32, and its length.
      */
-    private volatile long[] layout;
+    private final long[] layout;
 
-    Event(byte[] encoded) {
-        bytes = encoded;
+    Event(byte[] bytes, long[] layout) {
+        this.bytes = bytes;
+        this.layout = layout;
     }
 
     /** {@return a builder of one event} */
@@ -30,10 +31,9 @@ public final class Event {
     /** {@return the attribute of that name, or null if it is absent} */
     public Object get(String name) {
         byte[] wanted = name.getBytes(StandardCharsets.UTF_8);
-        long[] rows = layout();
-        for (int row = 0; row + 1 < rows.length; row += 3) {
-            if (Arrays.equals(bytes, start(rows[row]), end(rows[row]), wanted, 0, wanted.length)) {
-                return value(rows[row + 1], rows[row + 2]);
+        for (int row = 0; row + 1 < layout.length; row += 3) {
+            if (Arrays.equals(bytes, start(layout[row]), end(layout[row]), wanted, 0, wanted.length)) {
+                return value(layout[row + 1], layout[row + 2]);
             }
         }
         return null;
@@ -42,15 +42,13 @@ public final class Event {
     /** {@return all attributes, in the order in which they were set} */
     public Map<String, Object> attributes() {
         Map<String, Object> all = new LinkedHashMap<>();
-        long[] rows = layout();
-        for (int row = 0; row + 1 < rows.length; row += 3) all.put(text(rows[row]), value(rows[row + 1], rows[row + 2]));
+        for (int row = 0; row + 1 < layout.length; row += 3) all.put(text(layout[row]), value(layout[row + 1], layout[row + 2]));
         return Collections.unmodifiableMap(all);
     }
 
     /** {@return a copy of the payload} */
     public byte[] payload() {
-        long[] rows = layout();
-        return Arrays.copyOfRange(bytes, start(rows[rows.length - 1]), end(rows[rows.length - 1]));
+        return Arrays.copyOfRange(bytes, start(layout[layout.length - 1]), end(layout[layout.length - 1]));
     }
 
     @Override
@@ -70,12 +68,7 @@ public final class Event {
     }
 
     int publishOn(long publisher) {
-        return Native.publish(publisher, bytes, layout());
-    }
-
-    private long[] layout() {
-        if (layout == null) layout = Native.layout(bytes);
-        return layout;
+        return Native.publish(publisher, bytes, layout);
     }
 
     private Object value(long type, long value) {
@@ -136,11 +129,9 @@ public final class Event {
 
         /** {@return the event} */
         public Event build() {
-            Event event = new Event(bytes.toByteArray());
             long[] layout = Arrays.copyOf(rows, used + 1);
             layout[used] = payload;
-            event.layout = layout;
-            return event;
+            return new Event(bytes.toByteArray(), layout);
         }
 
         private Builder add(String name, int type, long value) {

@@ -56,6 +56,4 @@ final class Native {
     static native int change(long session, int op, long id, byte[] filter, int flags);
     static native void list(long session, Session listener);
     static native void erase(long session);
-
-    static native long[] layout(byte[] event);
 }

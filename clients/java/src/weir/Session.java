@@ -1,6 +1,8 @@
 package weir;
 
 import java.lang.System.Logger.Level;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
@@ -47,6 +49,8 @@ public final class Session extends Channel<Void> {
     private final Queue<Answer<SortedMap<Long, String>>> listings = new ConcurrentLinkedQueue<>();
     private SortedMap<Long, String> held = new TreeMap<>();
     private String lastPublisher;
+    /** The native library's. It may be read only at the start of onEvent(). */
+    private ByteBuffer memory;
 
     private Session(Builder options, Consumer<Delivery> handler) {
         super(options.client, options.statusListener);
@@ -147,12 +151,25 @@ public final class Session extends Channel<Void> {
     }
 
     /** The publisher is null if it is the same as the last event's. */
-    private void onEvent(byte[] publisher, long number, byte[] event, long[] subscriptions, int kind, long timeNs) {
+    private void onMemoryMoved(ByteBuffer moved) {
+        memory = moved.order(ByteOrder.nativeOrder());
+    }
+
+    private long[] copyWords(int from, int to) {
+        long[] words = new long[to - from];
+        for (int at = 0; at < words.length; at++) words[at] = memory.getLong((from + at) * Long.BYTES);
+        return words;
+    }
+
+    /** The memory has the subscriptions, the event's layout and the event. Places in it are counted in longs. */
+    private void onEvent(byte[] publisher, long number, int layoutAt, int eventAt, int eventBytes, int kind, long timeNs) {
         try {
             if (publisher != null) lastPublisher = Utf8.decode(publisher);
             if (hasEnded()) return;
-            handler.accept(new Delivery(this, new EventId(lastPublisher, number), new Event(event), subscriptions,
-                                        KINDS[kind], timeNs));
+            byte[] event = new byte[eventBytes];
+            memory.get(eventAt * Long.BYTES, event);
+            handler.accept(new Delivery(this, new EventId(lastPublisher, number), new Event(event, copyWords(layoutAt, eventAt)),
+                                        copyWords(0, layoutAt), KINDS[kind], timeNs));
         } catch (Throwable thrown) {
             fail(thrown);
         }

@@ -16,7 +16,7 @@ struct ReplayGroup : ReplayMembers {
   /// or else the streams that are quickest to read could keep a slow client's connection full for ever.
   OffsetVector barrier;
   Instant last_delivery;
-  Instant next_read;  ///< A turn may come to the group several times.
+  Instant next_read;              ///< A turn may come to the group several times.
   bool is_paused = false;         ///< It waits for some member's client to read.
   bool has_lost_members = false;  ///< Since the last skip_ahead().
   /// When release_waiting_members() is next due, and where the cursor was when that was set.
