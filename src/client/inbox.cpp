@@ -63,10 +63,12 @@ void Inbox::remove(Listener& listener) {
   // The callback may own other sessions, so it is destroyed last.
   const auto on_event = std::exchange(listener.on_event, nullptr);
   free_columns_.push_back(listener.column);
-  if (free_columns_.size() == columns_)
-    dedup_table_.clear();
-  else
-    dedup_table_.clear_column(listener.column);
+  for (DedupTable* table : {&dedup_table_, &leaves_table_}) {
+    if (free_columns_.size() == columns_)
+      table->clear();
+    else
+      table->clear_column(listener.column);
+  }
 }
 
 /// Some of a frame's events, decoded. It lives on the stack, which is in the CPU cache whichever client's turn it is.
@@ -74,7 +76,7 @@ struct Inbox::Batch {
   static constexpr std::size_t kMostEvents = 32;
 
   struct Event {
-    const char *publisher, *shape, *values;  ///< The shape is null if it is the same as the previous event's.
+    const char *publisher, *shape, *values;
     std::uint32_t publisher_bytes, shape_bytes, values_bytes, last_recipient;
     std::uint64_t number;
   };
@@ -84,11 +86,22 @@ struct Inbox::Batch {
     std::uint32_t first_id, ids;
   };
 
+  /// An event that came with its shape is whole already. Another is copied, and lasts until the next call.
+  Bytes join(const Event& event) {
+    if (event.shape + event.shape_bytes == event.values) return {event.shape, event.values + event.values_bytes};
+    const std::size_t kept = std::exchange(copied_shape, event.shape) == event.shape ? event.shape_bytes : 0;
+    char* const whole = whole_event.make_room(kept, event.shape_bytes + event.values_bytes);
+    if (kept == 0) store_bytes(whole, {event.shape, event.shape_bytes});
+    return {whole, store_bytes(whole + event.shape_bytes, {event.values, event.values_bytes})};
+  }
+
+  std::size_t recipient_count() const { return event_count ? events[event_count - 1].last_recipient : 0; }
+
   // These carry over from one batch to the next.
   wire::DeltaDecoder decoder;
   std::size_t first_cell = 0;  ///< Of the publisher's row.
-  std::uint32_t shape_bytes = 0;
   Scratch<char, 1024> whole_event;
+  const char* copied_shape = nullptr;  ///< The one with which `whole_event` begins.
 
   std::uint32_t event_count = 0;
   Event events[kMostEvents];
@@ -127,8 +140,6 @@ bool Inbox::deliver(Link& link, Bytes body) {
       if (channel != number || count > in.rest().size()) return false;
       if (const Routes::Route route = link.sessions.find(channel); route.listener) [[likely]] {
         const std::size_t cell = batch.first_cell + route.column;
-        prefetch(route.listener);
-        prefetch(dedup_table_.cells() + cell);
         batch.recipients.make_room(recipients, 1)[recipients] = {route.listener, cell, ids,
                                                                  static_cast<std::uint32_t>(count)};
         ++recipients;
@@ -142,7 +153,7 @@ bool Inbox::deliver(Link& link, Bytes body) {
     Batch::Event& event = batch.events[batch.event_count++];
     event.publisher = decoder.publisher.data();
     event.publisher_bytes = decoder.publisher.size();
-    event.shape = decoder.has_new_shape ? decoder.shape.data() : nullptr;
+    event.shape = decoder.shape.data();
     event.shape_bytes = decoder.shape.size();
     event.values = decoder.values.data();
     event.values_bytes = decoder.values.size();
@@ -158,14 +169,14 @@ bool Inbox::deliver(Link& link, Bytes body) {
 [[gnu::flatten]] void Inbox::dispatch(Batch& batch) {
   const Batch::Recipient *const first = batch.recipients.data(), *recipient = first;
   std::uint64_t* const highest = dedup_table_.cells();
+  // A prefetch that misses the TLB holds up what follows it, so they are issued together, and their page walks overlap.
+  for (const Batch::Recipient& each : std::span(first, batch.recipient_count())) {
+    prefetch(each.listener);
+    prefetch(highest + each.cell);
+  }
   Delivery delivery;
   for (const Batch::Event& event : std::span(batch.events, batch.event_count)) {
-    char* const whole = batch.whole_event.make_room(batch.shape_bytes, event.shape_bytes + event.values_bytes);
-    if (event.shape) {
-      batch.shape_bytes = event.shape_bytes;
-      store_bytes(whole, {event.shape, event.shape_bytes});
-    }
-    delivery.event = Bytes(whole, store_bytes(whole + event.shape_bytes, {event.values, event.values_bytes}));
+    delivery.event = batch.join(event);
     delivery.number = event.number;
     const wire::Source source({event.publisher, event.publisher_bytes});
     delivery.publisher = source.name();

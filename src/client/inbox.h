@@ -17,8 +17,7 @@ struct alignas(64) Listener {
 /// Decodes deliveries, drops duplicates, and passes the rest to sessions. The Core owns it.
 ///
 /// Each delivery reads a route, a row and a cell of the DedupTable, and a listener, and on a busy machine none of those
-/// is in the CPU cache. So events are handled in batches of two passes, and the first prefetches what the second will
-/// need.
+/// is in the CPU cache. So a batch of events is decoded first, and all that it will need is prefetched together.
 class Inbox {
  public:
   /// The reference is valid until the listener is removed.
@@ -29,16 +28,23 @@ class Inbox {
   bool deliver(Link& link, Bytes body);
   /// The highest number that the session has had from the publisher, in the series of that number.
   std::uint64_t& highest(const Listener& listener, Bytes publisher, std::uint64_t number) {
-    dedup_table_.widen(columns_);
-    const std::size_t cell = dedup_table_.first_cell_of(publisher, number) + listener.column;
-    return dedup_table_.cells()[cell];
+    return cell_of(dedup_table_, listener, publisher, number);
   }
-  std::size_t dedup_table_bytes() const { return dedup_table_.bytes(); }
+  /// The same for the last leave that it has been told of.
+  std::uint64_t& last_left(const Listener& listener, Bytes publisher, std::uint64_t number) {
+    return cell_of(leaves_table_, listener, publisher, number);
+  }
+  std::size_t dedup_table_bytes() const { return dedup_table_.bytes() + leaves_table_.bytes(); }
   void prefetch_for_turn() const {
     if (columns_ > 0) prefetch(&listeners_.front(), sizeof(Listener));
   }
 
  private:
+  std::uint64_t& cell_of(DedupTable& table, const Listener& listener, Bytes publisher, std::uint64_t number) const {
+    table.widen(columns_);
+    const std::size_t cell = table.first_cell_of(publisher, number) + listener.column;
+    return table.cells()[cell];
+  }
   struct Batch;
 
   bool read(Link& link, Reader& in, Batch& batch);
@@ -48,6 +54,7 @@ class Inbox {
   DedupTable dedup_table_;
   std::deque<Listener> listeners_;  ///< By column.
   std::vector<std::uint32_t> free_columns_;
+  DedupTable leaves_table_;
 };
 
 }  // namespace weir::client

@@ -189,12 +189,13 @@ bool CatchUp::read_batch(ReplayGroup& replay_group, flow::Stream stream, std::pt
 }
 
 void CatchUp::read_streams(ReplayGroup& replay_group) {
+  if (!flows_.context.clock.due(replay_group.next_read)) return;
   // The group reads more than has just arrived, so that it gains however long the edge's turns are. That lengthens
   // them, and every step of a failover waits for one, so borrowers take less.
   constexpr std::size_t kMostWorkers = 4;
   const Context& context = flows_.context;
-  const std::size_t chunks =
-      is_failing_over(replay_group) ? 4 : 2 * std::min(context.workers.count(), kMostWorkers) - 1;
+  const std::size_t workers = replay_group.is_lone() ? 1 : std::min(context.workers.count(), kMostWorkers);
+  const std::size_t chunks = is_failing_over(replay_group) ? 4 : 2 * workers - 1;
   const std::size_t to_gain = is_failing_over(replay_group) ? newly_buffered_bytes_ * 3 / 2 : newly_buffered_bytes_ * 4;
   std::ptrdiff_t budget = chunks * context.settings[setting::chunk_bytes] + to_gain;
   const auto urgency = [&](flow::Stream stream) { return replay_group.urgency_of(stream, offsets_.cursor(stream)); };
@@ -205,6 +206,7 @@ void CatchUp::read_streams(ReplayGroup& replay_group) {
     streams.pop();
     if (read_batch(replay_group, stream, budget)) streams.emplace(urgency(stream), stream);
   }
+  if (replay_group.is_lone() && budget <= 0) replay_group.next_read = context.clock.now + 1us;
 }
 
 void CatchUp::skip_ahead(ReplayGroup& replay_group) {
