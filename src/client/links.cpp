@@ -22,7 +22,7 @@ constexpr std::size_t kMostWaitingBytes = 16 << 10;
 constexpr int kPacketsForAnAnswer = 5;
 constexpr Duration kLongestLinger = 3ms;
 /// A change whose answer is slow to come holds up no others beyond this. A busy edge's checkpoints come more often.
-constexpr Duration kLongestWaitForAnAnswer = 30ms;
+constexpr Duration kLongestWaitForAnAnswer = 14ms;
 /// Its own session's later changes could not be answered before it anyway.
 constexpr Duration kLongestWaitForOwnAnswer = 200ms;
 constexpr std::size_t kPaddedHelloBytes = 4000;  ///< A first frame may have 4 KiB.

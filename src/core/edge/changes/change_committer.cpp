@@ -26,7 +26,8 @@ constexpr std::size_t kMostBytesInABatch = 1 << 20;
 /// once the record has as many, the next batch waits for a checkpoint that proves that they were heard.
 constexpr std::size_t kMostRefusalBytes = 16 << 10;
 
-/// The cost of an opening, for its Linger. Changes may wait longer than events, so it is counted dearly.
+/// The cost of an opening, for its Linger. Changes may wait longer than events, so it is counted dearly. But a client
+/// that gets no checkpoint soon sends its changes by themselves, so a wait beyond about 8 ms saves little.
 std::size_t writes_of_an_opening(std::size_t clients, Duration linger) {
   constexpr std::size_t kWritesForAClient = 24, kLeastLimit = 100;
   const std::size_t most_lingers = 8ms / std::max<Duration>(linger, 1us);
@@ -137,7 +138,7 @@ void ChangeCommitter::mark_queues(const SessionRef& marker) {
 
 // ---- Step 3: open a batch ----
 
-void ChangeCommitter::open_batches(Duration delay) {
+void ChangeCommitter::open_batches() {
   sweeper_.collect();
   queries_.work();
   has_just_opened_ = false;
@@ -150,14 +151,12 @@ void ChangeCommitter::open_batches(Duration delay) {
   if (!has_just_opened_) return;
   linger_.on_batch(context_.clock.now,
                    context_.clock.slowdown * writes_of_an_opening(clients, context_.settings[setting::linger]));
-  constexpr Duration kLongestInterval = 24ms;
-  next_opening_ = std::max(linger_.next(), context_.clock.now + std::min(delay / 2, kLongestInterval));
 }
 
 bool ChangeCommitter::take_fenced() {
   auto& admitted = admitter_.admitted();
   const auto has_fenced = [&] { return !admitted.empty() && admitted.front().fence <= passed_; };
-  if (!has_fenced() || !context_.clock.due(next_opening_)) return false;
+  if (!has_fenced() || !context_.clock.due(linger_.next())) return false;
   for (; has_fenced() && filters_.is_indexed(admitted.front().ticket); admitted.pop_front())
     std::ranges::move(admitted.front().sessions, std::back_inserter(to_open_));
   if (has_fenced() && !filters_.has_update_under_way()) context_.clock.wake_at(context_.clock.now);

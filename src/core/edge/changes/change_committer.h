@@ -35,10 +35,9 @@ class ChangeCommitter : ChangeStep {
       to_open_.push_back(&session);
   }
   bool has_batches_to_open() const { return !to_open_.empty(); }
-  /// The longer that changes are being delayed for the sake of events, the further apart are the openings.
-  void open_batches(Duration delay);
+  void open_batches();
   /// Whether batches were opened so lately that the next must wait, though not by the last open_batches().
-  bool is_between_openings() const { return !has_just_opened_ && context_.clock.now < next_opening_; }
+  bool is_between_openings() const { return !has_just_opened_ && context_.clock.now < linger_.next(); }
   void log_batch(Session& session, const OffsetVector& offsets);
   void on_batches_saved(std::vector<SessionRef> sessions);
   void acknowledge_indirect() { acknowledge(to_acknowledge_between_rounds_); }
@@ -86,7 +85,6 @@ class ChangeCommitter : ChangeStep {
 
   flow::FenceNumber passed_ = 0;  ///< LiveOffsets::passed(), during open_batches().
   Linger linger_;
-  Instant next_opening_;
   bool has_just_opened_ = false;
   std::size_t opened_ = 0;  ///< The batches that open_batches() has opened so far.
   std::deque<SessionRef> to_open_;

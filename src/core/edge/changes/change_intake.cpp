@@ -37,7 +37,6 @@ void ChangeIntake::take_due() {
   // While the edge floods, a change's fence travels during its wait. Otherwise it follows, and is as late as events.
   pacer_.update(context_.clock.now, behind_, /*times=*/upstream_.flood_fence() ? 2 : 1);
   take(/*is_paced=*/true);
-  delay_ = has_requests() ? pacer_.wait() : Duration{};
   if (has_requests()) context_.clock.wake_at(context_.clock.now + 2ms);
 }
 

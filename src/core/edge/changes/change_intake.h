@@ -20,8 +20,6 @@ class ChangeIntake : ChangeStep {
   /// These hand gathered requests to their sessions: those that need wait no longer, or all.
   void take_due();
   void take_all() { take(/*is_paced=*/false); }
-  /// For how long changes are being held back for the sake of events.
-  Duration delay() const { return delay_; }
   bool has_requests() const { return !requests_.empty(); }
 
  private:
@@ -51,7 +49,7 @@ class ChangeIntake : ChangeStep {
   ChangePool& pool_;
   ChangeAdmitter& admitter_;
   ChangePacer pacer_;
-  Duration behind_{}, delay_{};
+  Duration behind_{};
   Buffer requests_;           ///< Each is a Request and its selector.
   std::size_t received_ = 0;  ///< Since any were taken.
   std::vector<Taken> taken_;  ///< Empty between calls.

@@ -35,8 +35,6 @@ class ChangePacer {
     wait_ = std::clamp(std::max(wanted, wait_ - elapsed / 2), Duration{}, kLongestWait);
   }
 
-  /// The longest that a change may have to wait just now.
-  Duration wait() const { return wait_; }
   /// Whether a change that arrived then may go on. If so, it is counted.
   bool admits(Instant arrived) {
     if (credit_ < 1 && updated_ - arrived < wait_) return false;

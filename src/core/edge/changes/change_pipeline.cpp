@@ -72,7 +72,7 @@ void ChangePipeline::open_batches() {
     admitter_.do_housekeeping();
     committer_.do_housekeeping();
   }
-  committer_.open_batches(intake_.delay());
+  committer_.open_batches();
 }
 
 void ChangePipeline::wake(Session& session) {
