@@ -9,17 +9,17 @@ namespace weir::match {
 /// have to walk the page tables, and the processor overlaps those walks only if few other instructions lie between.
 class Bursts {
  public:
+  explicit Bursts(std::size_t size = 32) : size_(size) {}
+
   /// Call it before reading each item. It calls prefetch(index) for later ones.
-  [[gnu::always_inline]] void advance(std::size_t reading, std::size_t size, auto prefetch) {
-    if (next_ > reading + kBurst) [[likely]]
+  [[gnu::always_inline]] void advance(std::size_t reading, std::size_t items, auto prefetch) {
+    if (next_ > reading + size_) [[likely]]
       return;
-    for (const std::size_t end = std::min(size, reading + 2 * kBurst); next_ < end; ++next_) prefetch(next_);
+    for (const std::size_t end = std::min(items, reading + 2 * size_); next_ < end; ++next_) prefetch(next_);
   }
 
  private:
-  static constexpr std::size_t kBurst = 32;
-
-  std::size_t next_ = 0;
+  std::size_t size_, next_ = 0;
 };
 
 }  // namespace weir::match

@@ -85,14 +85,11 @@ void CheckWriter::erase(Link link) {
 
 bool CheckWriter::write_terms(const FilterReader& reader) {
   const std::span<const Condition> conditions = reader.conditions();
-  if (conditions.size() > 8 * sizeof(TermMasks::Mask)) return false;
+  if (conditions.size() > TermMasks::kBits) return false;
+  TermMasks::Mask needed = 0;
+  for (std::size_t i = 0; i < conditions.size(); ++i) needed |= TermMasks::Mask{!conditions[i].is_implied} << i;
   TermMasks terms;
-  for (std::size_t i = 0; i < reader.terms(); ++i) {
-    TermMasks::Mask term = 0;
-    for (const Condition* each : reader.term(i))
-      term |= TermMasks::Mask{!each->is_implied} << (each - conditions.data());
-    terms.add(term);
-  }
+  for (const TermMasks::Mask term : reader.masks()) terms.add(term & needed);
   bool is_whole = true;
   for (TermMasks::Mask rest = terms.in_all(); rest; rest &= rest - 1)
     is_whole &= attempt([&] { write_condition(conditions[std::countr_zero(rest)], {}); });

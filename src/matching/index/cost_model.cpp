@@ -39,6 +39,7 @@ double nodes_read(const Cuts& cuts, double rows, double inside) {
 Tally CostModel::tally(const Cuts& cuts, Terms terms) const {
   Tally tally;
   std::array<float, kMaxCuts> loosest{};
+  double inside_if_independent = 0;
   for (const Sample::Term* term : terms) {
     const std::optional<Copies> copies = Copies::of(term->conditions, cuts);
     if (!copies) continue;
@@ -53,8 +54,13 @@ Tally CostModel::tally(const Cuts& cuts, Terms terms) const {
     const std::size_t reached = count(events);
     if (reached == 0) continue;
     tally.reached += reached;
+    double share_inside = 1;
     for (const Cut& cut : cuts)
-      if (cut.sides() > 0) events &= sample_.reaching(*cut.find_in(term->conditions), cut);
+      if (const Condition* boxed = cut.sides() > 0 ? cut.find_in(term->conditions) : nullptr) {
+        events &= sample_.reaching(*boxed, cut);
+        share_inside *= cut.sides() == 1 ? boxed->share : 0;
+      }
+    inside_if_independent += reached * share_inside;
     tally.inside += count(events);
     events -= term->passing_all;
     for (const Condition* tested : most_selective(cuts, term->conditions))
@@ -62,6 +68,8 @@ Tally CostModel::tally(const Cuts& cuts, Terms terms) const {
         events &= cut_taking(cuts, *tested) ? Sample::trial_of(tested).passing : Sample::trial_of(tested).passing_test;
     tally.checked += count(events);
   }
+  // An event that passes the thresholds of one term passes those of most. The sample may well have missed a rare one.
+  if (inside_if_independent < 3 * tally.terms) tally.inside = std::max(tally.inside, inside_if_independent);
   // Terms that were not sampled are looser still.
   tally.screened = 1;
   for (std::size_t c = 0; c < cuts.size(); ++c) tally.screened *= std::min(loosest[c] * (1.1 + 1 / tally.terms), 1.0);

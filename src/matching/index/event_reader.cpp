@@ -168,6 +168,7 @@ EventReader::AxisValues& EventReader::on(const Axis& axis) {
   axis_values_[axis.id] = &values;
   axes_.push_back(axis.id);
   values.derived = values.encoded = values.worded = 0;
+  values.has_floats = false;
   return values;
 }
 
@@ -209,6 +210,16 @@ const Key* EventReader::keys(const Axis& axis, Events events) {
     });
   }
   return values.own_keys.data();
+}
+
+const float* EventReader::floats(const Axis& axis) {
+  AxisValues& values = on(axis);
+  if (std::exchange(values.has_floats, true)) return values.floats.data();
+  const auto* numbers = reinterpret_cast<const double*>(keys(axis, Events(kAllEvents).first(count_)));
+  const auto two = [&](std::size_t first) { return _mm_cvtpd_ps(_mm_loadu_pd(numbers + first)); };
+  for (std::size_t first = 0; first < count_; first += 4)
+    _mm_storeu_ps(&values.floats[first], _mm_movelh_ps(two(first), two(first + 2)));
+  return values.floats.data();
 }
 
 const Word* EventReader::words(const Axis& axis, Events wanted) {

@@ -47,6 +47,8 @@ class EventReader {
   const std::uint8_t* bytes(const Axis& axis, Events events) { return encode(axis, events).bytes.data(); }
   /// An absent number's word is NaN.
   const Word* words(const Axis& axis, Events events);
+  /// Every event's number, rounded, or NaN.
+  const float* floats(const Axis& axis);
 
   Number number(AttributeId attribute, std::size_t event) const {
     const Values& values = values_for(attribute, Facet::number);
@@ -81,6 +83,8 @@ class EventReader {
     std::array<std::uint8_t, kGroupSize> bytes;
     std::array<Place, kGroupSize> places;
     std::array<Word, kGroupSize> words;
+    bool has_floats;
+    std::array<float, kGroupSize> floats;
     std::array<Key, kGroupSize> own_keys;  ///< If they are not those of the attribute.
   };
   /// A name and a type, as they begin in an event, and their Source.

@@ -75,6 +75,7 @@ void FilterReader::clear() {
   indexes_.clear();
   ends_.clear();
   members_.clear();
+  masks_.clear();
   from_remainder_ = 0;
   is_complete_ = true;
   has_inexact_terms_ = false;
@@ -86,6 +87,40 @@ void FilterReader::read(const Filter& filter) {
   if (!whole_remainder_.empty()) read_remainder(whole_remainder_);
   for (Reader in(filter.encoded_terms()); !in.empty();) read_term(in);
   for (const std::size_t index : indexes_) members_.push_back(&conditions_[index]);
+}
+
+// Shares may have been guessed, so every OR is taken to rule out a good part of the events.
+void FilterReader::drop_weak_alternatives(std::size_t filters) {
+  constexpr double kChecksWorthATerm = 2.5, kLeastRuledOut = 0.3;
+  if (masks_.size() < 2 || conditions_.size() > TermMasks::kBits) return;
+  const auto share_of = [&](const TermMasks& terms) {
+    double sum = 0;
+    for (TermMasks::Mask rest : terms) {
+      double product = 1;
+      for (; rest; rest &= rest - 1) product *= conditions_[std::countr_zero(rest)].share;
+      sum += product * (1 - sum);
+    }
+    return sum;
+  };
+  TermMasks terms;
+  for (const TermMasks::Mask term : masks_) terms.add(term);
+  double checks = share_of(terms) * filters;
+  if (checks * kLeastRuledOut > kChecksWorthATerm * (terms.size() - 1)) return;
+  for (TermMasks rest = terms.restricted_to(~terms.in_all()); rest.size() > 1;) {
+    const TermMasks::Mask factor = rest.factor() & rest.in_any();
+    const TermMasks alternatives = rest.restricted_to(factor);
+    rest = rest.restricted_to(~factor);
+    const double share = share_of(alternatives), terms_saved = terms.size() * (1 - 1.0 / alternatives.size());
+    if (checks / share * std::max(1 - share, kLeastRuledOut) > kChecksWorthATerm * terms_saved) continue;
+    checks /= share;
+    terms = terms.restricted_to(~factor);
+  }
+  members_.clear();
+  ends_.clear();
+  for (TermMasks::Mask rest : terms) {
+    for (; rest; rest &= rest - 1) members_.push_back(&conditions_[std::countr_zero(rest)]);
+    ends_.push_back(members_.size());
+  }
 }
 
 // A remainder of nothing but negations may be a summary's, and then says nothing about the terms.
@@ -157,6 +192,9 @@ void FilterReader::read_term(Reader& in) {
   }
   for (std::size_t negation = 0; negation < from_remainder_; ++negation) indexes_.push_back(negation);
   ends_.push_back(indexes_.size());
+  masks_.emplace_back();
+  for (const std::size_t index : std::span(indexes_).subspan(first))
+    masks_.back() |= TermMasks::Mask{index < TermMasks::kBits} << index % TermMasks::kBits;
 }
 
 void FilterReader::add_to_term(const ConstraintView& constraint, Bytes encoded) {

@@ -25,6 +25,9 @@ class FilterReader {
   explicit FilterReader(Catalog& catalog) : catalog_(catalog), attributes_(catalog) {}
 
   void read(const Filter& filter);
+  /// Leaves out of the terms each OR that rules out too few events to be worth multiplying them by, in an index of so
+  /// many filters. The conditions must have their shares.
+  void drop_weak_alternatives(std::size_t filters);
   void clear();
 
   std::span<Condition> conditions() { return conditions_; }
@@ -33,6 +36,8 @@ class FilterReader {
   Conditions term(std::size_t index) const {
     return {members_.data() + (index ? ends_[index - 1] : 0), members_.data() + ends_[index]};
   }
+  /// The terms as they were read. Only the first 64 conditions have bits.
+  std::span<const TermMasks::Mask> masks() const { return masks_; }
   /// The steps of the filter's remainder that did not become conditions.
   Bytes remainder() const { return from_remainder_ == 0 ? whole_remainder_ : shorter_remainder_.view(); }
   /// False if a term had so many conditions that some were left out.
@@ -54,6 +59,7 @@ class FilterReader {
   // The terms, one after another.
   std::vector<std::size_t> indexes_, ends_;
   std::vector<const Condition*> members_;
+  std::vector<TermMasks::Mask> masks_;
 
   Bytes whole_remainder_;
   boost::container::static_vector<Step, 8> required_;  ///< Some of the remainder's patterns and ranges.

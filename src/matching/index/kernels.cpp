@@ -14,8 +14,8 @@ namespace {
 void scan_plainly(std::span<const Visit> visits, const Signature* signatures, Candidates& candidates,
                   Candidates& matches) {
   for (const Visit& visit : visits)
-    for (unsigned rest = visit.wanted; rest; rest &= rest - 1) {
-      const Row& row = visit.rows[std::countr_zero(rest)];
+    for (const std::size_t position : std::span(visit.positions).first(visit.count)) {
+      const Row& row = visit.rows[position];
       bool passes = !row.is_hole();
       for (std::size_t i = 0; i < Row::kTests; ++i)
         passes &= row.test(i).passes(signatures[visit.signature][row.column(i)]);
@@ -32,19 +32,6 @@ std::size_t count_bits(std::span<const std::uint64_t> words) {
   return count;
 }
 
-/// For each set of eight lanes, their numbers side by side.
-constexpr auto kPackedLanes = [] {
-  std::array<std::uint64_t, 256> table{};
-  for (unsigned lanes = 0; lanes < table.size(); ++lanes)
-    for (unsigned lane = 8; lane-- > 0;)
-      if (lanes >> lane & 1) table[lanes] = table[lanes] << 8 | lane;
-  return table;
-}();
-
-/// A half in which no row is wanted is not read. The other is read in its place.
-const Row* first_half(const Visit& visit) { return visit.rows + ((visit.wanted % 16 - 1) >> 2 & 4); }
-const Row* second_half(const Visit& visit) { return visit.rows + ((visit.wanted + 240) >> 6 & 4); }
-
 [[gnu::target("avx2")]] __m256i in_both_halves(const void* bytes) {
   return _mm256_broadcastsi128_si256(_mm_load_si128(static_cast<const __m128i*>(bytes)));
 }
@@ -59,8 +46,8 @@ struct TestedRows {
   __m256i rows[4];
 #pragma GCC unroll 4
   for (std::size_t i = 0; i < 4; ++i)
-    rows[i] = _mm256_loadu2_m128i(reinterpret_cast<const __m128i*>(second_half(visit) + i),
-                                  reinterpret_cast<const __m128i*>(first_half(visit) + i));
+    rows[i] = _mm256_loadu2_m128i(reinterpret_cast<const __m128i*>(visit.rows + visit.positions[4 + i]),
+                                  reinterpret_cast<const __m128i*>(visit.rows + visit.positions[i]));
   // Transposed, each vector holds one field of all eight rows.
   const __m256i front[] = {_mm256_unpacklo_epi32(rows[0], rows[1]), _mm256_unpacklo_epi32(rows[2], rows[3])};
   const __m256i back[] = {_mm256_unpackhi_epi32(rows[0], rows[1]), _mm256_unpackhi_epi32(rows[2], rows[3])};
@@ -79,13 +66,13 @@ struct TestedRows {
   const __m256i fails =
       _mm256_blendv_epi8(beyond_range, _mm256_cmpeq_epi8(in_mask, zero), _mm256_slli_epi32(columns, 1));
   const __m256i passes = _mm256_andnot_si256(columns, _mm256_cmpeq_epi32(fails, zero));  // The sign marks a hole.
-  return {_mm256_unpackhi_epi64(back[0], back[1]), _mm256_movemask_ps(__m256(passes)) & unsigned{visit.wanted},
+  return {_mm256_unpackhi_epi64(back[0], back[1]), _mm256_movemask_ps(__m256(passes)) & ((1u << visit.count) - 1),
           unsigned(_mm256_movemask_ps(__m256(_mm256_slli_epi32(columns, 2))))};
 }
 
 [[gnu::target("avx2,popcnt"), gnu::always_inline]] inline void append(__m256i all, unsigned rows, int event,
                                                                       Link*& links, std::uint8_t*& events) {
-  const __m256i lanes = _mm256_cvtepu8_epi32(_mm_loadu_si64(&kPackedLanes[rows]));
+  const __m256i lanes = _mm256_cvtepu8_epi32(_mm_loadu_si64(&kLanes[rows].numbers));
   _mm256_storeu_si256(reinterpret_cast<__m256i*>(links), _mm256_permutevar8x32_epi32(all, lanes));
   std::memset(events, event, Visit::kMaxRows);
   links += __builtin_popcount(rows);
@@ -102,10 +89,10 @@ struct TestedRows {
     std::uint8_t* events = candidates.events.room((end - at) * Visit::kMaxRows);
     for (; at < end; ++at) {
       bursts.advance(at, visits.size(), [&](std::size_t later) {
-        prefetch_line(first_half(visits[later]));
-        prefetch_line(second_half(visits[later]));
+#pragma GCC unroll 8
+        for (const std::size_t position : visits[later].positions) prefetch_line(visits[later].rows + position);
       });
-      const Visit visit = visits[at];
+      const Visit& visit = visits[at];
       const auto [all, passed, with_tags] = test_rows(visit, signatures[visit.signature]);
       append(all, passed & ~with_tags, visit.event, links, events);
       if (!(passed & with_tags)) continue;

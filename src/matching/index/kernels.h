@@ -8,26 +8,46 @@
 
 namespace weir::match {
 
-/// A few adjacent rows that one event must be tested against.
-struct Visit {
+/// A few rows of one page or leaf that one event must be tested against.
+struct alignas(32) Visit {
   static constexpr std::size_t kMaxRows = 8;
+  using Positions = std::array<std::uint16_t, kMaxRows>;
 
+  Positions positions;  ///< Those beyond `count` repeat earlier ones.
   const Row* rows;
   std::uint32_t signature;
-  std::uint16_t wanted;  ///< A bit for each row.
-  std::uint16_t event;
+  std::uint16_t count, event;
 };
 
-/// A line of digests that one event must be tested against.
-struct DigestVisit {
-  const Row* rows() const {
-    return reinterpret_cast<const Row*>(digests + lines_to_rows * Pool::kLineBytes / sizeof(Digest));
+/// For each set of eight lanes, their numbers as bytes side by side.
+inline constexpr auto kLanes = [] {
+  struct Lanes {
+    std::uint64_t numbers, count;
+  };
+  std::array<Lanes, 256> table{};
+  for (unsigned lanes = 0; lanes < table.size(); ++lanes)
+    for (unsigned lane = 8; lane-- > 0;)
+      if (lanes >> lane & 1) table[lanes] = {table[lanes].numbers << 8 | lane, table[lanes].count + 1};
+  return table;
+}();
+/// The same as the positions of rows.
+inline constexpr auto kPositionsOfRows = [] {
+  std::array<Visit::Positions, 256> table{};
+  for (unsigned rows = 1; rows < table.size(); ++rows) {
+    table[rows].fill(std::countr_zero(rows));
+    for (unsigned rest = rows, at = 0; rest; rest &= rest - 1) table[rows][at++] = std::countr_zero(rest);
   }
+  return table;
+}();
+
+/// A page whose digests one event must be tested against.
+struct PageVisit {
+  std::size_t lines() const { return Pool::lines_for(size * sizeof(Digest)); }
 
   const Digest* digests;
+  const Row* rows;
   std::uint32_t signature;
-  std::uint16_t lines_to_rows;
-  std::uint8_t count, event;
+  std::uint16_t size, event;
 };
 
 /// The rows that events have passed.
@@ -53,12 +73,13 @@ struct NodeVisit {
 struct Search {
   WorkList<Probe> probes;
   WorkList<NodeVisit> inner, leaves;
-  WorkList<DigestVisit> digest_visits;
+  WorkList<PageVisit> pages;
+  std::size_t lines_of_digests = 0;  ///< In those.
   WorkList<Visit> visits;
   Candidates matches;                  ///< These have tags in place of links.
   std::size_t most_visits = SIZE_MAX;  ///< A search that needs more is left unfinished.
 
-  std::size_t all_visits() const { return inner.size() + leaves.size() + digest_visits.size() / 2 + visits.size(); }
+  std::size_t all_visits() const { return inner.size() + leaves.size() + lines_of_digests / 2 + visits.size(); }
   bool has_too_many_visits() const { return all_visits() > most_visits; }
 };
 

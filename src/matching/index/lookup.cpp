@@ -51,7 +51,8 @@ void Lookup::clear() {
   events_of_cursors_.clear();
   signatures_.clear();
   digests_.clear();
-  search_.digest_visits.clear();
+  search_.pages.clear();
+  search_.lines_of_digests = 0;
   search_.probes.clear();
   search_.inner.clear();
   search_.leaves.clear();
@@ -73,7 +74,7 @@ bool Lookup::walk(std::span<const Bytes> events) {
   for (const KeyTable::Cursor& cursor : cursors_) cursor.look_ahead();
   for (std::size_t first = 0; const auto [table, end] : entered_) {
     const KeyLookups lookups{&cursors_[first], {&events_of_cursors_[first], end - first}};
-    const std::size_t sifted = search_.digest_visits.size();
+    const std::size_t sifted = search_.pages.size();
     if (table->has_trees())
       list_probes(*table, lookups);
     else
@@ -82,7 +83,7 @@ bool Lookup::walk(std::span<const Bytes> events) {
     write_signatures(*table, lookups);
     Digest* const digests = digests_.room(lookups.size());
     digests_.commit_to(digests + lookups.size());
-    for (std::size_t i = 0; i < lookups.size() && search_.digest_visits.size() > sifted; ++i)
+    for (std::size_t i = 0; i < lookups.size() && search_.pages.size() > sifted; ++i)
       digests[i] = table->digester.of(signatures_[first + i]);
     first = end;
   }
@@ -99,10 +100,7 @@ bool Lookup::walk(std::span<const Bytes> events) {
 void Lookup::enter(const Table& table) {
   if (table.rows == 0 || meter_.has_given_up()) return;
   Open open;
-  open.count = count_;
-  open.events = kAllEvents;
-  for (const Screen& screen : table.screens)
-    if (open.count > 0 && screen.is_worth_testing()) apply(screen, open);
+  apply_screens(table, open);
   std::fill_n(open.hashes.begin(), open.count, 0);
   const bool has_infix = !table.cuts.empty() && table.cuts.back().feature.facet == Facet::infix;
   for (std::size_t i = 0; i + has_infix < table.cuts.size() && open.count > 0; ++i)
@@ -118,26 +116,47 @@ void Lookup::enter(const Table& table) {
   meter_.add_table(table, open.count);
 }
 
-// Every event is written, and only those that stay are counted, because a branch would often be mispredicted.
-void Lookup::apply(const Screen& screen, Open& open) {
-  std::size_t kept = 0;
-  if (screen.axis->feature.is_set) {
-    const std::uint8_t* bytes = reader_.bytes(*screen.axis, open.list());
-    for (const unsigned bins = screen.test.mask(); const std::uint8_t event : open.list()) {
-      open.events[kept] = event;
-      kept += bins >> (bytes[event] >> 4) & 1;
+// Numbers are screened as floats, 16 events at a time. Rounding may let an event through, but never stops one.
+void Lookup::apply_screens(const Table& table, Open& open) {
+  constexpr std::size_t kAtOnce = 16;
+  const std::size_t parts = (count_ + kAtOnce - 1) / kAtOnce;
+  std::array<std::uint16_t, kGroupSize / kAtOnce> passing;
+  for (std::size_t part = 0; part < parts; ++part) passing[part] = (1u << std::min(count_ - part * kAtOnce, kAtOnce)) - 1;
+  open.count = 0;
+  for (const Screen& screen : table.screens) {
+    if (screen.axis->feature.is_set || !screen.is_worth_testing()) continue;
+    const float* numbers = reader_.floats(*screen.axis);
+    const __m128 low = _mm_set1_ps(float(screen.interval.low)), high = _mm_set1_ps(float(screen.interval.high));
+    unsigned any = 0;
+    for (std::size_t part = 0; part < parts; ++part, numbers += kAtOnce) {
+      const auto inside = [&](std::size_t first) {
+        const __m128 four = _mm_loadu_ps(numbers + first);
+        return _mm_castps_si128(_mm_and_ps(_mm_cmple_ps(low, four), _mm_cmple_ps(four, high)));
+      };
+      any |= passing[part] &= _mm_movemask_epi8(
+          _mm_packs_epi16(_mm_packs_epi32(inside(0), inside(4)), _mm_packs_epi32(inside(8), inside(12))));
     }
-  } else {
-    const Key* keys = reader_.keys(*screen.axis, open.list());
-    for (const auto [low, high] = screen.interval; const std::uint8_t event : open.list()) {
-      const double number = number_of(keys[event]);
-      open.events[kept] = event;
-      kept += (low <= number) & (number <= high);
+    if (any == 0) return;
+  }
+  std::size_t count = 0;
+  for (std::size_t first = 0; first < count_; first += 8) {
+    const unsigned eight = (passing[first / kAtOnce] >> first % kAtOnce) % 256;
+    store(reinterpret_cast<char*>(&open.events[count]), kLanes[eight].numbers + first * 0x0101'0101'0101'0101);
+    count += kLanes[eight].count;
+  }
+  for (const Screen& screen : table.screens) {
+    if (!screen.axis->feature.is_set || count == 0 || !screen.is_worth_testing()) continue;
+    const EventReader::Events before(open.events.data(), std::exchange(count, 0));
+    const std::uint8_t* bytes = reader_.bytes(*screen.axis, before);
+    for (const unsigned bins = screen.test.mask(); const std::uint8_t event : before) {
+      open.events[count] = event;
+      count += bins >> (bytes[event] >> 4) & 1;
     }
   }
-  open.count = kept;
+  open.count = count;
 }
 
+// Every event is written, and only those that stay are counted, because a branch would often be mispredicted.
 void Lookup::apply(const Cut& cut, const Axis& axis, Open& open) {
   const Key* keys = reader_.keys(axis, open.list());
   const std::uint64_t* values = cut.kind == Cut::Kind::grid ? reader_.places(axis, open.list()) : keys;
@@ -207,34 +226,29 @@ void Lookup::start_infix_lookups(const Table& table, const Open& open) {
   }
 }
 
-// A few visits are written whatever the size of the page, so that most pages take no branch that depends on it.
+// Both kinds of visit are written and at most one is kept, because a branch would often be mispredicted.
 void Lookup::list_visits(const Table& table, KeyLookups lookups) {
-  constexpr std::size_t kAtOnce = 4, kInALine = Page::kDigestsInALine;
   for (std::size_t lookup = 0; lookup < lookups.size(); ++lookup) {
     const auto signature = std::uint32_t(signatures_.size() + lookup);
-    for (const Page& page : table.pages.of(lookups.cursors[lookup].finish())) {
-      const std::size_t size = page.size;
-      if (size <= Visit::kMaxRows) {
-        if (size > 0)
-          search_.visits.push({page.rows(pool_), signature, std::uint16_t((1 << size) - 1), lookups.events[lookup]});
-        continue;
-      }
-      DigestVisit* const visits = search_.digest_visits.room(Page::kMaxRows / kInALine + kAtOnce);
-      DigestVisit visit{page.digests(pool_), signature, std::uint16_t(page.lines_of_digests()), kInALine,
-                        lookups.events[lookup]};
-      for (std::size_t at = 0; at * kInALine < size;) {
-#pragma GCC unroll 4
-        for (std::size_t i = 0; i < kAtOnce; ++i) {
-          visits[at++] = visit;
-          visit.digests += kInALine;
-          visit.lines_to_rows += sizeof(Row) / sizeof(Digest) - 1;
-        }
-      }
-      visits[size / kInALine].count = size % kInALine;
-      search_.digest_visits.commit_to(visits + (size + kInALine - 1) / kInALine);
-      if (!meter_.has_room_for(search_.all_visits())) return;
+    const std::uint16_t event = lookups.events[lookup];
+    const std::span<const Page> pages = table.pages.of(lookups.cursors[lookup].finish());
+    Visit* visits = search_.visits.room(pages.size());
+    PageVisit* sifted = search_.pages.room(pages.size());
+    for (const Page page : pages) {
+      if (page.size == 0) continue;
+      const bool is_large = page.size > Visit::kMaxRows;
+      const Row* rows = page.rows(pool_);
+      *visits = {kPositionsOfRows[((1u << page.size % 16) - 1) % 256], rows, signature, page.size, event};
+      *sifted = {page.digests(pool_), rows, signature, page.size, event};
+      search_.lines_of_digests += is_large * sifted->lines();
+      visits += !is_large;
+      sifted += is_large;
     }
+    search_.visits.commit_to(visits);
+    search_.pages.commit_to(sifted);
+    if (pages.size() > 1 && !meter_.has_room_for(search_.all_visits())) return;
   }
+  meter_.has_room_for(search_.all_visits());
 }
 
 // This writes a probe and its visit even if the event is outside the tree's box, because a branch on that would often

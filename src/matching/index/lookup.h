@@ -56,7 +56,8 @@ class Lookup {
   bool walk(std::span<const Bytes> events);
   void clear();
   void enter(const Table& table);
-  void apply(const Screen& screen, Open& open);
+  /// Lists the events that pass the table's screens.
+  void apply_screens(const Table& table, Open& open);
   void apply(const Cut& cut, const Axis& axis, Open& open);
   void start_key_lookups(const Table& table, const Open& open);
   void start_gate_lookups(const Table& table, const Open& open);

@@ -38,8 +38,7 @@ bool Placer::is_surely_as_planned(std::uint32_t handle) const {
 
 bool Placer::is_as_planned(std::uint32_t handle) {
   Record& record = records_[handle];
-  reader_.read(record.filter);
-  plan_->locate(reader_.conditions(), unplanned_axes_);
+  read_filter(record.filter);
   boost::container::static_vector<TableId, kMaxTerms> wanted;
   for (std::size_t i = 0; i < reader_.terms(); ++i) wanted.push_back(table_for(reader_.term(i)).id);
   forget_filter();
@@ -94,8 +93,7 @@ void Placer::place(std::uint32_t handle, Filter filter, std::uint32_t similar) {
   WEIR_CHECK(similar == kNoHandle || (similar != handle && records_.is_live(similar)));
   record.filter = std::move(filter);
   record.plan = plan_number_;
-  reader_.read(record.filter);
-  plan_->locate(reader_.conditions(), unplanned_axes_);
+  read_filter(record.filter);
   placings_.clear();
   listed_.clear();
   for (std::size_t i = 0; i < reader_.terms(); ++i) list_rows(reader_.term(i));
@@ -120,6 +118,12 @@ void Placer::place(std::uint32_t handle, Filter filter, std::uint32_t similar) {
   forget_filter();
 }
 
+void Placer::read_filter(const Filter& filter) {
+  reader_.read(filter);
+  plan_->locate(reader_.conditions(), unplanned_axes_);
+  reader_.drop_weak_alternatives(plan_->filters);
+}
+
 void Placer::forget_filter() {
   unplanned_tables_.clear();
   unplanned_axes_.clear();
@@ -127,7 +131,7 @@ void Placer::forget_filter() {
 }
 
 bool Placer::note_what_rows_decide() {
-  if (reader_.terms() != 1) return false;
+  if (reader_.masks().size() != 1) return false;
   const Table& table = *placings_.front().table;
   const Row& row = placings_.front().row;
   Condition* largest_key = nullptr;

@@ -64,6 +64,7 @@ class Placer {
   /// Spares the check the sets that keys and tests decide. Returns whether keys and boxes decide everything.
   bool note_what_rows_decide();
   void insert(const Placing& placing, Owner owner, std::uint32_t target, std::uint32_t similar);
+  void read_filter(const Filter& filter);
   void forget_filter();
   void erase(Owner owner, Sparse sparse);
   void prefetch_rows(std::span<const Location> locations) const;

@@ -59,6 +59,7 @@ class Plan {
 
   /// Plans of one generation share their tables. A table learns from its first terms, so new axes begin another.
   std::uint32_t generation = 0;
+  std::size_t filters = SIZE_MAX;  ///< How many it was made for.
 
  private:
   Catalog& catalog_;

@@ -110,6 +110,7 @@ Sliced Planner::run(const Records& records, std::span<const std::string> events,
   constexpr double kCostOfAnyEvent = 100, kLeastShareSaved = 0.08;
   expected_work_ = kCostOfAnyEvent + problem.cost();
   saving_ = std::max(1 - expected_work_ / (kCostOfAnyEvent + old_cost), sample_.has_new_axes() ? 0.25 : 0);
+  plan_->filters = sample_.size_of_index();
   plan_->generation = current.generation + sample_.has_new_axes();
   if (saving_ < kLeastShareSaved) plan_.reset();
 }

@@ -88,15 +88,16 @@ Sliced Sample::draw(const Records& records, std::span<const std::string> events,
     if (is_live) count_expressions(drawn.emplace_back(records[handle].filter), 6 + wanted / 200);
     co_yield is_live ? 300 : 100;
   }
-  for (const Filter& filter : drawn) {
-    if (terms_.size() >= kMostTerms || trials_.size() >= kMostTrials) break;
+  for (std::size_t terms = 0; const Filter& filter : drawn) {
+    if (terms >= kMostTerms || trials_.size() >= kMostTrials) break;
     reader.read(filter);
-    add_filter(filter, reader);
+    terms += reader.terms();
+    add_trials(filter, reader);
     co_yield 200 * (reader.conditions().size() + reader.terms());
   }
   // An index that has seen no events is probably still being loaded. A plan for its later size spares moving filters.
-  const std::size_t size = events.empty() ? std::max(records.size() * 3 / 2, kLikelySize) : records.size();
-  weight_ = double(size) / std::max<std::size_t>(filters_.size(), 1);
+  size_of_index_ = events.empty() ? std::max(records.size() * 3 / 2, kLikelySize) : records.size();
+  weight_ = double(size_of_index_) / std::max<std::size_t>(filters_.size(), 1);
   made_from_.resize(filters_.size());
 
   const std::uint64_t seed = random.next();
@@ -119,6 +120,10 @@ Sliced Sample::draw(const Records& records, std::span<const std::string> events,
     for (Sliced trying = try_conditions(dimension, points); !trying.is_done();) co_yield trying.advance();
   }
 
+  for (std::size_t filter = 0; filter < filters_.size(); ++filter) {
+    add_terms(filter, reader);
+    co_yield 100 * (reader.conditions().size() + reader.terms());
+  }
   for (Term& term : terms_) {
     term.events = SampledEvents::all();
     term.events -= made_from_[term.filter];
@@ -150,9 +155,9 @@ void Sample::count_expressions(const Filter& filter, std::size_t enough) {
   }
 }
 
-void Sample::add_filter(const Filter& filter, const FilterReader& reader) {
+void Sample::add_trials(const Filter& filter, const FilterReader& reader) {
   filters_.push_back(filter);
-  std::vector<const Condition*> copies;
+  std::vector<const Trial*>& copies = trials_by_filter_.emplace_back();
   for (const Condition& condition : reader.conditions()) {
     const std::size_t d = std::ranges::find(dimensions_, condition.feature, &Dimension::feature) - dimensions_.begin();
     if (d == kMostDimensions) {
@@ -168,9 +173,16 @@ void Sample::add_filter(const Filter& filter, const FilterReader& reader) {
     dimensions_[d].trials.push_back(&trial);
     copies.push_back(&trial);
   }
+}
+
+void Sample::add_terms(std::size_t filter, FilterReader& reader) {
+  reader.read(filters_[filter]);
+  const std::vector<const Trial*>& copies = trials_by_filter_[filter];
+  for (std::size_t i = 0; i < copies.size(); ++i) reader.conditions()[i].share = copies[i] ? copies[i]->share : 1;
+  reader.drop_weak_alternatives(size_of_index_);
   for (std::size_t i = 0; i < reader.terms(); ++i) {
     Term& term = terms_.emplace_back(
-        Term{.filter = filters_.size() - 1, .is_whole_filter = reader.terms() == 1 && reader.remainder().empty()});
+        Term{.filter = filter, .is_whole_filter = reader.masks().size() == 1 && reader.remainder().empty()});
     term.conditions.reserve(reader.term(i).size());
     for (const Condition* condition : reader.term(i))
       if (const Condition* copy = copies[condition - reader.conditions().data()]) term.conditions.push_back(copy);

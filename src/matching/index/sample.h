@@ -76,6 +76,7 @@ class Sample {
   bool has_new_axes() const { return 100 * on_new_axes_ > filters_.size(); }
 
   std::size_t filters() const { return filters_.size(); }
+  std::size_t size_of_index() const { return size_of_index_; }
   /// How many filters each sampled one stands for.
   double weight() const { return weight_; }
 
@@ -88,7 +89,8 @@ class Sample {
 
   /// Marks those that have now been counted so many times as popular.
   void count_expressions(const Filter& filter, std::size_t enough);
-  void add_filter(const Filter& filter, const FilterReader& reader);
+  void add_trials(const Filter& filter, const FilterReader& reader);
+  void add_terms(std::size_t filter, FilterReader& reader);
   Sliced read_points(const Dimension& dimension, std::span<const std::string> events, std::vector<Point>& points) const;
   std::vector<Point> invent_points(const Dimension& dimension, std::uint64_t seed);
   void choose_axis(Dimension& dimension, std::span<const Point> points, Axis* before);
@@ -99,6 +101,7 @@ class Sample {
   Holder<Attribute> attributes_;
   Holder<Axis> axes_;
   std::vector<Filter> filters_;
+  std::vector<std::vector<const Trial*>> trials_by_filter_;  ///< One for each condition, or null.
   std::vector<SampledEvents> made_from_;  ///< By filter, the events that have a value made up from it.
   std::deque<std::string> listed_keys_;
   boost::unordered_flat_map<std::uint64_t, std::size_t, KeyedHash> expression_counts_;  ///< By hash.
@@ -106,7 +109,7 @@ class Sample {
   std::vector<Term> terms_;
   std::vector<Dimension> dimensions_;
   double weight_ = 1;
-  std::size_t on_new_axes_ = 0;
+  std::size_t size_of_index_ = 0, on_new_axes_ = 0;
 };
 
 }  // namespace weir::match

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/container/static_vector.hpp>
+#include <numeric>
 
 #include "matching/filter/filter.h"
 
@@ -12,6 +13,7 @@ namespace weir::match {
 class TermMasks {
  public:
   using Mask = std::uint64_t;
+  static constexpr std::size_t kBits = 64;
 
   /// A term that has all the conditions of another adds nothing, and is left out.
   void add(Mask term) {
@@ -29,6 +31,7 @@ class TermMasks {
     for (const Mask term : terms_) common &= term;
     return common;
   }
+  Mask in_any() const { return std::accumulate(begin(), end(), Mask{0}, std::bit_or()); }
   TermMasks restricted_to(Mask conditions) const {
     TermMasks parts;
     for (const Mask term : terms_) parts.add(term & conditions);
@@ -38,18 +41,17 @@ class TermMasks {
   /// Some conditions such that the terms are an AND of two things: the terms restricted to those, and to the others.
   /// It is all conditions if no fewer are found.
   Mask factor() const {
-    Mask in_any = 0;
-    for (const Mask term : terms_) in_any |= term;
+    const Mask all = in_any();
     // Two conditions that no term has together are on different sides of one OR.
-    Mask found = in_any & -in_any;
+    Mask found = all & -all;
     for (Mask followed = 0; followed != found;) {
       const Mask next = (found & ~followed) & -(found & ~followed);
       Mask together = 0;
       for (const Mask term : terms_) together |= term & next ? term : 0;
-      found |= in_any & ~together;
+      found |= all & ~together;
       followed |= next;
     }
-    return found != in_any && is_product(found) ? found : ~Mask{0};
+    return found != all && is_product(found) ? found : ~Mask{0};
   }
 
  private:

@@ -8,6 +8,7 @@
 #include <cmath>
 #include <cstring>
 
+#include "matching/index/bucket.h"
 #include "matching/index/bursts.h"
 #include "matching/index/kernels.h"
 
@@ -39,31 +40,50 @@ struct VectorLoops {
   }
 
   static void sift(Search& search, const Digest* digests) {
-    constexpr std::size_t kInALine = Pool::kLineBytes / sizeof(Digest);
-    const std::span<const DigestVisit> lines(search.digest_visits.begin(), search.digest_visits.end());
-    Bursts bursts;
-    Visit* visit = search.visits.room(2 * lines.size());
-    for (std::size_t at = 0; at < lines.size(); ++at) {
-      bursts.advance(at, lines.size(), [&](std::size_t later) { prefetch_line(lines[later].digests); });
-      const DigestVisit line = lines[at];
-      unsigned passed = 0;
+    using Positions [[gnu::vector_size(16)]] = std::uint16_t;
+    constexpr std::size_t kInALine = Page::kDigestsInALine;
+    std::array<std::uint16_t, Page::kMaxRows + Visit::kMaxRows> passed;
+    Bursts bursts(/*size=*/6);
+    for (std::size_t at = 0; at < search.pages.size(); ++at) {
+      bursts.advance(at, search.pages.size(), [&](std::size_t later) {
+        const PageVisit& page = search.pages[later];
+        for (std::size_t first = 0, last = page.size - 1; first <= last; first += 4 * kInALine)
 #pragma GCC unroll 4
-      for (std::size_t part = 0; part < kInALine / kLanes; ++part) {
-        Integers words;
-        load_part(line.digests, part, kInALine, words);
-        passed |= signs_of((words & std::int32_t(digests[line.signature])) == 0) << part * kLanes;
+          for (std::size_t i = 0; i < 4; ++i) prefetch_line(page.digests + std::min(first + i * kInALine, last));
+      });
+      const PageVisit page = search.pages[at];
+      const auto digest = std::int32_t(digests[page.signature]);
+      std::size_t count = 0;
+      Positions offset{};
+      for (std::size_t first = 0; first < page.size; first += kInALine) {
+        unsigned rows = 0;
+#pragma GCC unroll 4
+        for (std::size_t part = 0; part < kInALine / kLanes; ++part) {
+          Integers words;
+          load_part(page.digests + first, part, kInALine, words);
+          rows |= signs_of((words & digest) == 0) << part * kLanes;
+        }
+        rows &= (1u << std::min(page.size - first, kInALine)) - 1;
+#pragma GCC unroll 2
+        for (int half = 0; half < 2; ++half, rows /= 256, offset += 8) {
+          const Positions positions = std::bit_cast<Positions>(kPositionsOfRows[rows % 256]) + offset;
+          std::memcpy(&passed[count], &positions, sizeof positions);
+          count += __builtin_popcount(rows % 256);
+        }
       }
-      append_visits({line.rows(), line.signature, std::uint16_t(passed & ((1u << line.count) - 1)), line.event}, visit);
+      // The list is padded with its first row.
+      constexpr Positions kLane{0, 1, 2, 3, 4, 5, 6, 7};
+      Visit* const visits = search.visits.room(Page::kMaxRows / Visit::kMaxRows);
+      std::size_t first = 0;
+      do {
+        const auto rows = std::uint16_t(std::min(count - first, Visit::kMaxRows));
+        Positions positions;
+        std::memcpy(&positions, &passed[first], sizeof positions);
+        positions = kLane < rows ? positions : positions[0];
+        visits[first / Visit::kMaxRows] = {std::bit_cast<Visit::Positions>(positions), page.rows, page.signature, rows, page.event};
+      } while ((first += Visit::kMaxRows) < count);
+      search.visits.commit_to(visits + (count + Visit::kMaxRows - 1) / Visit::kMaxRows);
     }
-    search.visits.commit_to(visit);
-  }
-
-  /// Takes a visit to 16 rows.
-  static void append_visits(Visit both, Visit*& out) {
-    *out = {both.rows, both.signature, std::uint16_t(both.wanted % 256), both.event};
-    out += both.wanted % 256 != 0;
-    *out = {both.rows + Visit::kMaxRows, both.signature, std::uint16_t(both.wanted / 256), both.event};
-    out += both.wanted / 256 != 0;
   }
 
   static Box hull(Node& node) {
@@ -149,7 +169,7 @@ struct VectorLoops {
 
     const Pool& pool;
     const Probe* probes;
-    Bursts bursts;
+    Bursts bursts{/*size=*/16};
   };
 
   // The search is breadth first, so that the cache misses of many trees overlap.
@@ -187,9 +207,13 @@ struct VectorLoops {
       const auto [passed, in_doubt] = compare(words, probe, probe.capacity);
 
       Visit* visit = search.visits.room(2);
-      append_visits({reinterpret_cast<const Row*>(tags + probe.capacity), probe.signature,
-                     std::uint16_t(passed & in_doubt), probe.event},
-                    visit);
+      const Row* rows = reinterpret_cast<const Row*>(tags + probe.capacity);
+#pragma GCC unroll 2
+      for (std::size_t first = 0; first < kFanout; first += Visit::kMaxRows) {
+        const unsigned wanted = ((passed & in_doubt) >> first) % 256;
+        *visit = {kPositionsOfRows[wanted], rows + first, probe.signature, std::uint16_t(__builtin_popcount(wanted)), probe.event};
+        visit += wanted != 0;
+      }
       search.visits.commit_to(visit);
 
       // Few slots pass, as a rule, so the first few are taken without a branch.

@@ -48,16 +48,11 @@ class WalkMeter {
     for (const WorkList<NodeVisit>* visits : {&search.inner, &search.leaves})
       for (const NodeVisit& visit : *visits)
         sample(kWorkOfALine * (search.probes[visit.probe].sides + 1), [&] { return some_tag_below(visit.node); });
-    sample(kWorkOfAVisit * search.digest_visits.size(), [&] {
-      const DigestVisit& visit = search.digest_visits[random_.next() % search.digest_visits.size()];
-      return tag_of(visit.rows()[random_.next() % visit.count]);
-    });
+    for (const PageVisit& page : search.pages)
+      sample(kWorkOfAVisit * page.lines(), [&] { return tag_of(page.rows[random_.next() % page.size]); });
     sample(kWorkOfAVisit * search.visits.size(), [&] {
       const Visit& visit = search.visits[random_.next() % search.visits.size()];
-      std::size_t row = 0;
-      do row = random_.next() % Visit::kMaxRows;
-      while (!(visit.wanted >> row & 1));
-      return tag_of(visit.rows[row]);
+      return tag_of(visit.rows[visit.positions[random_.next() % visit.count]]);
     });
   }
 
