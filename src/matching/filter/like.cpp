@@ -1,6 +1,5 @@
 #include "matching/filter/like.h"
 
-#include <emmintrin.h>
 #include <string.h>
 
 #include <algorithm>
@@ -8,6 +7,7 @@
 #include <boost/container/small_vector.hpp>
 #include <cstdint>
 
+#include "base/lanes.h"
 #include "base/same_bytes.h"
 
 namespace weir {
@@ -115,7 +115,7 @@ std::size_t scans_for(Bytes pattern) {
 
 // In a short text it finds the places at which the first and the last byte fit, 16 at a time, and tries each.
 std::size_t find_bytes(Bytes text, Bytes sought) {
-  constexpr std::size_t kAtOnce = sizeof(__m128i), kShortText = 256, kShortSought = 24;
+  constexpr std::size_t kAtOnce = 16, kShortText = 256, kShortSought = 24;
   if (sought.size() > text.size()) return kNone;
   if (text.size() > kShortText || sought.size() > kShortSought) {
     const void* found = memmem(text.data(), text.size(), sought.data(), sought.size());
@@ -124,7 +124,7 @@ std::size_t find_bytes(Bytes text, Bytes sought) {
   const auto places_of = [&](char byte, std::size_t from) -> unsigned {
     if (text.size() >= kAtOnce) {
       const std::size_t at = std::min(from, text.size() - kAtOnce);
-      return _mm_movemask_epi8(_mm_cmpeq_epi8(load<__m128i>(text.data() + at), _mm_set1_epi8(byte))) >> (from - at);
+      return lanes::equal(text.data() + at, byte) >> (from - at);
     }
     unsigned places = 0;
     for (std::size_t at = text.size(); at-- > from;) places = 2 * places + (text[at] == byte);

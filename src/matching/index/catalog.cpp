@@ -101,12 +101,17 @@ void Catalog::widen_screens(Table& table, Conditions term) {
     const Test before = screen.test, test = added.test;
     if (added.feature.is_set) {
       screen.test = Test::of_mask(before.mask() | (test.is_mask ? test.mask() : 1 << (test.a >> 4)));
-      return screen.test.mask() < UINT16_MAX - 1;
+    } else {
+      screen.interval = {std::min(screen.interval.low, added.interval.low),
+                         std::max(screen.interval.high, added.interval.high)};
+      screen.test = Test::of_range(std::min(before.a, test.a), std::max(before.a + before.b, test.a + test.b));
     }
-    screen.interval = {std::min(screen.interval.low, added.interval.low),
-                       std::max(screen.interval.high, added.interval.high)};
-    screen.test = Test::of_range(std::min(before.a, test.a), std::max(before.a + before.b, test.a + test.b));
-    return screen.interval != Interval();
+    // Bytes are too rough to judge a threshold by. Shares change with each sample, so it is judged again now and then.
+    constexpr std::size_t kTermsBetweenJudging = 64;
+    if (screen.test != before || table.terms_seen % kTermsBetweenJudging == 0)
+      screen.is_worth_testing = (screen.interval.low == Interval().low) != (screen.interval.high == Interval().high) ||
+                                screen.axis->share_passing(screen.test) < 0.7F;
+    return added.feature.is_set ? screen.test.mask() < UINT16_MAX - 1 : screen.interval != Interval();
   };
   for (auto screen = table.screens.begin(); screen != table.screens.end();) {
     if (still_serves(*screen)) {

@@ -22,14 +22,10 @@ struct Column {
 
 /// What all the rows that a table has held require on one axis. Events that fail it skip the table.
 struct Screen {
-  /// Bytes are too rough to judge a threshold by.
-  bool is_worth_testing() const {
-    return (interval.low == Interval().low) != (interval.high == Interval().high) || axis->share_passing(test) < 0.7F;
-  }
-
   Axis* axis;
   Interval interval;
   Test test;  ///< For a set it is a mask.
+  bool is_worth_testing = true;
 };
 
 /// The rows of all the terms that have the same cuts. Each row counts as a use.

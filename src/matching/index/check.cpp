@@ -1,7 +1,6 @@
 #include "matching/index/check.h"
 
-#include <emmintrin.h>
-
+#include "base/lanes.h"
 #include "base/same_bytes.h"
 #include "matching/filter/constraint_view.h"
 #include "matching/filter/like.h"
@@ -11,7 +10,7 @@ namespace weir::match {
 namespace {
 
 /// For each of the first four operations and each value of `jumps_if`, a bit for each of the ways in which a key can
-/// compare with two others. The lower two bits of a way say that it is at least each, and the upper that it is at most.
+/// compare with two others. See lanes::compare_two().
 constexpr auto kJumpsByComparison = [] {
   std::array<std::uint16_t, 8> table{};
   for (unsigned way = 0; way < 16; ++way) {
@@ -110,10 +109,11 @@ struct DetailedTests {
   }
 
   static bool is_among(Bytes text, std::size_t count, const char* list) {
-    const __m128i wanted = _mm_set1_epi8(char(Check::fingerprint(text)));
-    for (std::size_t first = 0; first < count; first += sizeof wanted) {
-      unsigned alike = _mm_movemask_epi8(_mm_cmpeq_epi8(load<__m128i>(list + first), wanted));
-      for (alike &= (1u << std::min(count - first, sizeof wanted)) - 1; alike; alike &= alike - 1) {
+    constexpr std::size_t kAtOnce = 16;
+    const auto wanted = char(Check::fingerprint(text));
+    for (std::size_t first = 0; first < count; first += kAtOnce) {
+      unsigned alike = lanes::equal(list + first, wanted);
+      for (alike &= (1u << std::min(count - first, kAtOnce)) - 1; alike; alike &= alike - 1) {
         const std::size_t index = first + std::countr_zero(alike);
         const auto [from, to] = load<std::array<std::uint16_t, 2>>(list + count + index * sizeof(std::uint16_t));
         if (same_bytes({list + from, list + to}, text)) return true;
@@ -195,13 +195,10 @@ Check::Outcome Check::run(const EventReader& reader, std::size_t event, std::siz
     const char* const code = instructions() + at * kUnit;
     const auto instruction = load<Instruction>(code);
     if (const unsigned kind = load<std::uint8_t>(code) % 32; kind < kJumpsByComparison.size()) [[likely]] {
-      const __m128d key = _mm_set1_pd(number_of(reader.keys(instruction.source)[event]));
-      const __m128d others = _mm_loadu_pd(reinterpret_cast<const double*>(code + kUnit));
-      const unsigned way = _mm_movemask_ps(
-          _mm_shuffle_ps(_mm_castpd_ps(_mm_cmple_pd(others, key)), _mm_castpd_ps(_mm_cmple_pd(key, others)), 0x88));
+      const unsigned way = lanes::compare_two(code + kUnit, number_of(reader.keys(instruction.source)[event]));
       const std::size_t jumps = kJumpsByComparison[kind] >> way & (at >= resume);
       resume = std::max(resume, jumps * instruction.target);
-      at += 1 + sizeof others / kUnit;
+      at += 1 + 2 * sizeof(Key) / kUnit;
     } else if (at < resume) {
       at = resume;
     } else {

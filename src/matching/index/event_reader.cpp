@@ -215,10 +215,8 @@ const Key* EventReader::keys(const Axis& axis, Events events) {
 const float* EventReader::floats(const Axis& axis) {
   AxisValues& values = on(axis);
   if (std::exchange(values.has_floats, true)) return values.floats.data();
-  const auto* numbers = reinterpret_cast<const double*>(keys(axis, Events(kAllEvents).first(count_)));
-  const auto two = [&](std::size_t first) { return _mm_cvtpd_ps(_mm_loadu_pd(numbers + first)); };
-  for (std::size_t first = 0; first < count_; first += 4)
-    _mm_storeu_ps(&values.floats[first], _mm_movelh_ps(two(first), two(first + 2)));
+  const Key* all = keys(axis, Events(kAllEvents).first(count_));
+  std::transform(all, all + count_, values.floats.begin(), [](Key key) { return float(number_of(key)); });
   return values.floats.data();
 }
 

@@ -90,21 +90,21 @@ void FilterReader::read(const Filter& filter) {
 }
 
 // Shares may have been guessed, so every OR is taken to rule out a good part of the events.
-void FilterReader::drop_weak_alternatives(std::size_t filters) {
-  constexpr double kChecksWorthATerm = 2.5, kLeastRuledOut = 0.3;
+void FilterReader::drop_weak_alternatives() {
+  constexpr double kChecksWorthATerm = 1e-5, kLeastRuledOut = 0.3, kUnseenShare = 0.002;
   if (masks_.size() < 2 || conditions_.size() > TermMasks::kBits) return;
   const auto share_of = [&](const TermMasks& terms) {
     double sum = 0;
     for (TermMasks::Mask rest : terms) {
       double product = 1;
-      for (; rest; rest &= rest - 1) product *= conditions_[std::countr_zero(rest)].share;
+      for (; rest; rest &= rest - 1) product *= conditions_[std::countr_zero(rest)].share + kUnseenShare;
       sum += product * (1 - sum);
     }
     return sum;
   };
   TermMasks terms;
   for (const TermMasks::Mask term : masks_) terms.add(term);
-  double checks = share_of(terms) * filters;
+  double checks = share_of(terms);  // For each event.
   if (checks * kLeastRuledOut > kChecksWorthATerm * (terms.size() - 1)) return;
   for (TermMasks rest = terms.restricted_to(~terms.in_all()); rest.size() > 1;) {
     const TermMasks::Mask factor = rest.factor() & rest.in_any();

@@ -25,9 +25,9 @@ class FilterReader {
   explicit FilterReader(Catalog& catalog) : catalog_(catalog), attributes_(catalog) {}
 
   void read(const Filter& filter);
-  /// Leaves out of the terms each OR that rules out too few events to be worth multiplying them by, in an index of so
-  /// many filters. The conditions must have their shares.
-  void drop_weak_alternatives(std::size_t filters);
+  /// Leaves out of the terms each OR that rules out too few events to be worth multiplying them by. The
+  /// conditions must have their shares.
+  void drop_weak_alternatives();
   void clear();
 
   std::span<Condition> conditions() { return conditions_; }

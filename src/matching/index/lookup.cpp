@@ -121,20 +121,17 @@ void Lookup::apply_screens(const Table& table, Open& open) {
   constexpr std::size_t kAtOnce = 16;
   const std::size_t parts = (count_ + kAtOnce - 1) / kAtOnce;
   std::array<std::uint16_t, kGroupSize / kAtOnce> passing;
-  for (std::size_t part = 0; part < parts; ++part) passing[part] = (1u << std::min(count_ - part * kAtOnce, kAtOnce)) - 1;
+  for (std::size_t part = 0; part < parts; ++part)
+    passing[part] = (1u << std::min(count_ - part * kAtOnce, kAtOnce)) - 1;
   open.count = 0;
   for (const Screen& screen : table.screens) {
-    if (screen.axis->feature.is_set || !screen.is_worth_testing()) continue;
+    if (screen.axis->feature.is_set || !screen.is_worth_testing) continue;
     const float* numbers = reader_.floats(*screen.axis);
-    const __m128 low = _mm_set1_ps(float(screen.interval.low)), high = _mm_set1_ps(float(screen.interval.high));
+    const auto low = float(screen.interval.low), high = float(screen.interval.high);
     unsigned any = 0;
-    for (std::size_t part = 0; part < parts; ++part, numbers += kAtOnce) {
-      const auto inside = [&](std::size_t first) {
-        const __m128 four = _mm_loadu_ps(numbers + first);
-        return _mm_castps_si128(_mm_and_ps(_mm_cmple_ps(low, four), _mm_cmple_ps(four, high)));
-      };
-      any |= passing[part] &= _mm_movemask_epi8(
-          _mm_packs_epi16(_mm_packs_epi32(inside(0), inside(4)), _mm_packs_epi32(inside(8), inside(12))));
+    for (std::size_t part = 0; part < parts; ++part) {
+      passing[part] &= lanes::between(numbers + part * kAtOnce, low, high);
+      any |= passing[part];
     }
     if (any == 0) return;
   }
@@ -145,7 +142,7 @@ void Lookup::apply_screens(const Table& table, Open& open) {
     count += kLanes[eight].count;
   }
   for (const Screen& screen : table.screens) {
-    if (!screen.axis->feature.is_set || count == 0 || !screen.is_worth_testing()) continue;
+    if (!screen.axis->feature.is_set || count == 0 || !screen.is_worth_testing) continue;
     const EventReader::Events before(open.events.data(), std::exchange(count, 0));
     const std::uint8_t* bytes = reader_.bytes(*screen.axis, before);
     for (const unsigned bins = screen.test.mask(); const std::uint8_t event : before) {
@@ -258,16 +255,13 @@ void Lookup::list_probes(const Table& table, KeyLookups lookups) {
   for (std::size_t c = 0, side = 0; side < table.geometry.sides; side += table.cuts[c++].sides()) {
     if (table.cuts[c].sides() == 0) continue;
     const Word* words = reader_.words(*table.axes[c], lookups.events);
-    // A word is negated where it meets an upper bound.
+    // A word is negated where it meets an upper bound. An absent one fails both kinds.
     const std::size_t last = side + table.cuts[c].sides() - 1;
     const Word last_sign = table.cuts[c].kind == Cut::Kind::low ? 1 : -1;
-    const auto or_failing = [](Word word) {
-      return _mm_cvtss_f32(_mm_max_ss(_mm_set_ss(word), _mm_set_ss(-kUnusedWord)));
-    };
     for (std::size_t i = 0; i < lookups.size(); ++i) {
       const Word word = words[lookups.events[i]];
-      probes[i].words[side] = or_failing(word);
-      probes[i].words[last] = or_failing(word * last_sign);
+      probes[i].words[side] = lanes::at_least(word, -kUnusedWord);
+      probes[i].words[last] = lanes::at_least(word * last_sign, -kUnusedWord);
     }
   }
   NodeVisit *inner = search_.inner.room(lookups.size()), *leaves = search_.leaves.room(lookups.size());
@@ -278,7 +272,7 @@ void Lookup::list_probes(const Table& table, KeyLookups lookups) {
     probe.event = lookups.events[i];
     probe.sides = table.geometry.sides;
     probe.capacity = tree.capacity;
-    const int failed = _mm_movemask_ps(_mm_cmpgt_ps(std::bit_cast<__m128>(tree.box), _mm_load_ps(probe.words.data())));
+    const unsigned failed = lanes::greater(tree.box.data(), probe.words.data());
     const bool is_inside = ((failed & ((1 << probe.sides) - 1)) == 0) & (tree.root != 0);
     *inner = *leaves = {tree.root, std::uint32_t(search_.probes.size() + i)};
     inner += is_inside & !is_leaf(tree.root);

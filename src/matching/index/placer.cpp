@@ -121,7 +121,7 @@ void Placer::place(std::uint32_t handle, Filter filter, std::uint32_t similar) {
 void Placer::read_filter(const Filter& filter) {
   reader_.read(filter);
   plan_->locate(reader_.conditions(), unplanned_axes_);
-  reader_.drop_weak_alternatives(plan_->filters);
+  reader_.drop_weak_alternatives();
 }
 
 void Placer::forget_filter() {
@@ -180,6 +180,7 @@ void Placer::list_rows(Conditions term) {
   const Tested tested = most_selective(table->cuts, term);
   if (table->columns.size() == sizeof(Signature) && tested[0]) table = &with_room_for(*table, term, *tested[0]);
   catalog_.widen_screens(*table, term);
+  ++table->terms_seen;
   Listed listed{table, {}, tested, placings_.size()};
   for (std::size_t c = 0; c < table->cuts.size(); ++c) listed.taken[c] = table->cuts[c].find_in(term);
   const Digest digest = table->has_trees() ? 0 : digest_of(*table, term);
@@ -228,7 +229,7 @@ Digest Placer::digest_of(Table& table, Conditions term) {
 
 void Placer::note_usage(Table& table, Conditions term) {
   constexpr std::size_t kTermsSeen = 128, kMostColumnsKept = 20;
-  if (table.terms_seen == kTermsSeen) return;
+  if (table.terms_seen > kTermsSeen) return;
   for (const Condition* condition : term) {
     const float share = share_within(table.cuts, *condition);
     if (share > 0.9F || table.columns.size() >= kMostColumnsKept) continue;
@@ -239,7 +240,7 @@ void Placer::note_usage(Table& table, Conditions term) {
     table.usage[column].add(level == 0 ? condition->test : Test(), share);
     table.usage[column].has_absence = level == 0;
   }
-  if (++table.terms_seen < kTermsSeen) return;
+  if (table.terms_seen < kTermsSeen) return;
   table.digester.share_out_bits(table.usage);
   for (std::size_t column = 0; column < table.usage.size(); ++column)
     if (table.usage[column].tests > 0 && !table.digester.has_bits(column)) catalog_.release_column(table, column);

@@ -23,6 +23,11 @@ void Plan::add(Axis& axis) {
   axes_.emplace(axis.feature.bits(), &axis);
 }
 
+void Plan::add_axes_in_use(const Plan& earlier) {
+  for (Axis* axis : earlier.held_axes_.all())
+    if (axis->uses > 1 && !axis_of(axis->feature)) add(*axis);
+}
+
 std::size_t Plan::add_offer(Offer offer, Price price) {
   price.offer = offers_.size();
   if (offer.keeps_its_terms) kept_.insert(hash_of(offer.cuts));

@@ -35,6 +35,8 @@ class Plan {
   explicit Plan(Catalog& catalog) : catalog_(catalog), held_axes_(catalog), held_tables_(catalog) {}
 
   void add(Axis& axis);
+  /// Takes over the axes of the features that it has none for, if rows still use them.
+  void add_axes_in_use(const Plan& earlier);
   /// Returns the offer's number. The price is for forms that have none of their own.
   std::size_t add_offer(Offer offer, Price price);
   void add_price(FormKey form, Price price) { prices_[form].push_back(price); }
@@ -59,7 +61,6 @@ class Plan {
 
   /// Plans of one generation share their tables. A table learns from its first terms, so new axes begin another.
   std::uint32_t generation = 0;
-  std::size_t filters = SIZE_MAX;  ///< How many it was made for.
 
  private:
   Catalog& catalog_;

@@ -7,8 +7,8 @@ namespace weir::match {
 namespace {
 
 // Costs are in nanoseconds for each event, as in CostModel.
-/// A form that some candidate serves this well needs no search of its own.
-constexpr double kNegligibleCost = 8;
+/// A rare form needs no search of its own if some candidate serves it for its part of the first cost, plus the second.
+constexpr double kUsualCostOfReading = 150, kNegligibleCost = 1;
 /// Sharing a table saves a form no more than this, so cuts that cost it more than its best by so much are of no use.
 constexpr double kMostSavedBySharing = 150;
 /// A term moves only if that saves a share of its cost, and its part of a fixed amount.
@@ -83,17 +83,18 @@ Sliced Planner::run(const Records& records, std::span<const std::string> events,
                     SplitMix& random) {
   for (Sliced part = sample_.draw(records, events, current, random); !part.is_done();) co_yield part.advance();
   for (const Sample::Dimension& dimension : sample_.dimensions()) plan_->add(*dimension.axis);
+  plan_->add_axes_in_use(current);
   for (const Sample::Term& term : sample_.terms()) {
-    const Plan::Offer* offer = current.choose(term.conditions);
-    current_candidates_.push_back(propose(offer ? offer->cuts : Plan::improvise(term.conditions)));
+    current_candidates_.push_back(propose(term.table ? term.table->cuts : Plan::improvise(term.conditions)));
     co_yield 200;
   }
   find_forms();
   co_yield 40 * sample_.terms().size();
   for (Form& form : forms_) {
     for (Sliced part = price(form); !part.is_done();) co_yield part.advance();
-    const bool is_rare = 20 * form.terms.size() < sample_.terms().size();
-    if ((is_rare && form.least_cost_of_reading < kNegligibleCost) || candidates_.size() >= kMostCandidates) continue;
+    const double share = double(form.terms.size()) / sample_.terms().size();
+    if (share < 0.05 && form.least_cost_of_reading < share * kUsualCostOfReading + kNegligibleCost) continue;
+    if (candidates_.size() >= kMostCandidates) break;
     propose(Plan::improvise(form.terms.front()->conditions));
     if (3 * candidates_.size() >= 2 * kMostCandidates) continue;
     for (Sliced part = search(form); !part.is_done();) co_yield part.advance();
@@ -110,7 +111,6 @@ Sliced Planner::run(const Records& records, std::span<const std::string> events,
   constexpr double kCostOfAnyEvent = 100, kLeastShareSaved = 0.08;
   expected_work_ = kCostOfAnyEvent + problem.cost();
   saving_ = std::max(1 - expected_work_ / (kCostOfAnyEvent + old_cost), sample_.has_new_axes() ? 0.25 : 0);
-  plan_->filters = sample_.size_of_index();
   plan_->generation = current.generation + sample_.has_new_axes();
   if (saving_ < kLeastShareSaved) plan_.reset();
 }

@@ -24,6 +24,7 @@ struct Location {
 class Locations {
  public:
   std::span<Location> all() { return {size_ > kFew ? many_.locations : few_.data(), size_}; }
+  std::span<const Location> all() const { return {size_ > kFew ? many_.locations : few_.data(), size_}; }
   std::size_t size() const { return size_; }
 
   /// It must be empty.

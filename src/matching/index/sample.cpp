@@ -11,7 +11,7 @@ namespace weir::match {
 namespace {
 
 constexpr std::size_t kFewestFilters = 128, kMostFilters = 2048, kMostTerms = 3072, kMostTrials = 12'288;
-constexpr std::size_t kMostDimensions = 200, kLikelySize = 100'000;
+constexpr std::size_t kMostDimensions = 200, kLikelySize = 300'000;
 constexpr std::size_t kMostKeysTried = 256, kMostBytesSearched = 128, kMostValuesFitted = 2048, kFewBands = 12;
 
 /// As std::partition_point(), without a branch to mispredict.
@@ -39,7 +39,7 @@ std::pair<double, double> log_widths(std::span<Sample::Trial* const> trials, con
 
 // Thresholds gather at the ends, and must not take the cells that bands need. Narrow bands will go in grids, which do
 // best on the scale that makes their widths most alike.
-Scale fit_scale(std::span<Sample::Trial* const> trials) {
+Scale fit_scale(std::span<Sample::Trial* const> trials, const Axis* before) {
   std::vector<double> bounds;
   for (const bool is_band : {true, false}) {
     const std::size_t most = bounds.size() < 2 * kFewBands ? kMostValuesFitted : bounds.size() * 4 / 3;
@@ -51,7 +51,8 @@ Scale fit_scale(std::span<Sample::Trial* const> trials) {
   const Scale even(bounds, Scale::Shape::even), straight(bounds, Scale::Shape::straight);
   const auto [mean, variance] = log_widths(trials, even);
   const bool are_narrow = mean < Scale::kSpanBits - Cut::kBitsInACell;
-  return are_narrow && log_widths(trials, straight).second < variance - 0.5 ? straight : even;
+  const double margin = before && before->scale.serves_as_well_as(straight) ? 0 : 0.7;
+  return are_narrow && log_widths(trials, straight).second < variance - margin ? straight : even;
 }
 
 }  // namespace
@@ -86,7 +87,8 @@ Sliced Sample::draw(const Records& records, std::span<const std::string> events,
        ++tried, handle = (handle + kStep) % handles) {
     const bool is_live = records.is_live(handle);
     if (is_live) count_expressions(drawn.emplace_back(records[handle].filter), 6 + wanted / 200);
-    co_yield is_live ? 300 : 100;
+    if (is_live) note_tables(records[handle].rows.all());
+    co_yield is_live ? 400 : 100;
   }
   for (std::size_t terms = 0; const Filter& filter : drawn) {
     if (terms >= kMostTerms || trials_.size() >= kMostTrials) break;
@@ -96,8 +98,8 @@ Sliced Sample::draw(const Records& records, std::span<const std::string> events,
     co_yield 200 * (reader.conditions().size() + reader.terms());
   }
   // An index that has seen no events is probably still being loaded. A plan for its later size spares moving filters.
-  size_of_index_ = events.empty() ? std::max(records.size() * 3 / 2, kLikelySize) : records.size();
-  weight_ = double(size_of_index_) / std::max<std::size_t>(filters_.size(), 1);
+  const std::size_t size = events.empty() ? std::max(records.size() * 3 / 2, kLikelySize) : records.size();
+  weight_ = double(size) / std::max<std::size_t>(filters_.size(), 1);
   made_from_.resize(filters_.size());
 
   const std::uint64_t seed = random.next();
@@ -121,7 +123,7 @@ Sliced Sample::draw(const Records& records, std::span<const std::string> events,
   }
 
   for (std::size_t filter = 0; filter < filters_.size(); ++filter) {
-    add_terms(filter, reader);
+    add_terms(filter, reader, current);
     co_yield 100 * (reader.conditions().size() + reader.terms());
   }
   for (Term& term : terms_) {
@@ -155,6 +157,13 @@ void Sample::count_expressions(const Filter& filter, std::size_t enough) {
   }
 }
 
+void Sample::note_tables(std::span<const Location> rows) {
+  constexpr std::size_t kMostRowsRead = 256;
+  for (TableId last = 0; const Location& row : rows.first(std::min(rows.size(), kMostRowsRead)))
+    if (row.table != std::exchange(last, row.table)) tables_.retain(catalog_.tables()[row.table]);
+  table_starts_.push_back(tables_.all().size());
+}
+
 void Sample::add_trials(const Filter& filter, const FilterReader& reader) {
   filters_.push_back(filter);
   std::vector<const Trial*>& copies = trials_by_filter_.emplace_back();
@@ -175,17 +184,27 @@ void Sample::add_trials(const Filter& filter, const FilterReader& reader) {
   }
 }
 
-void Sample::add_terms(std::size_t filter, FilterReader& reader) {
+void Sample::add_terms(std::size_t filter, FilterReader& reader, const Plan& current) {
   reader.read(filters_[filter]);
   const std::vector<const Trial*>& copies = trials_by_filter_[filter];
   for (std::size_t i = 0; i < copies.size(); ++i) reader.conditions()[i].share = copies[i] ? copies[i]->share : 1;
-  reader.drop_weak_alternatives(size_of_index_);
+  reader.drop_weak_alternatives();
   for (std::size_t i = 0; i < reader.terms(); ++i) {
     Term& term = terms_.emplace_back(
         Term{.filter = filter, .is_whole_filter = reader.masks().size() == 1 && reader.remainder().empty()});
     term.conditions.reserve(reader.term(i).size());
     for (const Condition* condition : reader.term(i))
       if (const Condition* copy = copies[condition - reader.conditions().data()]) term.conditions.push_back(copy);
+    // If the filter is in several tables, the term is taken to be in the one that it would choose, or else in the one
+    // with most cuts.
+    const Plan::Offer* offer = current.choose(term.conditions);
+    const auto rank = [&](const Table* table) {
+      return offer && offer->table == table ? SIZE_MAX : table->cuts.size();
+    };
+    for (std::size_t at = table_starts_[filter]; at < table_starts_[filter + 1]; ++at)
+      if (const Table* table = tables_.all()[at];
+          Copies::of(term.conditions, table->cuts) && (!term.table || rank(table) > rank(term.table)))
+        term.table = table;
   }
 }
 
@@ -265,7 +284,7 @@ void Sample::choose_axis(Dimension& dimension, std::span<const Point> points, Ax
   if (!encoding.feature.is_set) {
     std::vector<Trial*> usual = dimension.trials;
     std::erase_if(usual, [&](const Trial* trial) { return trial->is_exception; });
-    encoding.scale = fit_scale(usual.empty() ? dimension.trials : usual);
+    encoding.scale = fit_scale(usual.empty() ? dimension.trials : usual, before);
     is_as_good = before && before->scale.serves_as_well_as(encoding.scale);
   } else if (encoding.feature.facet == Facet::boolean || encoding.feature.facet == Facet::presence) {
     encoding.listed = {0, 1};

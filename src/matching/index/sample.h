@@ -33,8 +33,9 @@ class Sample {
     std::vector<const Condition*> conditions;  ///< Each is a Trial.
     std::size_t filter;
     bool is_whole_filter;
-    SampledEvents events;       ///< Those that count for it: all but any that were made up from its own filter.
-    SampledEvents passing_all;  ///< Those of `events` that no table could rule out.
+    const Table* table = nullptr;  ///< Where it is now, unless it has no rows of its own.
+    SampledEvents events;          ///< Those that count for it: all but any that were made up from its own filter.
+    SampledEvents passing_all;     ///< Those of `events` that no table could rule out.
   };
 
   /// The events, as they lie on one axis.
@@ -62,7 +63,7 @@ class Sample {
     std::vector<SampledEvents> before_;  ///< For every kStride-th rank.
   };
 
-  explicit Sample(Catalog& catalog) : catalog_(catalog), attributes_(catalog), axes_(catalog) {}
+  explicit Sample(Catalog& catalog) : catalog_(catalog), attributes_(catalog), axes_(catalog), tables_(catalog) {}
 
   /// `events` are kSampledEvents real ones, or none. Values that no event has are made up, to lie where the filters do.
   /// Axes are taken from `current` while they still serve. The arguments must outlive the computation.
@@ -73,10 +74,9 @@ class Sample {
   /// The events that get past the cut to a trial's rows. It is valid until the next call for that trial.
   const SampledEvents& reaching(const Condition& condition, const Cut& cut) const;
   /// Whether more than a few filters would get an axis that the current plan lacks.
-  bool has_new_axes() const { return 100 * on_new_axes_ > filters_.size(); }
+  bool has_new_axes() const { return 10 * on_new_axes_ > filters_.size(); }
 
   std::size_t filters() const { return filters_.size(); }
-  std::size_t size_of_index() const { return size_of_index_; }
   /// How many filters each sampled one stands for.
   double weight() const { return weight_; }
 
@@ -89,8 +89,9 @@ class Sample {
 
   /// Marks those that have now been counted so many times as popular.
   void count_expressions(const Filter& filter, std::size_t enough);
+  void note_tables(std::span<const Location> rows);
   void add_trials(const Filter& filter, const FilterReader& reader);
-  void add_terms(std::size_t filter, FilterReader& reader);
+  void add_terms(std::size_t filter, FilterReader& reader, const Plan& current);
   Sliced read_points(const Dimension& dimension, std::span<const std::string> events, std::vector<Point>& points) const;
   std::vector<Point> invent_points(const Dimension& dimension, std::uint64_t seed);
   void choose_axis(Dimension& dimension, std::span<const Point> points, Axis* before);
@@ -100,6 +101,8 @@ class Sample {
   Catalog& catalog_;
   Holder<Attribute> attributes_;
   Holder<Axis> axes_;
+  Holder<Table> tables_;  ///< Those of each filter in turn.
+  std::vector<std::size_t> table_starts_{0};
   std::vector<Filter> filters_;
   std::vector<std::vector<const Trial*>> trials_by_filter_;  ///< One for each condition, or null.
   std::vector<SampledEvents> made_from_;  ///< By filter, the events that have a value made up from it.
@@ -109,7 +112,7 @@ class Sample {
   std::vector<Term> terms_;
   std::vector<Dimension> dimensions_;
   double weight_ = 1;
-  std::size_t size_of_index_ = 0, on_new_axes_ = 0;
+  std::size_t on_new_axes_ = 0;
 };
 
 }  // namespace weir::match

@@ -1,11 +1,11 @@
 #pragma once
 
-#include <emmintrin.h>
-
 #include <array>
 #include <cmath>
 #include <cstdint>
 #include <span>
+
+#include "base/lanes.h"
 
 namespace weir::match {
 
@@ -35,10 +35,11 @@ class Scale {
   double in_steps(double number) const {
     if (steps_in_one_ == 0) return number - origin_;
     constexpr double kRounder = 0x1.8p52, kLeastFraction = 0x1p-20;
-    const double steps = clamp(number * steps_in_one_, -kMostSteps, kMostSteps), whole = steps + kRounder - kRounder;
+    const double steps = lanes::clamp(number * steps_in_one_, -kMostSteps, kMostSteps),
+                 whole = steps + kRounder - kRounder;
     const double multiple = whole / steps_in_one_;
     return whole - origin_ +
-           ((number > multiple) - (number < multiple)) * clamp(std::abs(steps - whole), kLeastFraction, 1);
+           ((number > multiple) - (number < multiple)) * lanes::clamp(std::abs(steps - whole), kLeastFraction, 1);
   }
   /// Whether it is nearly as good as one that has just been fitted.
   bool serves_as_well_as(const Scale& fresh) const;
@@ -58,13 +59,9 @@ class Scale {
   static constexpr std::size_t kPieces = 32;
   static constexpr double kMostSteps = 0x1p50;
 
-  /// The compiler would make std::clamp() two branches.
-  static double clamp(double number, double low, double high) {
-    return _mm_cvtsd_f64(_mm_min_sd(_mm_max_sd(_mm_set_sd(number), _mm_set_sd(low)), _mm_set_sd(high)));
-  }
   static Place logarithmic_place(double number);
   Place place_on(std::size_t at, double number) const {
-    return start_[at] + std::int64_t(clamp((number - from_[at]) * slope_[at], 0, length_[at]));
+    return start_[at] + std::int64_t(lanes::clamp((number - from_[at]) * slope_[at], 0, length_[at]));
   }
   void find_step(std::span<const double> bounds);
 

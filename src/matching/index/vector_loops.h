@@ -80,7 +80,8 @@ struct VectorLoops {
         Positions positions;
         std::memcpy(&positions, &passed[first], sizeof positions);
         positions = kLane < rows ? positions : positions[0];
-        visits[first / Visit::kMaxRows] = {std::bit_cast<Visit::Positions>(positions), page.rows, page.signature, rows, page.event};
+        visits[first / Visit::kMaxRows] = {std::bit_cast<Visit::Positions>(positions), page.rows, page.signature, rows,
+                                           page.event};
       } while ((first += Visit::kMaxRows) < count);
       search.visits.commit_to(visits + (count + Visit::kMaxRows - 1) / Visit::kMaxRows);
     }
@@ -211,7 +212,8 @@ struct VectorLoops {
 #pragma GCC unroll 2
       for (std::size_t first = 0; first < kFanout; first += Visit::kMaxRows) {
         const unsigned wanted = ((passed & in_doubt) >> first) % 256;
-        *visit = {kPositionsOfRows[wanted], rows + first, probe.signature, std::uint16_t(__builtin_popcount(wanted)), probe.event};
+        *visit = {kPositionsOfRows[wanted], rows + first, probe.signature, std::uint16_t(__builtin_popcount(wanted)),
+                  probe.event};
         visit += wanted != 0;
       }
       search.visits.commit_to(visit);
