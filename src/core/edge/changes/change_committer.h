@@ -35,11 +35,13 @@ class ChangeCommitter : ChangeStep {
       to_open_.push_back(&session);
   }
   bool has_batches_to_open() const { return !to_open_.empty(); }
-  void open_batches();
+  /// The longer that changes are being delayed for the sake of events, the further apart are the openings.
+  void open_batches(Duration delay);
   /// Whether batches were opened so lately that the next must wait, though not by the last open_batches().
-  bool is_between_openings() const { return !has_just_opened_ && context_.clock.now < linger_.next(); }
+  bool is_between_openings() const { return !has_just_opened_ && context_.clock.now < next_opening_; }
   void log_batch(Session& session, const OffsetVector& offsets);
   void on_batches_saved(std::vector<SessionRef> sessions);
+  void acknowledge_indirect() { acknowledge(to_acknowledge_between_rounds_); }
   void acknowledge();
   void do_housekeeping();
   /// See ChangePipeline::mark_queues().
@@ -61,6 +63,7 @@ class ChangeCommitter : ChangeStep {
   void tell_if_caught_up(Session& session);
   void close_if_finished(Session& session);
   void end_after_gap(Session& session);
+  void acknowledge(std::vector<SessionRef>& sessions);
   void acknowledge(Session& session);
   void refund_saved_removals(Session& session);
   void retire(Session& session, Version version);
@@ -69,6 +72,7 @@ class ChangeCommitter : ChangeStep {
   Network& network_;
   Upstream& upstream_;
   SessionRegistry& sessions_;
+  const Dispatcher& dispatcher_;
   FilterTable& filters_;
   FilterSweeper& sweeper_;
   DeliveryWriter& writer_;
@@ -82,10 +86,11 @@ class ChangeCommitter : ChangeStep {
 
   flow::FenceNumber passed_ = 0;  ///< LiveOffsets::passed(), during open_batches().
   Linger linger_;
+  Instant next_opening_;
   bool has_just_opened_ = false;
   std::size_t opened_ = 0;  ///< The batches that open_batches() has opened so far.
   std::deque<SessionRef> to_open_;
-  std::vector<SessionRef> to_acknowledge_;
+  std::vector<SessionRef> to_acknowledge_, to_acknowledge_between_rounds_;
 };
 
 }  // namespace weir
