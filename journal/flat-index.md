@@ -1,6 +1,6 @@
 # Grids, flat buckets and compiled checks
 
-**Status: stands.** It replaces most of [general-index.md](general-index.md), whose R-trees remain for thresholds.
+**Status: partly replaced by [index-by-forms.md](index-by-forms.md).** It replaces most of [general-index.md](general-index.md), whose R-trees remain for thresholds.
 [src/matching/index/README.md](../src/matching/index/README.md) describes it.
 
 ## The problem

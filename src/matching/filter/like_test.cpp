@@ -56,5 +56,29 @@ TEST(Like, AgreesWithTheTextbookOnLongTextsAndPieces) {
   EXPECT_LT(accepted, 1800);
 }
 
+TEST(Like, AgreesWithTheTextbookOnShortTextsAndPatternsWithFewWildcards) {
+  const Characters alphabet = {"a", "a", "b", "é"};
+  std::mt19937 random(2);
+  int accepted = 0;
+  for (int round = 0; round < 20'000; ++round) {
+    Characters text(random() % 50), pattern;
+    for (std::string& character : text) character = alphabet[random() % alphabet.size()];
+    for (std::size_t at = 0; at <= text.size(); ++at) {
+      const unsigned draw = random() % (at == 0 || at == text.size() ? 8 : 40);
+      if (draw < 3) {
+        pattern.push_back({kAnyRun});
+        at += random() % 20;
+      }
+      if (at < text.size())
+        pattern.push_back(draw % 40 == 2 || draw == 3 ? std::string{kAnyCharacter} : draw == 4 ? "b" : text[at]);
+    }
+    const bool expected = fits(text, pattern);
+    accepted += expected;
+    ASSERT_EQ(like(joined(text), joined(pattern)), expected) << joined(text) << " in round " << round;
+  }
+  EXPECT_GT(accepted, 5000);
+  EXPECT_LT(accepted, 18'000);
+}
+
 }  // namespace
 }  // namespace weir

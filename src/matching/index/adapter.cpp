@@ -8,7 +8,7 @@ constexpr std::size_t kFewestPlanned = 64;
 /// A filter with more stays as it was stored, since moving it would take longer than a slice.
 constexpr std::size_t kMostRowsMoved = 512;
 constexpr std::int64_t kShortestSlice = 10'000, kLongestSlice = 200'000;
-constexpr Work kWorkToMoveAFilter = 700, kWorkToMoveARow = 150;
+constexpr Work kWorkToMoveAFilter = 900, kWorkToMoveARow = 300;
 
 }  // namespace
 
@@ -28,14 +28,14 @@ void Adapter::on_matched(std::vector<std::string>& sampled, std::size_t matched,
   }
   sampled.clear();
   watch_for_shifts(matched, work);
-  spend(planner_ ? work : work * saving_);
+  spend(work * (planner_ ? (is_plan_urgent_ ? 0.5 : 0.1) : saving_ * saving_));
 }
 
 // The sample is renewed only slowly. If events suddenly take twice the work, they are no longer like it.
 void Adapter::watch_for_shifts(std::size_t matched, Work work) {
   constexpr std::size_t kEventsWatched = 16'384;
   constexpr Work kWorkWatched = 50'000'000;
-  if (is_adapting() || events_.size() < kSampledEvents) {
+  if (planner_ || (unmoved_ > 0 && saving_ > 0.3) || events_.size() < kSampledEvents) {
     watched_events_ = watched_work_ = 0;
     return;
   }
@@ -46,7 +46,7 @@ void Adapter::watch_for_shifts(std::size_t matched, Work work) {
   if (recent <= 2 * usual_work_) return;
   usual_work_ = recent;
   events_.clear();
-  new_events_ = 0;
+  new_events_ = oldest_event_ = 0;
 }
 
 // An addition pays for moving about two filters like it, so a growing index has done so well before it next doubles.
@@ -56,7 +56,9 @@ void Adapter::on_added(std::size_t rows, bool is_unplanned) {
   unplanned_ += is_unplanned;
   const Work credit = 2 * (2 * kWorkToMoveAFilter + std::min<std::size_t>(rows, 16) * kWorkToMoveARow);
   const bool is_growing = records_.size() > size_at_planning_ + size_at_planning_ / 16;
-  spend(planner_ || is_growing || is_unplanned ? credit : Work(credit * saving_ / 8));
+  spend(is_growing || (planner_ && events_.empty()) || is_unplanned
+            ? credit
+            : Work(credit * (planner_ ? 0.2 : saving_ * saving_) / 8));
 }
 
 void Adapter::use_spare_time() { spend(kLongestSlice); }
@@ -86,6 +88,7 @@ void Adapter::spend(Work credit) {
     planner_ =
         std::make_unique<Planner>(catalog_, kernels_, records_,
                                   std::span(events_).first(has_events ? events_.size() : 0), placer_.plan(), random_);
+    is_plan_urgent_ = oldest_event_ == 0;
     if (has_events) new_events_ = 0;
     added_ = 0;
     size_at_planning_ = records_.size();

@@ -51,7 +51,9 @@ class Adapter {
 
   std::int64_t credit_ = 0;
   std::unique_ptr<Planner> planner_;
-  double saving_ = 1;  ///< Of the last plan. Matching pays for moving filters only as much as that will save it.
+  bool is_plan_urgent_ = false;  ///< It is the first from these events, as opposed to a routine review.
+  /// Of the last plan. Nothing can be matched while filters move, so matching pays much only if this is large.
+  double saving_ = 1;
   std::uint32_t unmoved_ = 0;  ///< The handles below this may be stored by an earlier plan.
 };
 

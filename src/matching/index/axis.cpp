@@ -51,9 +51,9 @@ void Axis::locate(Condition& condition) {
   condition.share = std::min(share_passing(condition.test), names_values ? kMostShare : 1);
 }
 
-bool Axis::has_exact_words(const Condition& range) const {
+bool Axis::has_exact_words(const Condition& range, Unit unit) const {
   const auto is_exact = [&](double bound, bool is_high) {
-    return std::isfinite(bound) && word_of(next_double(bound, is_high)) != word_of(bound);
+    return std::isfinite(bound) && word_of(next_double(bound, is_high), unit) != word_of(bound, unit);
   };
   return (!range.has_low() || is_exact(range.interval.low, false)) &&
          (!range.has_high() || is_exact(range.interval.high, true));

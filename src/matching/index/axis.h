@@ -30,9 +30,12 @@ class Axis : public Registered, public Encoding {
     return std::min<std::int64_t>(
         std::max<std::int64_t>(std::int64_t(place - Scale::kSpanStart) >> (Scale::kSpanBits - 8), 1), UINT8_MAX);
   }
-  Word word_of(double number) const { return match::word_of(scale.in_steps(number)); }
+  Word word_of(double number, Unit unit) const {
+    if (unit == Unit::steps) return match::word_of(scale.in_steps(number));
+    return match::word_of(double(std::int64_t(scale(number) - Scale::kSpanStart)) * 0x1p-22);
+  }
   /// Whether every number that has the word of a bound is inside the range.
-  bool has_exact_words(const Condition& range) const;
+  bool has_exact_words(const Condition& range, Unit unit) const;
   std::uint8_t byte_of_key(Key key) const {
     const std::uint64_t hash = key * multiplier_;
     const unsigned bin = guesses_[hash >> 56], is_own = -unsigned{keys_[bin] == key};

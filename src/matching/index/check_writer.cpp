@@ -40,6 +40,7 @@ void CheckWriter::write_parts(Op all_or_any, std::size_t count, Jump jump, auto 
 }
 
 Link CheckWriter::write(Check check, const Filter& filter, const FilterReader& reader) {
+  conditions_ = reader.conditions();
   code_.clear();
   jumps_.clear();
   labels_.assign(1, Instruction::kFail);
@@ -84,26 +85,24 @@ void CheckWriter::erase(Link link) {
 }
 
 bool CheckWriter::write_terms(const FilterReader& reader) {
-  const std::span<const Condition> conditions = reader.conditions();
-  if (conditions.size() > TermMasks::kBits) return false;
+  if (conditions_.size() > TermMasks::kBits) return false;
   TermMasks::Mask needed = 0;
-  for (std::size_t i = 0; i < conditions.size(); ++i) needed |= TermMasks::Mask{!conditions[i].is_implied} << i;
+  for (std::size_t i = 0; i < conditions_.size(); ++i) needed |= TermMasks::Mask{!conditions_[i].is_implied} << i;
   TermMasks terms;
   for (const TermMasks::Mask term : reader.masks()) terms.add(term & needed);
   bool is_whole = true;
   for (TermMasks::Mask rest = terms.in_all(); rest; rest &= rest - 1)
-    is_whole &= attempt([&] { write_condition(conditions[std::countr_zero(rest)], {}); });
-  if (terms.size() > 1)
-    is_whole &= attempt([&] { write_alternatives(conditions, terms.restricted_to(~terms.in_all()), {}); });
+    is_whole &= attempt([&] { write_condition(conditions_[std::countr_zero(rest)], {}); });
+  if (terms.size() > 1) is_whole &= attempt([&] { write_alternatives(terms.restricted_to(~terms.in_all()), {}); });
   return is_whole;
 }
 
 // Terms that have no factor are divided into those that have some condition, for which that is a factor, and the rest.
-void CheckWriter::write_alternatives(std::span<const Condition> conditions, const TermMasks& terms, Jump jump) {
+void CheckWriter::write_alternatives(const TermMasks& terms, Jump jump) {
   if (terms.size() == 1) {
     TermMasks::Mask rest = *terms.begin();
     return write_parts(Op::all, std::popcount(rest), jump, [&](Jump each) {
-      write_condition(conditions[std::countr_zero(std::exchange(rest, rest & (rest - 1)))], each);
+      write_condition(conditions_[std::countr_zero(std::exchange(rest, rest & (rest - 1)))], each);
     });
   }
   const TermMasks::Mask factor = terms.in_all() ? terms.in_all() : terms.factor();
@@ -115,7 +114,7 @@ void CheckWriter::write_alternatives(std::span<const Condition> conditions, cons
       parts[term >> divider & 1].add(term);
   std::size_t next = 0;
   write_parts(~factor ? Op::all : Op::any, parts.size(), jump,
-              [&](Jump each) { write_alternatives(conditions, parts[next++], each); });
+              [&](Jump each) { write_alternatives(parts[next++], each); });
 }
 
 void CheckWriter::write_condition(const Condition& condition, Jump jump) {
@@ -172,10 +171,10 @@ void CheckWriter::write_steps(Op all_or_any, Bytes steps, Jump jump) {
   });
 }
 
-// An expression that the catalog has is computed for every event anyway, and can be read as an attribute is.
+// An expression that a term has is computed for every event anyway, and can be read as an attribute is.
 bool CheckWriter::write_test(const Step& step, Jump jump) {
   const std::optional<Interval> exact = step.type == Facet::number ? exact_interval(step) : std::nullopt;
-  if (is_expression(step.attribute) && !(exact && catalog_.attributes().find(step.attribute)))
+  if (is_expression(step.attribute) && !(exact && has_condition_on(step.attribute)))
     return write_arithmetic(step, jump);
   const EventReader::Source source = EventReader::source(number_for(step.attribute), step.type);
   if (exact) {
@@ -285,6 +284,12 @@ void CheckWriter::append(Instruction::Op op, EventReader::Source source, Jump ju
   code_.append_fixed(Check::Details{std::uint8_t(count), is_negated, std::uint16_t(operand.size())});
   code_.append(operand);
   code_.append(Bytes("\0\0\0", -operand.size() % sizeof(Instruction)));
+}
+
+bool CheckWriter::has_condition_on(Bytes name) const {
+  return std::ranges::any_of(conditions_, [&](const Condition& each) {
+    return same_bytes(catalog_.attributes()[each.feature.attribute].name, name);
+  });
 }
 
 AttributeId CheckWriter::number_for(Bytes name) {

@@ -29,7 +29,7 @@ class CheckWriter {
   void write_parts(Op all_or_any, std::size_t count, Jump jump, auto write_part);
   /// Says whether all of them fitted.
   bool write_terms(const FilterReader& reader);
-  void write_alternatives(std::span<const Condition> conditions, const TermMasks& terms, Jump jump);
+  void write_alternatives(const TermMasks& terms, Jump jump);
   void write_condition(const Condition& condition, Jump jump);
   void write_keys(EventReader::Source source, Bytes keys, bool is_negated, Jump jump);
   void write_steps(Op all_or_any, Bytes steps, Jump jump);
@@ -42,11 +42,13 @@ class CheckWriter {
   void append(Instruction::Op op, EventReader::Source source, Jump jump);
   void append(Instruction::Op op, EventReader::Source source, Jump jump, std::size_t count, bool is_negated,
               Bytes operand);
+  bool has_condition_on(Bytes name) const;
   AttributeId number_for(Bytes name);
 
   Pool& pool_;
   Catalog& catalog_;
   Holder<Attribute> attributes_;
+  std::span<const Condition> conditions_;  ///< Of the filter being written.
   Buffer code_, operand_;
   std::vector<std::uint32_t> labels_;                           ///< The target of each.
   std::vector<std::pair<std::uint32_t, std::uint32_t>> jumps_;  ///< Each instruction's offset and label.

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "base/buffer.h"
+#include "base/split_mix.h"
 #include "matching/filter/number.h"
 #include "matching/filter/term.h"
 #include "matching/index/row.h"
@@ -31,6 +32,8 @@ struct Feature {
   bool is_of_integers() const { return facet == Facet::number && length == 1; }
 
   std::uint64_t bits() const { return std::bit_cast<std::uint64_t>(*this); }
+  /// For a Bloom filter of one word.
+  std::uint64_t one_bit() const { return std::uint64_t{1} << (bits() * SplitMix::kStep >> 58); }
   bool operator==(Feature other) const { return bits() == other.bits(); }
   auto operator<=>(Feature other) const { return bits() <=> other.bits(); }
 };
@@ -66,6 +69,9 @@ struct Condition {
   bool is_band() const { return has_low() && has_high(); }
   /// Whether a hash table can find the events that pass it. It never holds events that lack the attribute.
   bool can_be_key() const { return feature.is_set && !is_negated && feature.facet != Facet::presence; }
+  /// The same cuts take two conditions on a feature if this is the same. It is zero if none does.
+  unsigned shape() const { return has_low() + 2 * has_high() + 4 * can_be_key() + 8 * is_exception; }
+  static constexpr unsigned kShapes = 16;
 };
 
 /// A term. The terms of a filter share the conditions that they have in common.

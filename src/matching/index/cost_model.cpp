@@ -9,7 +9,7 @@ namespace {
 // journal/index-by-forms.md says where these come from.
 constexpr double kCostOfARow = 0.9, kCostOfARowInATree = 2, kCostOfACheck = 35, kCostOfABucket = 50, kCostOfANode = 20;
 /// Of one more row for every filter.
-constexpr double kCostOfACopy = 25, kCostOfACopyInATree = 70;
+constexpr double kCostOfACopy = 25, kCostOfACopyInATree = 40, kCostOfASide = 10;
 /// For every event, for one that passes the gates, and for each of that one's cuts.
 constexpr double kCostOfATable = 4, kCostOfAKey = 7, kCostOfACut = 1.5;
 /// Matches are too rare for a sample to show. Each term is taken to have this many.
@@ -105,10 +105,16 @@ double CostModel::cost_of_reading(const Cuts& cuts, const Tally& tally) const {
          of_checks;
 }
 
+double CostModel::cost_of_descending(const Cuts& cuts, Tally tally) const {
+  tally.inside = tally.checked = 0;
+  return sides_of(cuts) > 0 ? cost_of_reading(cuts, tally) : 0;
+}
+
 // A band that moves in a grid changes its tree, and so cannot start from its old leaf.
 double CostModel::cost_of_a_copy(const Cuts& cuts) const {
   const bool has_grid = std::ranges::count(cuts, Cut::Kind::grid, &Cut::kind) > 0;
-  return (sides_of(cuts) > 0 ? kCostOfACopyInATree * (has_grid ? 1.4 : 1) : kCostOfACopy) / sample_.filters();
+  const double in_a_tree = (kCostOfACopyInATree + kCostOfASide * sides_of(cuts)) * (has_grid ? 1.4 : 1);
+  return (sides_of(cuts) > 0 ? in_a_tree : kCostOfACopy) / sample_.filters();
 }
 
 double CostModel::cost_of_a_term(const Cuts& cuts, const Sample::Term& term) const {
@@ -118,14 +124,14 @@ double CostModel::cost_of_a_term(const Cuts& cuts, const Sample::Term& term) con
   return is_decided ? 0 : kCostOfACheck * for_each_event(kUnseenMatches) + kCostOfWritingChecks / sample_.filters();
 }
 
-double CostModel::cost_to_search_by(const Cuts& cuts, Terms terms) const {
-  constexpr double kShareOfAllFilters = 0.5, kLeastFitting = 0.45, kCostOfMisfits = 500;
+double CostModel::cost_to_search_by(const Cuts& cuts, Terms terms, double share) const {
+  constexpr double kLeastFitting = 0.45, kCostOfMisfits = 1000;
   Tally all = tally(cuts, terms);
   const double fitting = all.terms / terms.size();
   if (fitting < kLeastFitting) return INFINITY;
-  all.scale(kShareOfAllFilters * sample_.filters() / all.terms);
+  all.scale(share * sample_.filters() / all.terms);
   return cost_of_lookups(cuts, all) + cost_of_reading(cuts, all) + all.copies * cost_of_a_copy(cuts) +
-         all.terms * cost_of_a_term(cuts, *terms.front()) + kCostOfMisfits * (1 - fitting);
+         all.terms * cost_of_a_term(cuts, *terms.front()) + kCostOfMisfits * share * (1 - fitting);
 }
 
 }  // namespace weir::match

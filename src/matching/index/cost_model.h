@@ -36,9 +36,11 @@ class CostModel {
   double cost_of_a_copy(const Cuts& cuts) const;
   /// It is less if the table decides the term, which then needs no check.
   double cost_of_a_term(const Cuts& cuts, const Sample::Term& term) const;
+  /// The part of reading that a term causes however few events lie in its box.
+  double cost_of_descending(const Cuts& cuts, Tally tally) const;
 
-  /// Their sum for terms of one form, as if many more were to share the table. It is infinite if many do not fit.
-  double cost_to_search_by(const Cuts& cuts, Terms terms) const;
+  /// Their sum for terms of one form, if they were that share of all the filters. It is infinite if many do not fit.
+  double cost_to_search_by(const Cuts& cuts, Terms terms, double share) const;
   /// A cost of reading that the sample may well miss.
   double noise() const { return 3 * for_each_event(1); }
 

@@ -22,6 +22,18 @@ std::uint64_t hash_of(const Cuts& cuts) {
   return hash;
 }
 
+std::uint64_t features_of(const Cuts& cuts) {
+  std::uint64_t features = 0;
+  for (const Cut& cut : cuts) features |= cut.feature.one_bit();
+  return features;
+}
+
+std::uint64_t features_of(Conditions term) {
+  std::uint64_t features = 0;
+  for (const Condition* each : term) features |= each->feature.one_bit();
+  return features;
+}
+
 float share_within(const Cuts& cuts, const Condition& condition) {
   const Cut* cut = cut_taking(cuts, condition);
   if (!cut || cut->kind == Cut::Kind::gate) return condition.share;

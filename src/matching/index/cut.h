@@ -66,6 +66,9 @@ std::size_t sides_of(const Cuts& cuts);
 bool has_only_sets(const Cuts& cuts);
 /// It does not depend on their order.
 std::uint64_t hash_of(const Cuts& cuts);
+/// Bloom filters of their features. A term can fit the cuts only if it has all of their bits.
+std::uint64_t features_of(const Cuts& cuts);
+std::uint64_t features_of(Conditions term);
 inline const Cut* cut_taking(const Cuts& cuts, const Condition& condition) {
   for (const Cut& cut : cuts)
     if (cut.takes(condition)) return &cut;

@@ -167,7 +167,7 @@ EventReader::AxisValues& EventReader::on(const Axis& axis) {
   AxisValues& values = *spare_axis_values_[axes_.size()];
   axis_values_[axis.id] = &values;
   axes_.push_back(axis.id);
-  values.derived = values.encoded = values.worded = 0;
+  values.derived = values.encoded = values.worded[0] = values.worded[1] = 0;
   values.has_floats = false;
   return values;
 }
@@ -220,15 +220,16 @@ const float* EventReader::floats(const Axis& axis) {
   return values.floats.data();
 }
 
-const Word* EventReader::words(const Axis& axis, Events wanted) {
+const Word* EventReader::words(const Axis& axis, Unit unit, Events wanted) {
   AxisValues& values = on(axis);
-  const Events events = still_to_do(wanted, values.worded);
+  const Events events = still_to_do(wanted, values.worded[int(unit)]);
+  Word* const words = values.words[int(unit)].data();
   const Key* all = keys(axis, events);
   for (const std::size_t event : events) {
-    const auto word = std::bit_cast<std::uint32_t>(axis.word_of(number_of(all[event])));
-    values.words[event] = std::bit_cast<Word>(word | -std::uint32_t{std::isnan(number_of(all[event]))});
+    const auto word = std::bit_cast<std::uint32_t>(axis.word_of(number_of(all[event]), unit));
+    words[event] = std::bit_cast<Word>(word | -std::uint32_t{std::isnan(number_of(all[event]))});
   }
-  return values.words.data();
+  return words;
 }
 
 EventReader::AxisValues& EventReader::encode(const Axis& axis, Events wanted) {

@@ -46,7 +46,7 @@ class EventReader {
   const Place* places(const Axis& axis, Events events) { return encode(axis, events).places.data(); }
   const std::uint8_t* bytes(const Axis& axis, Events events) { return encode(axis, events).bytes.data(); }
   /// An absent number's word is NaN.
-  const Word* words(const Axis& axis, Events events);
+  const Word* words(const Axis& axis, Unit unit, Events events);
   /// Every event's number, rounded, or NaN.
   const float* floats(const Axis& axis);
 
@@ -79,10 +79,10 @@ class EventReader {
     std::array<ValuePlace, kGroupSize> places;
   };
   struct AxisValues {
-    std::size_t derived, encoded, worded;  ///< How many events have been asked for so far.
+    std::size_t derived, encoded, worded[2];  ///< How many events have been asked for so far.
     std::array<std::uint8_t, kGroupSize> bytes;
     std::array<Place, kGroupSize> places;
-    std::array<Word, kGroupSize> words;
+    std::array<Word, kGroupSize> words[2];  ///< By Unit.
     bool has_floats;
     std::array<float, kGroupSize> floats;
     std::array<Key, kGroupSize> own_keys;  ///< If they are not those of the attribute.

@@ -9,6 +9,9 @@ struct Geometry {
   std::uint8_t sides = 0, first_threshold = 0;
   /// For each threshold, a running mean of how far a bound is from the loosest in its tree.
   std::array<float, kMaxSides> spread{};
+
+  /// Widths on several axes can be weighed against each other only as shares of the events. Steps are more exact.
+  Unit unit() const { return first_threshold > 2 ? Unit::places : Unit::steps; }
 };
 
 /// Estimates the chance, up to a constant, that an event lies in a box. The estimate shapes the trees, and never

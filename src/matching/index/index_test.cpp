@@ -439,6 +439,7 @@ class Load {
     const MatchCounts before = scratch_.counts();
     for (int group = 0; group < 8; ++group) match(next_event);
     const MatchCounts after = scratch_.counts();
+    checks = after.checks - before.checks;
     return double(after.visits + after.checks - before.visits - before.checks) / (after.events - before.events);
   }
 
@@ -446,6 +447,7 @@ class Load {
   double share() { return (any(1'000'000) + 0.5) / 1e6; }
 
   Index index;
+  std::uint64_t checks = 0;  ///< In the events that settle() last counted.
 
  private:
   void match(const std::function<Event()>& next_event) {
@@ -587,6 +589,66 @@ TEST(IndexPlan, FindsPairsOfThresholdsThatAreWeakAlone) {
     return Event().set("bid", bid).set("ask", bid + 5);
   };
   EXPECT_LT(load.settle(event), 8);
+}
+
+TEST(IndexPlan, BoxesAllOfManyThresholdsThatAreWeakAlone) {
+  Load load;
+  load.add(20'000, [&] {
+    std::string selector = "TRUE";
+    for (int x = 0; x < 8; ++x) selector += fmt::format(" AND x{} < {}", x, 200 + load.any(300));
+    return selector;
+  });
+  const auto event = [&] {
+    Event event;
+    for (int x = 0; x < 8; ++x) event.set(fmt::format("x{}", x), load.any(1000));
+    return event;
+  };
+  EXPECT_LT(load.settle(event), 12);
+  EXPECT_EQ(load.checks, 0u);
+}
+
+TEST(IndexPlan, NeedsNoCheckForAPriceThatEqualsABound) {
+  Load load;
+  load.add(20'000, [&] {
+    const std::int64_t cents = 10'000 + load.any(300);
+    return fmt::format("symbol = {} AND price >= {:.2f} AND price < {:.2f} AND size > {}", load.any(20), cents / 100.0,
+                       (cents + 2) / 100.0, load.any(5));
+  });
+  load.settle([&] {
+    const double price = (10'000 + load.any(300)) / 100.0;
+    return Event()
+        .set("symbol", load.any(20))
+        .set("price", std::nextafter(price, price + load.any(3) - 1))
+        .set("size", load.any(5));
+  });
+  EXPECT_EQ(load.checks, 0u) << load.index.describe_plan();
+}
+
+TEST(IndexPlan, DoesNotMultiplyRowsByAlternativesThatRuleOutLittle) {
+  const auto memory_with = [](std::string_view alternatives) {
+    Load load;
+    load.add(10'000, [&] {
+      return fmt::format("a = {} AND b = {} AND c = {} AND x <> 0{}", load.any(200), load.any(200), load.any(200),
+                         alternatives);
+    });
+    load.settle([&] {
+      Event event;
+      for (const char* name : {"a", "b", "c", "u", "v", "w", "x", "y", "z"}) event.set(name, load.any(200));
+      return event;
+    });
+    return load.index.memory_bytes();
+  };
+  EXPECT_LT(memory_with(" AND (u > 99 OR v > 99) AND (w > 99 OR x > 99) AND (y > 99 OR z > 99)"),
+            1.7 * memory_with(""));
+}
+
+TEST(IndexPlan, AdaptsInSpareTimeWithoutEventsOrChanges) {
+  Index index;
+  for (std::uint32_t tag = 0; !index.is_adapting(); ++tag)
+    index.add(*Filter::parse(fmt::format("a = {} AND b = {}", tag % 7, tag % 11)), tag);
+  EXPECT_THAT(index.describe_plan(), testing::Not(testing::HasSubstr("a b")));
+  while (index.is_adapting()) index.adapt();
+  EXPECT_THAT(index.describe_plan(), testing::EndsWith(fmt::format("{} rows by a b\n", index.size())));
 }
 
 TEST(IndexPlan, IndexesAnyExpressionThatManyFiltersHave) {

@@ -254,7 +254,7 @@ void Lookup::list_probes(const Table& table, KeyLookups lookups) {
   Probe* const probes = search_.probes.room(lookups.size());
   for (std::size_t c = 0, side = 0; side < table.geometry.sides; side += table.cuts[c++].sides()) {
     if (table.cuts[c].sides() == 0) continue;
-    const Word* words = reader_.words(*table.axes[c], lookups.events);
+    const Word* words = reader_.words(*table.axes[c], table.geometry.unit(), lookups.events);
     // A word is negated where it meets an upper bound. An absent one fails both kinds.
     const std::size_t last = side + table.cuts[c].sides() - 1;
     const Word last_sign = table.cuts[c].kind == Cut::Kind::low ? 1 : -1;

@@ -18,6 +18,8 @@ inline constexpr std::size_t kFanout = 16, kMaxSides = 8;
 /// box if its word is at least the box's. Only a tie leaves that in doubt.
 using Word = float;
 using Box = std::array<Word, kMaxSides>;
+/// What words count. See Scale.
+enum class Unit { steps, places };
 using FourWords [[gnu::vector_size(16)]] = Word;
 /// No event passes this, so a search need not know how many slots of a node are in use.
 inline constexpr Word kUnusedWord = std::numeric_limits<Word>::infinity();

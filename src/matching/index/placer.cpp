@@ -101,7 +101,9 @@ void Placer::place(std::uint32_t handle, Filter filter, std::uint32_t similar) {
   const auto prefetch_bucket = [&](std::size_t i) { placings_[i].table->keys.prefetch(placings_[i].key); };
   for (std::size_t i = 0; i < std::min(kRowsAtOnce, placings_.size()); ++i) prefetch_bucket(i);
   const bool is_decided = note_what_rows_decide() && record.tag < kUnlessTied;
-  const auto can_tie = [](const Condition& each) { return !each.feature.is_set && !each.axis->has_exact_words(each); };
+  const auto can_tie = [&](const Condition& each) {
+    return !each.feature.is_set && !each.axis->has_exact_words(each, placings_[0].table->geometry.unit());
+  };
   const std::uint32_t target =
       is_decided ? record.tag + kUnlessTied * std::ranges::any_of(reader_.conditions(), can_tie) : kUndecided;
   const bool needs_check = target >= kUnlessTied;
@@ -169,8 +171,9 @@ void Placer::insert(const Placing& placing, Owner owner, std::uint32_t target, s
 }
 
 Table& Placer::table_for(Conditions term) {
-  const Plan::Offer* offer = plan_->choose(term);
-  plan_->note(term, offer);
+  const Plan::FormKey form = Plan::form_of(term);
+  const Plan::Offer* offer = plan_->choose(term, form);
+  plan_->count(form);
   return offer ? plan_->table_of(*offer, term)
                : unplanned_tables_.acquire(Plan::improvise(term), term, plan_->generation);
 }
@@ -205,8 +208,9 @@ void Placer::list_rows(Conditions term) {
     const Condition& taken = *listed.taken[c];
     if (cut.is_hashed()) multiply(first, cut, taken, tested);
     if (cut.sides() == 0) continue;
-    if (taken.has_low()) placings_[first].box[side++] = taken.axis->word_of(taken.interval.low);
-    if (taken.has_high()) placings_[first].box[side++] = -taken.axis->word_of(taken.interval.high);
+    const Unit unit = table->geometry.unit();
+    if (taken.has_low()) placings_[first].box[side++] = taken.axis->word_of(taken.interval.low, unit);
+    if (taken.has_high()) placings_[first].box[side++] = -taken.axis->word_of(taken.interval.high, unit);
   }
   const std::size_t copies = placings_.size() - first;
   for (std::size_t i = 0; i < Row::kTests; ++i) table->columns[row.column(i)].uses += copies - 1;

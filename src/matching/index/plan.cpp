@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 
 #include "base/split_mix.h"
 #include "matching/filter/expression.h"
@@ -11,10 +12,8 @@ namespace weir::match {
 
 Plan::FormKey Plan::form_of(Conditions term) {
   FormKey form = 0;
-  for (const Condition* each : term) {
-    const unsigned kind = each->has_low() + 2 * each->has_high() + 4 * each->can_be_key() + 8 * each->is_exception;
-    if (kind != 0) form += SplitMix::scramble(each->feature.bits() ^ FormKey{kind} << 60);
-  }
+  for (const Condition* each : term)
+    if (const FormKey shape = each->shape()) form += SplitMix::scramble(each->feature.bits() ^ shape << 60);
   return form;
 }
 
@@ -28,10 +27,10 @@ void Plan::add_axes_in_use(const Plan& earlier) {
     if (axis->uses > 1 && !axis_of(axis->feature)) add(*axis);
 }
 
-std::size_t Plan::add_offer(Offer offer, Price price) {
+std::size_t Plan::add_offer(const Cuts& cuts, Price price, bool keeps_its_terms) {
   price.offer = offers_.size();
-  if (offer.keeps_its_terms) kept_.insert(hash_of(offer.cuts));
-  offers_.push_back(std::move(offer));
+  if (keeps_its_terms) kept_.insert(hash_of(cuts));
+  offers_.push_back({cuts});
   usual_prices_.push_back(price);
   return price.offer;
 }
@@ -50,15 +49,19 @@ void Plan::locate(std::span<Condition> conditions, Holder<Axis>& unplanned) {
   unplanned_ += !unplanned.all().empty();
 }
 
-void Plan::note(Conditions term, const Offer* offer) { unplanned_ += !offer && form_of(term) != 0; }
+void Plan::count(FormKey form) {
+  constexpr std::size_t kCommonOneIn = 64;
+  ++terms_;
+  if (!prices_.contains(form)) unplanned_ += ++terms_of_unknown_forms_[form >> 56] > 8 + terms_ / kCommonOneIn;
+}
 
-const Plan::Offer* Plan::choose(Conditions term) const {
-  const auto own = prices_.find(form_of(term));
+const Plan::Offer* Plan::choose(Conditions term, FormKey form) const {
+  const auto own = prices_.find(form);
   const Offer* best = nullptr;
-  // A form that the sample missed is rare or new. Past this price it is worth a table of its own.
-  constexpr double kMostPriceOfAnUnknownForm = 40;
-  double least = own == prices_.end() ? kMostPriceOfAnUnknownForm : INFINITY;
+  double least = INFINITY;
+  const std::uint64_t features = features_of(term);
   for (const Price& price : own == prices_.end() ? usual_prices_ : own->second) {
+    if ((price.features & ~features) || price.of_a_term + price.of_a_row >= least) continue;
     const std::optional<Copies> copies = Copies::of(term, offers_[price.offer].cuts);
     if (!copies || price.of(*copies) >= least) continue;
     least = price.of(*copies);
@@ -73,8 +76,8 @@ Table& Plan::table_of(const Offer& offer, Conditions term) {
   return *table;
 }
 
-// The term is cut by its most selective set. Its ranges go in boxes if that is weak, or if nothing is known of them
-// and so no test can serve.
+// The term is cut by its most selective set. Its ranges go in boxes until few events reach it, and so do those of which
+// nothing is known, since no test can serve for them.
 Cuts Plan::improvise(Conditions term) {
   const Condition* set = nullptr;
   const auto rank = [](const Condition* each) {
@@ -88,13 +91,17 @@ Cuts Plan::improvise(Conditions term) {
 
   Cuts cuts;
   if (set) cuts.push_back({set->feature, Cut::Kind::set});
-  const bool has_strong_set = set && set->share < 0.01F;
-  std::size_t sides = 0;
-  for (const Condition* range : term) {
+  constexpr float kFewEvents = 0.02F;
+  float reached = set ? rank(set).second : 1;
+  boost::container::small_vector<const Condition*, 16> ranges(term.begin(), term.end());
+  std::sort(ranges.begin(), ranges.end(), [](const Condition* one, const Condition* other) {
+    return std::pair(one->share, one->feature) < std::pair(other->share, other->feature);
+  });
+  for (const Condition* range : ranges) {
     const Cut cut = Cut::boxing(*range);
-    if (!cut.takes(*range) || (has_strong_set && range->axis->scale.is_fitted()) || sides + cut.sides() > kMaxSides)
-      continue;
-    sides += cut.sides();
+    if (!cut.takes(*range) || sides_of(cuts) + cut.sides() > kMaxSides) continue;
+    if (reached <= kFewEvents && range->axis->scale.is_fitted()) continue;
+    reached *= range->share;
     cuts.push_back(cut);
   }
   return cuts;

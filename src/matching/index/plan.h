@@ -14,12 +14,12 @@ class Plan {
   /// A table that terms may go in.
   struct Offer {
     Cuts cuts;
-    bool keeps_its_terms = false;  ///< Those that the plan before put there need not move.
-    Table* table = nullptr;        ///< Once it has been needed.
+    Table* table = nullptr;  ///< Once it has been needed.
   };
   /// What a term pays in one offer. See Copies.
   struct Price {
     std::size_t offer;
+    std::uint64_t features;  ///< Of its cuts.
     double of_a_term, of_a_row, of_exposure;
 
     double of(const Copies& copies) const {
@@ -37,8 +37,9 @@ class Plan {
   void add(Axis& axis);
   /// Takes over the axes of the features that it has none for, if rows still use them.
   void add_axes_in_use(const Plan& earlier);
-  /// Returns the offer's number. The price is for forms that have none of their own.
-  std::size_t add_offer(Offer offer, Price price);
+  /// Returns the offer's number. The price is for forms that have none of their own. If it keeps its terms, those that
+  /// the plan before put there need not move.
+  std::size_t add_offer(const Cuts& cuts, Price price, bool keeps_its_terms);
   void add_price(FormKey form, Price price) { prices_[form].push_back(price); }
   bool keeps_terms_in(const Cuts& cuts) const { return kept_.contains(hash_of(cuts)); }
 
@@ -46,13 +47,13 @@ class Plan {
   Axis* axis_of(Feature feature) const;
   /// See Axis::locate(). `unplanned` keeps the axes that are not the plan's.
   void locate(std::span<Condition> conditions, Holder<Axis>& unplanned);
-  /// Call it for each term that is stored, with what choose() returned.
-  void note(Conditions term, const Offer* offer);
-  /// About how many filters have had a condition on such an axis, or a term that the plan did not foresee.
+  /// Call it for each term that is stored.
+  void count(FormKey form);
+  /// About how many filters have had a condition on such an axis, or a form that has become common since the sample.
   std::size_t unplanned() const { return unplanned_; }
 
   /// The offer in which the term's rows would cost least, if it fits any.
-  const Offer* choose(Conditions term) const;
+  const Offer* choose(Conditions term, FormKey form) const;
   Table& table_of(const Offer& offer, Conditions term);
   /// The cuts for a term that fits no offer.
   static Cuts improvise(Conditions term);
@@ -71,7 +72,8 @@ class Plan {
   boost::unordered_flat_map<FormKey, std::vector<Price>, KeyedHash> prices_;
   std::vector<Price> usual_prices_;
   std::set<std::uint64_t> kept_;
-  std::size_t unplanned_ = 0;
+  std::array<std::uint32_t, 256> terms_of_unknown_forms_{};  ///< By a hash of the form.
+  std::size_t terms_ = 0, unplanned_ = 0;
 };
 
 }  // namespace weir::match

@@ -7,23 +7,24 @@ namespace weir::match {
 namespace {
 
 // Costs are in nanoseconds for each event, as in CostModel.
-/// A rare form needs no search of its own if some candidate serves it for its part of the first cost, plus the second.
-constexpr double kUsualCostOfReading = 150, kNegligibleCost = 1;
+/// A rare family needs no search of its own if some candidate serves it for its part of the first cost, plus the
+/// second.
+constexpr double kUsualCostOfReading = 150, kNegligibleCost = 15;
 /// Sharing a table saves a form no more than this, so cuts that cost it more than its best by so much are of no use.
 constexpr double kMostSavedBySharing = 150;
 /// A term moves only if that saves a share of its cost, and its part of a fixed amount.
 constexpr double kShareSavedByAMove = 0.1, kSavedByMovingAll = 30;
 
-constexpr std::size_t kMostCandidates = 2400, kTermsSearched = 128, kTermsPriced = 384, kMostSweeps = 4;
+constexpr std::size_t kFewTerms = 16, kMostCandidates = 1600, kTermsSearched = 128, kTermsPriced = 384, kMostSweeps = 4;
 
-/// The cuts that could be hashed for terms of one form, the most selective first. A grid's cell is a few times as wide
-/// as the median band.
-Cuts hashed_cuts_for(CostModel::Terms terms) {
+/// The cuts that could be hashed for the conditions that terms have in common, the most selective first. A grid's cell
+/// is a few times as wide as the median band.
+Cuts hashed_cuts_for(Conditions common, CostModel::Terms terms) {
   constexpr std::size_t kMost = 10;
   std::vector<std::pair<double, Cut>> ranked;
-  for (const Condition* condition : terms.front()->conditions) {
+  for (const Condition* condition : common) {
     Cut cut{condition->feature, condition->feature.is_set ? Cut::Kind::set : Cut::Kind::grid};
-    if (cut.find_in(terms.front()->conditions) != condition) continue;
+    if (cut.find_in(common) != condition) continue;
     double shares = 0;
     std::vector<Place> widths;
     for (const Sample::Term* term : terms)
@@ -90,15 +91,18 @@ Sliced Planner::run(const Records& records, std::span<const std::string> events,
   }
   find_forms();
   co_yield 40 * sample_.terms().size();
-  for (Form& form : forms_) {
-    for (Sliced part = price(form); !part.is_done();) co_yield part.advance();
-    const double share = double(form.terms.size()) / sample_.terms().size();
-    if (share < 0.05 && form.least_cost_of_reading < share * kUsualCostOfReading + kNegligibleCost) continue;
-    if (candidates_.size() >= kMostCandidates) break;
-    propose(Plan::improvise(form.terms.front()->conditions));
-    if (3 * candidates_.size() >= 2 * kMostCandidates) continue;
-    for (Sliced part = search(form); !part.is_done();) co_yield part.advance();
+  std::deque<Family> families;
+  std::vector<const Sample::Term*> rare;
+  for (const Sample::Term& term : sample_.terms())
+    if (forms_by_term_[number_of(&term)]->terms.size() < kFewTerms) rare.push_back(&term);
+  for (const bool are_rare : {false, true}) {
+    if (are_rare)
+      for (Sliced part = find_families(rare, families); !part.is_done();) co_yield part.advance();
+    for (const Form& form : forms_)
+      if (are_rare == (form.terms.size() < kFewTerms)) families.push_back({form.terms, form.terms.front()->conditions});
   }
+  for (const Family& family : families)
+    for (Sliced part = serve(family); !part.is_done();) co_yield part.advance();
   for (Form& form : forms_)
     for (Sliced part = price(form); !part.is_done();) co_yield part.advance();
 
@@ -123,6 +127,9 @@ void Planner::find_forms() {
     forms_[entry->second].terms.push_back(&term);
   }
   std::ranges::stable_sort(forms_, std::greater(), [](const Form& form) { return form.terms.size(); });
+  forms_by_term_.resize(sample_.terms().size());
+  for (Form& form : forms_)
+    for (const Sample::Term* term : form.terms) forms_by_term_[number_of(term)] = &form;
 }
 
 std::size_t Planner::propose(Cuts cuts) {
@@ -131,26 +138,43 @@ std::size_t Planner::propose(Cuts cuts) {
   return entry->second;
 }
 
+Sliced Planner::serve(const Family& family) {
+  if (candidates_.size() >= kMostCandidates) co_return;
+  double cost = 0;
+  for (const Sample::Term* term : family.terms) {
+    Form& form = *forms_by_term_[number_of(term)];
+    if (form.priced < candidates_.size())
+      for (Sliced part = price(form); !part.is_done();) co_yield part.advance();
+    cost += form.least_cost_of_reading;
+  }
+  const double share = double(family.terms.size()) / sample_.terms().size();
+  if (share < 0.05 && cost < share * kUsualCostOfReading + kNegligibleCost) co_return;
+  for (Sliced part = search(family); !part.is_done();) co_yield part.advance();
+}
+
 // This changes one cut at a time while that helps, first for a table of pages, and from there for one of trees. Trees
 // take all the bounds that are left. Boxing one more may gain nothing where boxing all gains much, and before there are
 // events nobody knows which thresholds are selective.
-Sliced Planner::search(const Form& form) {
-  const CostModel::Terms terms = std::span(form.terms).first(std::min(form.terms.size(), kTermsSearched));
-  const std::vector<const Condition*>& example = terms.front()->conditions;
-  const Cuts possible = hashed_cuts_for(terms);
+Sliced Planner::search(const Family& family) {
+  const std::size_t searched = std::min({family.terms.size(), 2 * kFewTerms + family.terms.size() / 8, kTermsSearched});
+  const CostModel::Terms terms = std::span(family.terms).first(searched);
+  propose(Plan::improvise(family.common));
+  const Cuts possible = hashed_cuts_for(family.common, terms);
+  // Other forms are likely to share its table.
+  const double share = std::min(8.0 * family.terms.size() / sample_.filters(), 0.5);
   std::vector<std::pair<double, Cuts>> simpler;
   double least_of_all = INFINITY;
   Cuts best;
   for (const bool has_trees : {false, true}) {
-    const auto completed = [&](const Cuts& cuts) { return has_trees ? with_boxes(cuts, example) : cuts; };
+    const auto completed = [&](const Cuts& cuts) { return has_trees ? with_boxes(cuts, family.common) : cuts; };
     if (has_trees && completed({}).empty()) break;
-    double least = model_.cost_to_search_by(completed(best), terms);
+    double least = model_.cost_to_search_by(completed(best), terms, share);
     // A table that decides the form saves its checks only once all other keys are gone, which may be many steps away.
     for (const Cut& cut : possible) propose(completed(has_trees && cut.kind == Cut::Kind::grid ? Cuts() : Cuts{cut}));
     for (std::size_t step = 0, last_gain = 0;
          step < std::min(kMostSweeps * possible.size(), last_gain + possible.size() + 1); ++step)
       for (const Cuts& cuts : neighbours(best, possible[step % possible.size()])) {
-        const double cost = model_.cost_to_search_by(completed(cuts), terms);
+        const double cost = model_.cost_to_search_by(completed(cuts), terms, share);
         co_yield CostModel::work_to_tally(completed(cuts), terms.size());
         if (cuts.size() < best.size() || cost < least) simpler.emplace_back(cost, completed(cuts));
         if (cost >= least) continue;
@@ -168,9 +192,11 @@ Sliced Planner::search(const Form& form) {
 }
 
 Sliced Planner::price(Form& form) {
+  const std::uint64_t features = features_of(form.terms.front()->conditions);
   for (; form.priced < candidates_.size(); ++form.priced) {
     Candidate& candidate = candidates_[form.priced];
-    if (form.priced % 64 == 0) co_yield 600;
+    if (form.priced % 64 == 0) co_yield 250;
+    if (candidate.features & ~features) continue;
     if (!std::ranges::all_of(candidate.cuts, [&](const Cut& cut) { return cut.find_in(form.terms[0]->conditions); }))
       continue;
     Quote quote{&form};
@@ -190,15 +216,21 @@ Sliced Planner::price(Form& form) {
     quote.cost_of_reading = model_.cost_of_reading(candidate.cuts, tally);
     quote.cost_of_a_term = model_.cost_of_a_term(candidate.cuts, *tallied.front());
     if (quote.terms.size() == form.terms.size())
-      form.least_cost_of_reading = std::min(form.least_cost_of_reading, quote.cost_of_reading);
+      form.least_cost_of_reading = std::min(form.least_cost_of_reading, quote.cost_of_reading / form.terms.size());
+    const double of_descending = model_.cost_of_descending(candidate.cuts, tally);
+    quote.cost_of_reading -= of_descending;
+    quote.cost_of_a_term += of_descending / quote.terms.size();
     candidate.quotes.push_back(std::move(quote));
     co_yield CostModel::work_to_tally(candidate.cuts, tallied.size());
   }
 }
 
 // A form that few events met may have been lucky, so its price is drawn towards the candidate's usual one.
-double Planner::price_of_exposure(const Candidate& candidate, const Quote& quote) const {
-  return (quote.cost_of_reading + model_.noise()) / (quote.exposure + model_.noise() / candidate.usual_price);
+Plan::Price Planner::price_of(const Candidate& candidate, const Quote& quote) const {
+  Plan::Price price = candidate.usual_price;
+  price.of_a_term = quote.cost_of_a_term;
+  price.of_exposure = (quote.cost_of_reading + model_.noise()) / (quote.exposure + model_.noise() / price.of_exposure);
+  return price;
 }
 
 Sliced Planner::list_bids(FacilityLocation& problem, double& old_cost) {
@@ -206,16 +238,19 @@ Sliced Planner::list_bids(FacilityLocation& problem, double& old_cost) {
   const double reluctance = sample_.has_new_axes() ? 0 : 1;
   for (std::size_t number = 0; number < candidates_.size(); ++number) {
     Candidate& candidate = candidates_[number];
-    double cost_of_reading = model_.noise(), exposure = 0;
+    double cost_of_reading = model_.noise(), exposure = 0, cost_of_terms = 0, terms = 0;
     for (const Quote& quote : candidate.quotes) {
       cost_of_reading += quote.cost_of_reading;
       exposure += quote.exposure;
+      cost_of_terms += quote.cost_of_a_term * quote.terms.size();
+      terms += quote.terms.size();
     }
-    candidate.usual_price = cost_of_reading / exposure;
+    if (terms > 0)
+      candidate.usual_price = {0, candidate.features, cost_of_terms / terms, model_.cost_of_a_copy(candidate.cuts),
+                               cost_of_reading / exposure};
     FacilityLocation::Facility facility{model_.cost_of_lookups(candidate.cuts, candidate.tally)};
     for (const Quote& quote : candidate.quotes) {
-      const Plan::Price price{0, quote.cost_of_a_term, model_.cost_of_a_copy(candidate.cuts),
-                              price_of_exposure(candidate, quote)};
+      const Plan::Price price = price_of(candidate, quote);
       for (const auto& [term, copies] : quote.terms) {
         double cost = price.of(copies);
         if (current_candidates_[number_of(term)] == number) {
@@ -239,13 +274,11 @@ void Planner::write_plan(const FacilityLocation& solution) {
     saved_by_review[current_candidates_[term]] +=
         current_costs_[term] - solution.cost_of(term) - kSavedByMovingAll / 4 / sample_.filters();
   for (std::size_t number = 0; number < candidates_.size(); ++number) {
-    const Candidate& candidate = candidates_[number];
+    Candidate& candidate = candidates_[number];
     if (!solution.is_open(number) || candidate.cuts.empty()) continue;
-    const double of_a_row = model_.cost_of_a_copy(candidate.cuts);
-    const std::size_t offer = plan_->add_offer({candidate.cuts, /*keeps_its_terms=*/saved_by_review[number] < 0},
-                                               {0, 0, of_a_row, candidate.usual_price});
-    for (const Quote& quote : candidate.quotes)
-      plan_->add_price(quote.form->key, {offer, quote.cost_of_a_term, of_a_row, price_of_exposure(candidate, quote)});
+    candidate.usual_price.offer =
+        plan_->add_offer(candidate.cuts, candidate.usual_price, /*keeps_its_terms=*/saved_by_review[number] < 0);
+    for (const Quote& quote : candidate.quotes) plan_->add_price(quote.form->key, price_of(candidate, quote));
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include "matching/index/cost_model.h"
 #include "matching/index/facility_location.h"
+#include "matching/index/families.h"
 
 namespace weir::match {
 
@@ -32,8 +33,8 @@ class Planner {
   struct Form {
     Plan::FormKey key;
     std::vector<const Sample::Term*> terms;
-    std::size_t priced = 0;  ///< How many of the candidates it has been tried in.
-    double least_cost_of_reading = INFINITY;
+    std::size_t priced = 0;                   ///< How many of the candidates it has been tried in.
+    double least_cost_of_reading = INFINITY;  ///< For each term.
   };
   /// The terms of one form in one candidate.
   struct Quote {
@@ -43,18 +44,21 @@ class Planner {
   };
   struct Candidate {
     Cuts cuts;
+    std::uint64_t features = features_of(cuts);
     Tally tally;
     std::vector<Quote> quotes;
-    double usual_price = 0;  ///< Of exposure.
+    Plan::Price usual_price{};
   };
 
   Sliced run(const Records& records, std::span<const std::string> events, const Plan& current, SplitMix& random);
   void find_forms();
   /// Returns the candidate's number.
   std::size_t propose(Cuts cuts);
-  Sliced search(const Form& form);
+  /// Searches unless the family is rare, and the candidates so far serve it well.
+  Sliced serve(const Family& family);
+  Sliced search(const Family& family);
   Sliced price(Form& form);
-  double price_of_exposure(const Candidate& candidate, const Quote& quote) const;
+  Plan::Price price_of(const Candidate& candidate, const Quote& quote) const;
   Sliced list_bids(FacilityLocation& problem, double& old_cost);
   void write_plan(const FacilityLocation& solution);
   std::size_t number_of(const Sample::Term* term) const { return term - sample_.terms().data(); }
@@ -63,6 +67,7 @@ class Planner {
   CostModel model_;
   std::unique_ptr<Plan> plan_;
   std::vector<Form> forms_;  ///< The commonest first.
+  std::vector<Form*> forms_by_term_;
   std::deque<Candidate> candidates_;
   boost::unordered_flat_map<std::uint64_t, std::size_t, KeyedHash> candidates_by_hash_;
   // By term, where the current plan has it, and at what cost.

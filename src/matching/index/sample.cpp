@@ -11,7 +11,7 @@ namespace weir::match {
 namespace {
 
 constexpr std::size_t kFewestFilters = 128, kMostFilters = 2048, kMostTerms = 3072, kMostTrials = 12'288;
-constexpr std::size_t kMostDimensions = 200, kLikelySize = 300'000;
+constexpr std::size_t kLikelySize = 300'000;
 constexpr std::size_t kMostKeysTried = 256, kMostBytesSearched = 128, kMostValuesFitted = 2048, kFewBands = 12;
 
 /// As std::partition_point(), without a branch to mispredict.
@@ -195,16 +195,27 @@ void Sample::add_terms(std::size_t filter, FilterReader& reader, const Plan& cur
     term.conditions.reserve(reader.term(i).size());
     for (const Condition* condition : reader.term(i))
       if (const Condition* copy = copies[condition - reader.conditions().data()]) term.conditions.push_back(copy);
-    // If the filter is in several tables, the term is taken to be in the one that it would choose, or else in the one
-    // with most cuts.
-    const Plan::Offer* offer = current.choose(term.conditions);
+  }
+  find_tables(std::span(terms_).last(reader.terms()), filter, current);
+}
+
+// Rows do not say which term they are for. Each term is taken to be where it would go now, if the filter is there. A
+// table that no term would go to gets the last that fits it.
+void Sample::find_tables(std::span<Term> terms, std::size_t filter, const Plan& current) const {
+  const auto tables = tables_.all().subspan(table_starts_[filter], table_starts_[filter + 1] - table_starts_[filter]);
+  for (Term& term : terms) {
+    const Plan::Offer* offer = current.choose(term.conditions, Plan::form_of(term.conditions));
     const auto rank = [&](const Table* table) {
       return offer && offer->table == table ? SIZE_MAX : table->cuts.size();
     };
-    for (std::size_t at = table_starts_[filter]; at < table_starts_[filter + 1]; ++at)
-      if (const Table* table = tables_.all()[at];
-          Copies::of(term.conditions, table->cuts) && (!term.table || rank(table) > rank(term.table)))
+    for (const Table* table : tables)
+      if (Copies::of(term.conditions, table->cuts) && (!term.table || rank(table) > rank(term.table)))
         term.table = table;
+  }
+  for (const Table* table : tables) {
+    const auto fits = [&](const Term& term) { return Copies::of(term.conditions, table->cuts).has_value(); };
+    if (std::ranges::count(terms, table, &Term::table)) continue;
+    if (const auto term = std::find_if(terms.rbegin(), terms.rend(), fits); term != terms.rend()) term->table = table;
   }
 }
 

@@ -18,6 +18,8 @@ namespace weir::match {
 /// skew, and however attributes depend on each other. It also chooses the axes.
 class Sample {
  public:
+  static constexpr std::size_t kMostDimensions = 200;
+
   /// A condition, with the events that pass it.
   struct Trial : Condition {
     std::size_t dimension = 0, filter = 0;
@@ -92,6 +94,7 @@ class Sample {
   void note_tables(std::span<const Location> rows);
   void add_trials(const Filter& filter, const FilterReader& reader);
   void add_terms(std::size_t filter, FilterReader& reader, const Plan& current);
+  void find_tables(std::span<Term> terms, std::size_t filter, const Plan& current) const;
   Sliced read_points(const Dimension& dimension, std::span<const std::string> events, std::vector<Point>& points) const;
   std::vector<Point> invent_points(const Dimension& dimension, std::uint64_t seed);
   void choose_axis(Dimension& dimension, std::span<const Point> points, Axis* before);
