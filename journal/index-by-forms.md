@@ -39,7 +39,7 @@ Visits and checks are for each event at 333,000 filters. Times are of old and ne
 | The planner asked the old plan where a term would go now, not where it was | It samples the filters' real tables | Seed 11011: 42 visits to 7.7. Seed 12038: 66 to 16 |
 | A visit read eight neighbouring rows, of which two had passed their digests | It gathers eight from the whole page | `listings`: 29 visits to 13, 514 ns to 376 |
 | Every `OR` multiplied the rows | One that rules out too little is left to the check | Seed 503979: 51 visits to 21, and a change from 12.8 µs to 9.9, together with the row above |
-| A tree's cost was shared out by how many events lie in each box, so thin boxes paid nothing | Each term pays for the descent | Seed 720012: 160 visits to under 40 |
+| A tree's cost was shared out by how many events lie in each box, so thin boxes paid nothing | Each term pays for the descent | Seed 720012: 160 visits to 6 |
 | Loads of 1,000 forms had one sampled term of each | Families of terms that share conditions get a search too | Seed 11071: 47 visits to 28. On four others it was within the noise |
 
 ## Wrong guesses

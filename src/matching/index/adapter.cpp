@@ -28,7 +28,7 @@ void Adapter::on_matched(std::vector<std::string>& sampled, std::size_t matched,
   }
   sampled.clear();
   watch_for_shifts(matched, work);
-  spend(work * (planner_ ? (is_plan_urgent_ ? 0.5 : 0.1) : saving_ * saving_));
+  spend(work * (planner_ ? (is_plan_urgent_ ? 0.5 : 0.1) : std::max(saving_ * saving_, 0.04)));
 }
 
 // The sample is renewed only slowly. If events suddenly take twice the work, they are no longer like it.

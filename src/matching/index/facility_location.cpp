@@ -14,7 +14,7 @@ Sliced FacilityLocation::solve() {
       const double cost_before = cost_;
       const std::vector<std::size_t> open_before = open_;
       facility.is_open = true;
-      for (Sliced part = close_needless(); !part.is_done();) co_yield part.advance();
+      for (Sliced part = close_needless(&facility); !part.is_done();) co_yield part.advance();
       if (cost_ < cost_before) continue;
       facility.is_open = false;
       for (const std::size_t number : open_before) facilities_[number].is_open = true;
@@ -61,8 +61,8 @@ double FacilityLocation::most_saved_by(const Facility& facility) {
   return saving;
 }
 
-Sliced FacilityLocation::close_needless() {
-  const auto saved_by_closing = [this](std::size_t number) { return facilities_[number].fixed_cost - worth_[number]; };
+Sliced FacilityLocation::close_needless(const Facility* spared) {
+  const auto saved_by_closing = [&](std::size_t number) { return &facilities_[number] == spared ? 0 : facilities_[number].fixed_cost - worth_[number]; };
   for (;;) {
     co_yield assign();
     const auto best = std::ranges::max_element(open_, {}, saved_by_closing);

@@ -40,7 +40,7 @@ class FacilityLocation {
   Work assign();
   /// An upper bound on what opening the facility would save, with closing those that it makes needless.
   double most_saved_by(const Facility& facility);
-  Sliced close_needless();
+  Sliced close_needless(const Facility* spared = nullptr);
 
   std::vector<Facility> facilities_;
   std::vector<Client> clients_;

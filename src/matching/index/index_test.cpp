@@ -460,6 +460,7 @@ class Load {
       if (filters_[tag].accepts(EventView(events[event]))) expected.push_back(tag);
     EXPECT_EQ(sorted({found_[event].begin(), found_[event].end()}), expected);
     index.absorb(scratch_);
+    index.adapt();
   }
 
   RandomSelectors random_{11};
