@@ -62,7 +62,9 @@ double FacilityLocation::most_saved_by(const Facility& facility) {
 }
 
 Sliced FacilityLocation::close_needless(const Facility* spared) {
-  const auto saved_by_closing = [&](std::size_t number) { return &facilities_[number] == spared ? 0 : facilities_[number].fixed_cost - worth_[number]; };
+  const auto saved_by_closing = [&](std::size_t number) {
+    return &facilities_[number] == spared ? 0 : facilities_[number].fixed_cost - worth_[number];
+  };
   for (;;) {
     co_yield assign();
     const auto best = std::ranges::max_element(open_, {}, saved_by_closing);

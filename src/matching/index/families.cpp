@@ -18,7 +18,7 @@ bool has_kind(const Sample::Term* term, std::size_t kind) {
 
 }  // namespace
 
-Sliced find_families(std::vector<const Sample::Term*> terms, std::deque<Family>& families) {
+Sliced Families::add_groups_of(std::vector<const Sample::Term*> terms) {
   std::vector<std::size_t> counts(Sample::kMostDimensions * Condition::kShapes);
   const auto count_in = [&](const std::vector<const Sample::Term*>& group, int sign) {
     for (const Sample::Term* term : group)
@@ -30,7 +30,7 @@ Sliced find_families(std::vector<const Sample::Term*> terms, std::deque<Family>&
     if (rest.empty()) continue;
     std::ranges::fill(counts, 0);
     co_yield count_in(rest, 1);
-    Family& family = families.emplace_back(Family{rest});
+    Family& family = all.emplace_back(Family{rest});
     for (const Condition* each : rest.front()->conditions)
       if (counts[kind_of(each)] >= rest.size()) family.common.push_back(each);
     for (;;) {

@@ -10,8 +10,13 @@ struct Family {
   std::vector<const Condition*> common;
 };
 
-/// Terms with many optional parts come in too many forms to plan for each. This groups them by their commonest
-/// condition, then each group by its next, and so on. A family comes before its parts.
-Sliced find_families(std::vector<const Sample::Term*> terms, std::deque<Family>& families);
+/// Terms with many optional parts come in too many forms to plan for each, so they are planned for in families.
+struct Families {
+  /// Groups the terms by their commonest condition, then each group by its next, and so on. Each group comes before its
+  /// parts.
+  Sliced add_groups_of(std::vector<const Sample::Term*> terms);
+
+  std::deque<Family> all;
+};
 
 }  // namespace weir::match

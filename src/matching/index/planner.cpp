@@ -91,17 +91,18 @@ Sliced Planner::run(const Records& records, std::span<const std::string> events,
   }
   find_forms();
   co_yield 40 * sample_.terms().size();
-  std::deque<Family> families;
+  Families families;
   std::vector<const Sample::Term*> rare;
   for (const Sample::Term& term : sample_.terms())
     if (forms_by_term_[number_of(&term)]->terms.size() < kFewTerms) rare.push_back(&term);
   for (const bool are_rare : {false, true}) {
     if (are_rare)
-      for (Sliced part = find_families(rare, families); !part.is_done();) co_yield part.advance();
+      for (Sliced part = families.add_groups_of(rare); !part.is_done();) co_yield part.advance();
     for (const Form& form : forms_)
-      if (are_rare == (form.terms.size() < kFewTerms)) families.push_back({form.terms, form.terms.front()->conditions});
+      if (are_rare == (form.terms.size() < kFewTerms))
+        families.all.push_back({form.terms, form.terms.front()->conditions});
   }
-  for (const Family& family : families)
+  for (const Family& family : families.all)
     for (Sliced part = serve(family); !part.is_done();) co_yield part.advance();
   for (Form& form : forms_)
     for (Sliced part = price(form); !part.is_done();) co_yield part.advance();
