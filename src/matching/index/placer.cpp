@@ -38,8 +38,7 @@ bool Placer::is_surely_as_planned(std::uint32_t handle) const {
 
 bool Placer::is_as_planned(std::uint32_t handle) {
   Record& record = records_[handle];
-  reader_.read(record.filter);
-  plan_->locate(reader_.conditions(), unplanned_axes_);
+  read_filter(record.filter);
   boost::container::static_vector<TableId, kMaxTerms> wanted;
   for (std::size_t i = 0; i < reader_.terms(); ++i) wanted.push_back(table_for(reader_.term(i)).id);
   forget_filter();
@@ -94,8 +93,7 @@ void Placer::place(std::uint32_t handle, Filter filter, std::uint32_t similar) {
   WEIR_CHECK(similar == kNoHandle || (similar != handle && records_.is_live(similar)));
   record.filter = std::move(filter);
   record.plan = plan_number_;
-  reader_.read(record.filter);
-  plan_->locate(reader_.conditions(), unplanned_axes_);
+  read_filter(record.filter);
   placings_.clear();
   listed_.clear();
   for (std::size_t i = 0; i < reader_.terms(); ++i) list_rows(reader_.term(i));
@@ -103,7 +101,9 @@ void Placer::place(std::uint32_t handle, Filter filter, std::uint32_t similar) {
   const auto prefetch_bucket = [&](std::size_t i) { placings_[i].table->keys.prefetch(placings_[i].key); };
   for (std::size_t i = 0; i < std::min(kRowsAtOnce, placings_.size()); ++i) prefetch_bucket(i);
   const bool is_decided = note_what_rows_decide() && record.tag < kUnlessTied;
-  const auto can_tie = [](const Condition& each) { return !each.feature.is_set && !each.axis->has_exact_words(each); };
+  const auto can_tie = [&](const Condition& each) {
+    return !each.feature.is_set && !each.axis->has_exact_words(each, placings_[0].table->geometry.unit());
+  };
   const std::uint32_t target =
       is_decided ? record.tag + kUnlessTied * std::ranges::any_of(reader_.conditions(), can_tie) : kUndecided;
   const bool needs_check = target >= kUnlessTied;
@@ -120,6 +120,12 @@ void Placer::place(std::uint32_t handle, Filter filter, std::uint32_t similar) {
   forget_filter();
 }
 
+void Placer::read_filter(const Filter& filter) {
+  reader_.read(filter);
+  plan_->locate(reader_.conditions(), unplanned_axes_);
+  reader_.drop_weak_alternatives();
+}
+
 void Placer::forget_filter() {
   unplanned_tables_.clear();
   unplanned_axes_.clear();
@@ -127,7 +133,7 @@ void Placer::forget_filter() {
 }
 
 bool Placer::note_what_rows_decide() {
-  if (reader_.terms() != 1) return false;
+  if (reader_.masks().size() != 1) return false;
   const Table& table = *placings_.front().table;
   const Row& row = placings_.front().row;
   Condition* largest_key = nullptr;
@@ -165,8 +171,9 @@ void Placer::insert(const Placing& placing, Owner owner, std::uint32_t target, s
 }
 
 Table& Placer::table_for(Conditions term) {
-  const Plan::Offer* offer = plan_->choose(term);
-  plan_->note(term, offer);
+  const Plan::FormKey form = Plan::form_of(term);
+  const Plan::Offer* offer = plan_->choose(term, form);
+  plan_->count(form);
   return offer ? plan_->table_of(*offer, term)
                : unplanned_tables_.acquire(Plan::improvise(term), term, plan_->generation);
 }
@@ -176,6 +183,7 @@ void Placer::list_rows(Conditions term) {
   const Tested tested = most_selective(table->cuts, term);
   if (table->columns.size() == sizeof(Signature) && tested[0]) table = &with_room_for(*table, term, *tested[0]);
   catalog_.widen_screens(*table, term);
+  ++table->terms_seen;
   Listed listed{table, {}, tested, placings_.size()};
   for (std::size_t c = 0; c < table->cuts.size(); ++c) listed.taken[c] = table->cuts[c].find_in(term);
   const Digest digest = table->has_trees() ? 0 : digest_of(*table, term);
@@ -200,8 +208,9 @@ void Placer::list_rows(Conditions term) {
     const Condition& taken = *listed.taken[c];
     if (cut.is_hashed()) multiply(first, cut, taken, tested);
     if (cut.sides() == 0) continue;
-    if (taken.has_low()) placings_[first].box[side++] = taken.axis->word_of(taken.interval.low);
-    if (taken.has_high()) placings_[first].box[side++] = -taken.axis->word_of(taken.interval.high);
+    const Unit unit = table->geometry.unit();
+    if (taken.has_low()) placings_[first].box[side++] = taken.axis->word_of(taken.interval.low, unit);
+    if (taken.has_high()) placings_[first].box[side++] = -taken.axis->word_of(taken.interval.high, unit);
   }
   const std::size_t copies = placings_.size() - first;
   for (std::size_t i = 0; i < Row::kTests; ++i) table->columns[row.column(i)].uses += copies - 1;
@@ -224,7 +233,7 @@ Digest Placer::digest_of(Table& table, Conditions term) {
 
 void Placer::note_usage(Table& table, Conditions term) {
   constexpr std::size_t kTermsSeen = 128, kMostColumnsKept = 20;
-  if (table.terms_seen == kTermsSeen) return;
+  if (table.terms_seen > kTermsSeen) return;
   for (const Condition* condition : term) {
     const float share = share_within(table.cuts, *condition);
     if (share > 0.9F || table.columns.size() >= kMostColumnsKept) continue;
@@ -235,7 +244,7 @@ void Placer::note_usage(Table& table, Conditions term) {
     table.usage[column].add(level == 0 ? condition->test : Test(), share);
     table.usage[column].has_absence = level == 0;
   }
-  if (++table.terms_seen < kTermsSeen) return;
+  if (table.terms_seen < kTermsSeen) return;
   table.digester.share_out_bits(table.usage);
   for (std::size_t column = 0; column < table.usage.size(); ++column)
     if (table.usage[column].tests > 0 && !table.digester.has_bits(column)) catalog_.release_column(table, column);
