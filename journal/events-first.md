@@ -2,7 +2,7 @@
 
 **Status: stands.**
 
-**Decision.** Changes beyond the usual rate wait at their edge, as plain bytes, for twice the time by which events are later than usual. Openings are spaced out meanwhile. At an edge that floods, a change's fence travels while it waits.
+**Decision.** Changes beyond the usual rate wait at their edge, as plain bytes, for twice the time by which events are later than usual. At an edge that floods, a change's fence travels while it waits.
 
 ## The problem
 
@@ -24,16 +24,20 @@ that figure wavers. The credit fades as the delay nears 100 ms, since the fence 
 A fence must follow the change's sending, and any widening of the summary. A summary that is TRUE needs no widening, so the first fence after the arrival serves. Half of the delay is then free. An edge that does not flood
 waits only half as long.
 
-Each opening costs a packet from every client, whatever it opens. So while changes wait, openings are half their delay apart, up to 24 ms. A client keeps its changes for up to 30 ms, in place of 14, or it would send them between two openings.
-
 ## What it gains
 
-One build with switches, on 32 virtual cores with TLS. Single runs of 8 s with one seed, as the events' p99 and the changes', in ms. The processors that the host withheld are in brackets. The credit did not fade yet.
+One cluster for each load, on 32 quiet virtual cores with TLS. The generator made a burst every 3 s, and the rule changed between bursts, in rotation. Each pair is the p99 of events and of changes in the second of one burst, in ms.
 
-| Load | No waiting | Waiting | And openings spaced out |
+| Load | No waiting | **Waiting** | Waiting, with fewer openings |
 |---|---|---|---|
-| `listings` | 221, 377 (5.1) | 164, 258 (1.4) | 143, 279 (1.1) |
-| `rides` | 80, 131 (1.3) | 65, 135 (1.0) | 46, 121 (0.5) |
-| Tidewater on nine | 44, 86 (0.2) | 78, 152 (1.7) | 63, 156 (2.2) |
+| `listings` | 143/225, 197/303, 172/262 | 135/270, 147/303, 121/246 | 164/319, 131/303, 172/336 |
+| Tidewater on three | 59/109, 61/106, 55/90 | 45/115, 36/88, 62/184 | 31/94, 48/127, 66/229 |
+| Tidewater on nine | 90/125, 88/123, 86/131 | 68/147, 68/143, 55/143 | 62/164, 76/172, 61/147 |
 
-**These runs prove little,** since the figures also follow the withheld processors. The ratio of the two does not, and it rose from 1.7 to between 2 and 2.6.
+Events gain about a quarter, and changes lose between 4% and a quarter. On three brokers, whose target for changes is only twice that for events, that is no gain on balance. Between bursts Tidewater's changes had a p99 of 45 either way, and those of `listings` went from 60 to 75.
+
+## Wrong guesses
+
+- **That fewer openings would help.** Each costs a packet from every client, which by arithmetic is over a core in all. So they were put half the delay apart, up to 24 ms, and clients kept their changes for 30 ms in place of 14.
+  Events gained nothing that the table can show, and changes were later. It was removed.
+- **That separate runs could decide this.** Nine runs of 8 s had suggested that fewer openings took `rides` from 65 to 46 ms, and that waiting took nine brokers from 44 to 78. Their figures followed the processors that the host withheld.

@@ -7,8 +7,29 @@ namespace {
 
 constexpr Index::Handle kNotIndexed = ~0u;
 constexpr std::size_t kUpdatesFetchedTogether = 32;
-/// Reading the clock takes time, and keeps one update from overlapping the next.
-constexpr Work kMostWorkUntimed = 50'000;
+
+/// Reading the clock takes time, and keeps one update from overlapping the next. So several are timed together, for as
+/// long as they keep near their estimates.
+class UpdateTimer {
+ public:
+  explicit UpdateTimer(WorkClock* clock) : stopwatch_(clock) {}
+
+  /// Returns whether it is time to call take().
+  bool add(Work estimated) { return (estimated_ += estimated) >= most_untimed_; }
+  Work estimated() const { return estimated_; }
+  /// Returns the work since the last call, by the clock or by the estimates.
+  Work take() {
+    constexpr Work kMostUntimed = 50'000, kMostTimesEstimate = 4;
+    const Work measured = stopwatch_.lap();
+    most_untimed_ = measured <= kMostTimesEstimate * estimated_ ? kMostUntimed : 0;
+    return std::max(measured, std::exchange(estimated_, 0));
+  }
+  void skip() { stopwatch_.lap(); }
+
+ private:
+  Stopwatch stopwatch_;
+  Work estimated_ = 0, most_untimed_ = 0;
+};
 
 }  // namespace
 
@@ -121,12 +142,12 @@ void IndexUpdater::prefetch_from(const Queue<Update>& queue, Version Update::*ve
 }
 
 void IndexUpdater::apply_additions(Work most, Worker worker) {
-  Stopwatch stopwatch(worker.clock);
-  Work work = 0, untimed = 0;
+  UpdateTimer timer(worker.clock);
+  Work work = 0;
   for (std::size_t done = 0; additions_.next < additions_.taken.size() && work <= most; ++done) {
     if (done % kUpdatesFetchedTogether == 0) {
       prefetch_from(additions_, &Addition::similar);
-      stopwatch.lap();  // That was for several tenants.
+      timer.skip();  // That was for several tenants.
     }
     Addition& addition = additions_.taken[additions_.next++];
     const LoadMarker::Step step(markers_[worker.index], addition.session.get());
@@ -136,13 +157,13 @@ void IndexUpdater::apply_additions(Work most, Worker worker) {
                                                       : index_.add_beside(like, addition.filter, addition.version);
     addition.filter = {};
     last_applied_.store(last_added() + 1, std::memory_order_relaxed);
-    untimed += addition.estimated;
     const bool is_last_fetched =
         (done + 1) % kUpdatesFetchedTogether == 0 || additions_.next == additions_.taken.size();
-    if (!is_last_fetched && untimed < kMostWorkUntimed && additions_.taken[additions_.next].account == addition.account)
+    if (!timer.add(addition.estimated) && !is_last_fetched &&
+        additions_.taken[additions_.next].account == addition.account)
       continue;
-    const Work measured = std::max(untimed, stopwatch.lap());
-    addition.measured = measured - std::exchange(untimed, 0) + addition.estimated;
+    const Work of_others = timer.estimated() - addition.estimated, measured = timer.take();
+    addition.measured = measured - of_others;
     work += measured;
   }
 }
@@ -150,8 +171,7 @@ void IndexUpdater::apply_additions(Work most, Worker worker) {
 void IndexUpdater::apply_removals(Limits limits, Worker worker) {
   work_of_removals_ = 0;
   if (limits.removals == 0) return;
-  Stopwatch stopwatch(worker.clock);
-  Work untimed = 0;
+  UpdateTimer timer(worker.clock);
   for (std::size_t done = 0; removals_.next < removals_.taken.size() && work_of_removals_ <= limits.removals; ++done) {
     const Removal& removal = removals_.taken[removals_.next];
     if (removal.after > last_added()) break;
@@ -163,10 +183,9 @@ void IndexUpdater::apply_removals(Limits limits, Worker worker) {
       index_.remove_one_of_many(handle);
     else
       index_.remove(handle);
-    untimed += limits.are_many ? removal.estimated / 4 : removal.estimated;
-    if (untimed >= kMostWorkUntimed) work_of_removals_ += std::max(std::exchange(untimed, 0), stopwatch.lap());
+    if (timer.add(limits.are_many ? removal.estimated / 4 : removal.estimated)) work_of_removals_ += timer.take();
   }
-  work_of_removals_ += std::max(untimed, stopwatch.lap());
+  if (timer.estimated() > 0) work_of_removals_ += timer.take();
 }
 
 }  // namespace weir
