@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <boost/container/small_vector.hpp>
+#include <cmath>
 
 #include "base/check.h"
 #include "runtime/os/process.h"
