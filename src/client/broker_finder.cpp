@@ -170,6 +170,7 @@ void BrokerFinder::forget(Channel& channel, Link& link) {
   const wire::Channel number = attempt_at(search, link.address)->number;
   link.channels.erase(number);
   link.sessions.erase(number);
+  link.position.on_leaving(number, channel.position_on(link));
   if (search.current.link == &link) search.current = {};
   std::erase_if(search.pending, [&](const Attempt& attempt) { return attempt.link == &link; });
 }
@@ -296,6 +297,7 @@ void BrokerFinder::abandon(const Attempt& attempt) {
   links_.send(*attempt.link, wire::Close{.channel = attempt.number, .graceful = false});
   attempt.link->channels.erase(attempt.number);
   attempt.link->sessions.erase(attempt.number);
+  attempt.link->position.on_leaving(attempt.number, nullptr);
 }
 
 void BrokerFinder::abandon_pending(Search& search) {

@@ -67,6 +67,14 @@ struct Core::Parts {
   bool handle(Link& link, const wire::Existed& existed) { return pass_to_session(link, existed); }
   bool handle(Link& link, const wire::Listed& page) { return pass_to_session(link, page); }
   bool handle(Link& link, const wire::CaughtUp& notice) { return pass_to_session(link, notice); }
+  bool handle(Link& link, const wire::Position& position) {
+    if (position.token.size() > wire::kMaxPositionBytes) return false;
+    link.position.take(position, [&](wire::Channel number) {
+      Channel* channel = channel_at(link, number);
+      return channel ? channel->position_on(link) : nullptr;
+    });
+    return true;
+  }
   bool pass_to_session(Link& link, const auto& message) {
     Channel* channel = channel_at(link, message.channel);
     if (!channel || !channel->listening()) return true;
@@ -139,7 +147,7 @@ bool Core::Parts::on_frame(Link& link, Bytes frame) {
   bool is_valid = false;
   wire::dispatch<wire::Answered, wire::Checkpoint, wire::Heartbeat, wire::Refused, wire::Welcome, wire::Opened,
                  wire::Redirect, wire::Ended, wire::Reply, wire::Part, wire::Pong, wire::StandingBy, wire::SnapshotRow,
-                 wire::SnapshotIncomplete, wire::Left, wire::Existed, wire::Listed, wire::CaughtUp>(
+                 wire::SnapshotIncomplete, wire::Left, wire::Existed, wire::Listed, wire::CaughtUp, wire::Position>(
       frame, [&](const auto& message) { is_valid = handle(link, message); });
   return is_valid;
 }
@@ -168,6 +176,7 @@ bool Core::Parts::handle(Link& link, const wire::Opened& opened) {
   if (!channel->on_opened(opened)) return false;
   if (auto* session = dynamic_cast<SessionChannel*>(channel))
     link.sessions.add({opened.channel, session->listener().column, &session->listener()});
+  link.position.on_opened(opened.channel);
   finder.on_opened(*channel, link, opened);
   return true;
 }

@@ -9,6 +9,7 @@
 #include "base/linger.h"
 #include "base/steady_traffic.h"
 #include "client/address_book.h"
+#include "client/link_position.h"
 #include "client/proxy_policy.h"
 #include "client/routes.h"
 #include "ports/network.h"
@@ -95,6 +96,7 @@ struct Link {
   /// The last change that has been written, until it is answered, and the last that is in `waiting`.
   SentChange unanswered_change, waiting_change;
 
+  LinkPosition position;
   std::string address, broker;
   std::string via;  ///< The address of the broker that proxies it. Empty if it is direct.
   Instant dialled_at, welcomed_at;

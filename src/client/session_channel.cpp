@@ -180,7 +180,8 @@ wire::Open SessionChannel::open_message() const {
   open.accept_gap = accept_gap_ && !search.ever_opened;  // It does not cover a gap that comes later.
   open.takes_leaves = on_left_ != nullptr;
   open.wants_caught_up = (on_caught_up_ || from_) && !has_caught_up_;
-  open.takes_existed = true;
+  open.takes_existed = open.takes_positions = true;
+  open.position = search.position;
   open.conflate_ms = conflate_.count();
   open.wants_sources = wants_times_ || open.takes_leaves || open.conflate_ms > 0 || from_;
   if (from_) {

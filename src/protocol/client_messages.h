@@ -47,6 +47,7 @@ enum class ClientType : std::uint8_t {
   existed,
   listed,
   caught_up,
+  position,
 };
 
 /// Chosen by the client, and not reused on a connection, not even when a channel is opened again after a Redirect.
@@ -54,7 +55,7 @@ using Channel = std::uint32_t;
 using SubscriptionId = std::int64_t;
 
 inline constexpr Bytes kClientMagic = "weir";
-inline constexpr std::size_t kMaxNameBytes = 128;
+inline constexpr std::size_t kMaxNameBytes = 128, kMaxPositionBytes = 1024;
 /// An administrator deletes another tenant's session as TENANT/NAME, and a tenant's name has up to 32 bytes.
 inline constexpr std::size_t kMaxQualifiedNameBytes = 32 + 1 + kMaxNameBytes;
 /// A session whose name starts with this is temporary. It is deleted when it expires, since no client will delete it.
@@ -170,6 +171,8 @@ struct Open {
   std::uint64_t from_number = 0;
   bool wants_caught_up = false;  ///< The session is sent one CaughtUp.
   bool takes_existed = false;    ///< Its process understands Existed.
+  bool takes_positions = false;  ///< The client understands Position.
+  Bytes position;                ///< If it is resuming: the token of the last Position that held for this session.
 
   bool is_first_of_a_session() const { return role == Role::subscriber && !resuming && !erase; }
   bool must_be_new() const { return is_first_of_a_session() && mode == OpenMode::create; }
@@ -404,6 +407,15 @@ struct CaughtUp {
   static constexpr auto kType = ClientType::caught_up;
   static constexpr std::size_t kRequiredFields = 1;
   Channel channel = 0;
+};
+
+/// Every open session of the connection, except those `behind`, has been sent all that it is owed up to a point that
+/// only brokers can read from the token.
+struct Position {
+  static constexpr auto kType = ClientType::position;
+  static constexpr std::size_t kRequiredFields = 2;
+  Bytes token;
+  std::vector<Channel> behind;
 };
 
 /// Asks for a Confirm. The client should send that without delay, because its changes wait for it.

@@ -42,7 +42,7 @@ class Player {
     if (choice % 8 == 4) return harness_.say(broker, wire::Welcome{broker, 0, 700, {"c"}});
     if (choice % 8 < 7) return say_something_plausible(broker);
     Buffer frame;
-    constexpr int kFirst = raw(wire::ClientType::welcome), kTypes = raw(wire::ClientType::caught_up) + 1 - kFirst;
+    constexpr int kFirst = raw(wire::ClientType::welcome), kTypes = raw(wire::ClientType::position) + 1 - kFirst;
     const std::size_t start = wire::begin_frame(frame, wire::ClientType(kFirst + byte() % kTypes));
     frame.append(script_.bytes(byte() % 32));
     wire::end_frame(frame, start);

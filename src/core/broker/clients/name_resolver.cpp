@@ -21,6 +21,7 @@ wire::Open NameResolver::Request::open() const {
   whole.sequence = sequence;
   whole.key = key_attributes;
   whole.from_publisher = from_publisher;
+  whole.position = position;
   return whole;
 }
 

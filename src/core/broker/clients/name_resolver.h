@@ -92,6 +92,7 @@ class NameResolver {
     std::string name, advertisement;
     std::string sequence = std::string(fields.sequence);
     std::string key_attributes = std::string(fields.key), from_publisher = std::string(fields.from_publisher);
+    std::string position = std::string(fields.position.substr(0, wire::kMaxPositionBytes));
     Error over_limit;                 ///< Why no new binding was offered for it, if a limit prevented that.
     Epoch epoch = 0;                  ///< That of the log to which it binds the name, when it asked for the write.
     bool is_listing_complete = true;  ///< When the directory was asked, it had the names of all logs.

@@ -52,11 +52,26 @@ void CatchUp::expect(Session& session, bool is_resuming) {
   progress.has_gap = has_gap(progress.sent);
   if (progress.has_gap) progress.beyond_gaps = progress.sent;
   progress.is_ahead_of_sent = is_resuming;
+  const std::string token = std::exchange(session.options.position, {});
+  if (is_resuming) skip_to_position(session, token);
   if (!has_failed_over(flows_, session)) return;
   // Its replay may come from the primaries. An edge usually has no links to those, and a link to a far site takes two
   // round trips to make, so start now.
   for (flow::Stream stream = 0; stream < flows_.context.cluster.membership.shape.streams; ++stream)
     flows_.peers.reach(flows_.placements.of(LogId{stream}).primary);
+}
+
+/// A session that starts from the past may have had a position while it was still live.
+void CatchUp::skip_to_position(Session& session, const std::string& token) {
+  Session::Progress& progress = session.progress.edit();
+  if (!progress.sent || progress.has_gap || session.options.from_time != 0) return;
+  const OffsetVector position = position_cipher_.decrypt(token);
+  if (!position || !is_short_of(*progress.sent, *position)) return;
+  Offsets sent = *progress.sent;
+  raise(sent, *position);
+  progress.sent = offset_vector_at(std::move(sent));
+  dispatcher_.writer().note_unconfirmed(*session.connection);
+  ++flows_.context.telemetry.counters[metric::positions_used];
 }
 
 void CatchUp::join(Session& session) {

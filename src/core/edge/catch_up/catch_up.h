@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/edge/catch_up/position_cipher.h"
 #include "core/edge/catch_up/replay_admission.h"
 #include "core/edge/delivery/checkpoints.h"
 #include "core/edge/delivery/dispatcher.h"
@@ -86,6 +87,7 @@ class CatchUp {
   void work();
 
  private:
+  void skip_to_position(Session& session, const std::string& token);
   void stop_at_gap(Session& session, const flow::Batch& lost);
   /// The session has been sent everything up to `sent`, and some of what came after.
   void fall_behind_partly_sent(Session& session, OffsetVector sent);
@@ -134,6 +136,7 @@ class CatchUp {
   const OnProgress on_progress_;
   OffsetVector delivered_;  ///< The edge's offsets after the last delivery of live events.
   ReplayAdmission admission_{flows_.context.clock, backlogs_};
+  PositionCipher position_cipher_{flows_.context};
   std::list<ReplayGroup> replay_groups_;
   Instant next_start_;
   CatchUpBuffer catch_up_buffer_;

@@ -41,6 +41,8 @@ class DeliveryWriter {
   bool take_unconfirmed(ClientConnection& connection) {
     return std::exchange(connection.output.edit().has_unconfirmed, false);
   }
+  /// The client has events from another connection that it may not have handled yet.
+  void note_unconfirmed(ClientConnection& connection) { connection.output.edit().has_unconfirmed = true; }
   void note_routine_checkpoint(ClientConnection& connection) { connection.output.edit().bytes_since_routine = 0; }
   /// The connections written to since clear_written().
   const std::vector<ClientConnection*>& written() const { return written_; }

@@ -8,6 +8,7 @@
 namespace weir {
 
 class Backlogs;
+class PositionSender;
 class Retention;
 class SessionRegistry;
 
@@ -67,8 +68,9 @@ struct alignas(64) ClientConnection {
   OwnedBy<DeliveryWriter, Output> output;
   OwnedBy<Backlogs, Backlog> backlog;
 
-  const std::uint32_t slot;    ///< A small number that no other connection has while this one exists.
-  bool wants_sources = false;  ///< See wire::Open.
+  const std::uint32_t slot;  ///< A small number that no other connection has while this one exists.
+  bool wants_sources = false, takes_positions = false;       ///< See wire::Open.
+  OwnedBy<PositionSender, std::uint32_t> bytes_at_position;  ///< What `bytes_since_routine` was at the last Position.
   OwnedBy<SessionRegistry, boost::container::flat_map<wire::Channel, SessionRef>> sessions;
   OwnedBy<Checkpoints, CheckpointQueue> checkpoints;
   /// When the broker was last seen not to be reading from the connection.

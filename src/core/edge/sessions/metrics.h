@@ -7,6 +7,8 @@ namespace weir::metric {
 inline const Counter events_pulled({"events_pulled", "Events that arrived at this edge."});
 inline const Counter events_wanted({"events_wanted", "Events that arrived at this edge and matched a filter."});
 inline const Counter events_replayed({"events_replayed", "Events matched again for sessions that were behind."});
+inline const Counter positions_used(
+    {"positions_used", "Sessions that resumed from their client's position, beyond their logged offsets."});
 inline const Counter deliveries({"deliveries", "Events handed to a session."});
 inline const Counter deliveries_held({"deliveries_held", "Deliveries that waited for a change."});
 inline const Counter snapshot_rows({"snapshot_rows", "Last values sent in snapshots."});

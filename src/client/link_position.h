@@ -1,0 +1,39 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "protocol/client_messages.h"
+
+namespace weir::client {
+
+/// The latest wire::Position of one link, which owns it. A session copies the token only when it leaves the link, or
+/// when a later position does not hold for it.
+class LinkPosition {
+ public:
+  /// No position that has come so far holds for this channel.
+  void on_opened(wire::Channel channel) {
+    if (!token_.empty()) behind_.insert(channel);
+  }
+  /// Updates the channel's token, if it keeps one, as it leaves the link.
+  void on_leaving(wire::Channel channel, std::string* token) {
+    if (token && holds_for(channel)) *token = token_;
+    behind_.erase(channel);
+  }
+
+  /// `token_of` returns where a channel keeps its token, or null.
+  void take(const wire::Position& position, const auto& token_of) {
+    for (const wire::Channel channel : position.behind)
+      if (std::string* token = holds_for(channel) ? token_of(channel) : nullptr) *token = token_;
+    token_ = position.token;
+    behind_.clear();
+    behind_.insert(position.behind.begin(), position.behind.end());
+  }
+
+ private:
+  bool holds_for(wire::Channel channel) const { return !token_.empty() && !behind_.contains(channel); }
+
+  std::string token_;
+  boost::unordered_flat_set<wire::Channel> behind_;
+};
+
+}  // namespace weir::client

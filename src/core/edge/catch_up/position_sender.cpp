@@ -1,0 +1,31 @@
+#include "core/edge/catch_up/position_sender.h"
+
+#include "core/edge/sessions/settings.h"
+
+namespace weir {
+
+void PositionSender::after_round(std::span<ClientConnection* const> written) {
+  // It is so many times as frequent as checkpoints are, by time and by bytes.
+  constexpr int kFactorByTime = 8, kFactorByBytes = 32;
+  if (context_.clock.now < next_) return;
+  next_ = context_.clock.now + context_.settings[setting::checkpoint] / kFactorByTime;
+  const std::size_t spacing = checkpoints_.spacing_bytes() / kFactorByBytes;
+  std::string token;
+  wire::Position position;
+  for (ClientConnection* connection : written) {
+    const std::uint32_t bytes = connection->output().bytes_since_routine;
+    // If a routine checkpoint has reset the count since the last position, the difference is large.
+    if (!connection->takes_positions || bytes - connection->bytes_at_position() < spacing) continue;
+    connection->bytes_at_position.edit() = bytes;
+    if (token.empty()) position.token = token = PositionCipher(context_).encrypt(*offsets_.current());
+    if (token.empty()) return;
+    for (const auto& [channel, session] : connection->sessions()) prefetch(session.get());
+    position.behind.clear();
+    for (const auto& [channel, session] : connection->sessions())
+      if (session->state != Session::State::live || session->is_holding() || session->is_diverted())
+        position.behind.push_back(channel);
+    wire::write(network_.output(connection->id), position);
+  }
+}
+
+}  // namespace weir

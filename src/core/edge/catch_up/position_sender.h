@@ -1,0 +1,29 @@
+#pragma once
+
+#include <span>
+
+#include "core/edge/catch_up/position_cipher.h"
+#include "core/edge/delivery/checkpoints.h"
+
+namespace weir {
+
+/// Tells busy connections how far their sessions have been served, far more often than checkpoints log that. A process
+/// that resumes a session brings its latest position, so that a failover replays only what it has missed. A position
+/// is only a shortcut, and is never stored. The Edge owns it.
+class PositionSender {
+ public:
+  PositionSender(const Context& context, Network& network, LiveOffsets& offsets, const Checkpoints& checkpoints)
+      : context_(context), network_(network), offsets_(offsets), checkpoints_(checkpoints) {}
+
+  /// Call it with the connections that a round has written to, once the sessions that missed events have fallen behind.
+  void after_round(std::span<ClientConnection* const> written);
+
+ private:
+  const Context& context_;
+  Network& network_;
+  LiveOffsets& offsets_;
+  const Checkpoints& checkpoints_;
+  Instant next_;
+};
+
+}  // namespace weir
