@@ -26,7 +26,7 @@ wire::Open NameResolver::Request::open() const {
 }
 
 /// The estimate allows for the copies that the directory makes.
-std::size_t NameResolver::Request::bytes() const { return 1024 + 2 * advertisement.size(); }
+std::size_t NameResolver::Request::bytes() const { return 1024 + 2 * advertisement.size() + position.size(); }
 
 NameResolver::NameResolver(Context& context, Network& network, Placements& placements, DirectoryLimiter& directory,
                            ConnectionTable& connections, NameLimits& limits, Logs& logs)

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "core/cluster/settings.h"
+#include "core/edge/sessions/metrics.h"
 #include "core/edge/sessions/settings.h"
 
 namespace weir {
