@@ -113,11 +113,23 @@ std::uint64_t memory_for_spare(const Settings& tuning) {
   return std::max(with_memory_limit(tuning)[setting::memory_limit] / 4, kLeast);
 }
 
+/// Reading the heap is much of an idle broker's work, and one that has hardly run can have allocated little.
+std::uint64_t recent_heap_bytes() {
+  constexpr std::clock_t kProcessorTimeBetweenReadings = CLOCKS_PER_SEC / 200;
+  thread_local std::clock_t next_reading = 0;
+  thread_local std::uint64_t bytes = 0;
+  if (const std::clock_t now = std::clock(); now >= next_reading) {
+    next_reading = now + kProcessorTimeBetweenReadings;
+    bytes = heap::bytes_in_use();
+  }
+  return bytes;
+}
+
 /// The memory of the gateway, of handshakes and of HTTP requests is excluded because each has its own limit, and
 /// shedding native sessions would not free it.
 std::uint64_t memory_for_shedding(const gateway::Metrics& stomp, const accept::Metrics& acceptor,
                                   const http::Server& http) {
-  const std::uint64_t all = heap::bytes_in_use(), handshakes = acceptor.handshakes * accept::Acceptor::kHandshakeBytes;
+  const std::uint64_t all = recent_heap_bytes(), handshakes = acceptor.handshakes * accept::Acceptor::kHandshakeBytes;
   return all - std::min(all, stomp.held_bytes + handshakes + http.body_bytes());
 }
 
@@ -281,6 +293,7 @@ class BrokerProcess final : public loop::Protocol {
     thread_loads_.on_turn(now, pool_);
     broker_.begin_turn(now, loop_.slowdown());
   }
+  void note_only_input() override { broker_.note_only_input(); }
   Instant end_turn() override {
     // Asked for after the input has been read, since a flush often ends meanwhile and only the work needs to know.
     if (const auto token = disk_.take_flushed()) broker_.on_flushed(*token);

@@ -143,7 +143,9 @@ struct Broker::Parts {
   /// Clients that connected before that. Each is refused when its first frame arrives, because under TLS nothing can be
   /// sent to it sooner.
   std::set<ConnectionId> too_early;
-  Instant next_housekeeping;
+  Instant next_housekeeping, next_turn;
+  /// Whether this turn may have brought anything but heartbeats, and whether it has brought one.
+  bool may_have_news = true, has_heartbeat = false;
   Buffer loopback;
 };
 
@@ -172,8 +174,12 @@ void Broker::begin_turn(Instant now, double slowdown) {
   context.clock.slowdown = slowdown;
   if (now > parts_->next_housekeeping) parts_->peers.detector().discount_own_delay(now - parts_->next_housekeeping);
   context.clock.next_turn = kNever;
+  parts_->may_have_news = true;
+  parts_->has_heartbeat = false;
   if (parts_->roles) parts_->roles->flows.replay_allowance.begin_turn();
 }
+
+void Broker::note_only_input() { parts_->may_have_news = false; }
 
 Instant Broker::end_turn() {
   Parts& parts = *parts_;
@@ -183,6 +189,10 @@ Instant Broker::end_turn() {
     if (parts.roles) parts.mark_writer.work(parts.directory.generation());
     return context.clock.now + context.settings[setting::heartbeat];
   }
+  // A relay sends its children's progress with its heartbeats.
+  if (parts.has_heartbeat && !parts.may_have_news && context.clock.now < parts.next_turn && parts.roles &&
+      parts.roles->relays.empty())
+    return parts.next_turn;
   if (!parts.roles && parts.membership_watcher.enrolled()) {
     parts.roles.emplace(parts.services, parts.network, parts.directory, parts.membership_watcher,
                         std::move(parts.found), std::bind_front(&Broker::answer, this), parts.inspect_directory,
@@ -207,7 +217,8 @@ Instant Broker::end_turn() {
   if (parts.roles) parts.journal.test_idle_disk();
   if (parts.roles) parts.scrubber.work();
   parts.journal.work();
-  return std::min(context.clock.next_turn, parts.next_housekeeping);
+  parts.next_turn = std::min(context.clock.next_turn, parts.next_housekeeping);
+  return parts.next_turn;
 }
 
 std::optional<Suspect> Broker::suspect(std::size_t worker) const {
@@ -232,6 +243,7 @@ void Broker::announce_stop() { parts_->peers.announce_stop(); }
 std::uint64_t Broker::incarnation() const { return parts_->peers.incarnation(); }
 
 void Broker::on_accepted(ConnectionId connection, Port port) {
+  parts_->may_have_news = true;
   if (parts_->roles && port == Port::peer) {
     parts_->peers.on_accepted(connection);
   } else if (parts_->roles) {
@@ -244,6 +256,10 @@ void Broker::on_accepted(ConnectionId connection, Port port) {
 }
 
 void Broker::on_frame(ConnectionId connection, Bytes frame) {
+  const bool is_heartbeat = frame.starts_with(static_cast<char>(wire::PeerType::heartbeat)) &&
+                            parts_->peers.links().connections.contains(connection);
+  parts_->has_heartbeat |= is_heartbeat;
+  parts_->may_have_news |= !is_heartbeat;
   if (HolderProbe* probe = parts_->probe_on(connection)) return probe->on_frame(frame);
   if (!parts_->too_early.empty() && parts_->too_early.erase(connection)) {
     wire::write(parts_->network.output(connection), wire::Ended{0, kNotEnrolled.code, kNotEnrolled.message});
@@ -255,13 +271,17 @@ void Broker::on_frame(ConnectionId connection, Bytes frame) {
 }
 
 void Broker::on_closed(ConnectionId connection) {
+  parts_->may_have_news = true;
   if (HolderProbe* probe = parts_->probe_on(connection)) return probe->on_closed();
   if (parts_->too_early.erase(connection) || !parts_->roles) return;
   if (parts_->peers.owns(connection)) return parts_->peers.on_closed(connection);
   parts_->roles->front_end.on_closed(connection);
 }
 
-void Broker::on_flushed(std::uint64_t token) { parts_->journal.on_flushed(token); }
+void Broker::on_flushed(std::uint64_t token) {
+  parts_->may_have_news = true;
+  parts_->journal.on_flushed(token);
+}
 
 void Broker::ask(std::string_view json, std::function<void(std::string)> reply) { answer({}, json, std::move(reply)); }
 

@@ -68,6 +68,9 @@ class Broker {
 
   /// See TurnClock::slowdown.
   void begin_turn(Instant now, double slowdown = 1);
+  /// Says, before any on_...() call, that nothing else has happened since the last turn. One that brings only
+  /// heartbeats then does no other work.
+  void note_only_input();
   /// Returns when the next turn is due even if nothing happens. That may be at once, for work done in slices.
   Instant end_turn();
 

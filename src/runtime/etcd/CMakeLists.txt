@@ -1,4 +1,3 @@
 find_package(Boost 1.81 REQUIRED COMPONENTS json)
-set(ZLIB_USE_STATIC_LIBS ON)
-find_package(ZLIB REQUIRED)
-weir_library(etcd USES weir_ports weir_http Boost::json ZLIB::ZLIB)
+find_library(WEIR_LZMA NAMES liblzma.a lzma REQUIRED)
+weir_library(etcd USES weir_ports weir_http Boost::json ${WEIR_LZMA})

@@ -28,7 +28,8 @@ void Members::keep_checking() {
   if (failures_in_a_row_ == 0 && now < last_round_at_ + pace.load()) return;
   last_round_at_ = now;
   due_ = std::exchange(shown_at_last_round_, latest_.revision);
-  check();
+  // In a large cluster, etcd is spared a check that would prove no more than that answer did.
+  if (!std::exchange(has_answered_, false) || pace.load() <= kCheckEvery || failures_in_a_row_ > 0) check();
   ++rounds_;
   if (rounds_ % kRoundsBetweenReturns == 0 && current_ != 0 && failures_in_a_row_ == 0) try_nearest();
 }

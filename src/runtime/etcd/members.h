@@ -26,7 +26,10 @@ class Members {
   Interruptions& interruptions() { return interruptions_; }
 
   /// Records the newest write that an answer from that member has shown.
-  void note_revision(std::size_t member, std::uint64_t revision) { latest_ = {member % size(), revision}; }
+  void note_revision(std::size_t member, std::uint64_t revision) {
+    latest_ = {member % size(), revision};
+    has_answered_ |= latest_.by == current_;
+  }
 
   /// How long the last check that was answered took.
   Duration round_trip() const { return round_trip_; }
@@ -64,6 +67,7 @@ class Members {
   Shown latest_;
   std::uint64_t shown_at_last_round_ = 0, due_ = 0;  ///< `latest_` at the last regular check, and at the one before.
   bool checking_ = false;
+  bool has_answered_ = false;  ///< The current member has answered a transaction since the last regular check.
   Interruptions interruptions_;
 };
 

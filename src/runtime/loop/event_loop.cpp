@@ -45,6 +45,7 @@ Instant EventLoop::turn(Protocol& protocol, Instant due) {
   const std::uint64_t calls_before = network_.calls_for_peers();
   protocol.begin_turn(start);
   if (has_tasks) inbox_.run_all();
+  if (!has_tasks && !network_.was_notified()) protocol.note_only_input();
   network_.report_input(protocol);
   const Instant read = Instant::clock::now();
   const Instant next = protocol.end_turn();

@@ -14,6 +14,7 @@ namespace weir::loop {
 class Protocol : public net::Receiver {
  public:
   virtual void begin_turn(Instant now) = 0;
+  virtual void note_only_input() {}
   virtual Instant end_turn() = 0;
 };
 

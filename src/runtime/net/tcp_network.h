@@ -72,6 +72,8 @@ class TcpNetwork final : public Network {
   // A turn calls these four in this order.
   /// Sleeps until there is input, the inbox is notified or `deadline` comes. Returns whether the inbox was.
   bool wait(Instant deadline);
+  /// Whether notify() had been called when the last wait ended.
+  bool was_notified() const { return awaited_[1].revents != 0; }
   void report_input(Receiver& receiver);
   /// Sends the output that need not linger.
   void send_output(Instant now);

@@ -40,6 +40,9 @@ class BrokerProcess final : public Process {
   void begin_turn(Instant now) override {
     if (!has_stopped_) broker_->begin_turn(now);
   }
+  void note_only_input() override {
+    if (!has_stopped_) broker_->note_only_input();
+  }
   Instant end_turn() override;
   void on_accepted(ConnectionId connection, std::string_view address) override;
   void on_frame(ConnectionId connection, Bytes frame) override;

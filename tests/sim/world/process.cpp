@@ -38,7 +38,12 @@ Duration Process::time_until(Instant due) const {
   return (std::clamp(due, clock(), clock() + 1h) - clock()) * 100 / clock_percent_;
 }
 
-void Process::wake() { schedule_turn(time_until(turn_linger_.next()) + world().random().between(5us, 60us)); }
+void Process::wake() {
+  was_woken_ = true;
+  wake_for_input();
+}
+
+void Process::wake_for_input() { schedule_turn(time_until(turn_linger_.next()) + world().random().between(5us, 60us)); }
 
 void Process::post(std::function<void()> task) {
   if (!alive_) return;
@@ -59,6 +64,7 @@ void Process::schedule_turn(Duration delay) {
 void Process::turn(const std::function<void()>& task) {
   ++turns_;
   begin_turn(clock());
+  if (!std::exchange(was_woken_, false) && !task && tasks_.empty()) note_only_input();
   if (task) task();
   for (const auto& posted : std::exchange(tasks_, {})) posted();
   const std::size_t count = open_.size(), first = world().random().below(count + 1);

@@ -56,6 +56,7 @@ class Process : public Network {
 
   /// Asks for a turn soon.
   void wake();
+  void wake_for_input();
   /// Runs `task` in a turn, unless the process dies first.
   void post(std::function<void()> task);
   void accept(Socket& socket);
@@ -76,6 +77,7 @@ class Process : public Network {
 
  protected:
   virtual void begin_turn(Instant now) = 0;
+  virtual void note_only_input() {}
   virtual Instant end_turn() = 0;
   virtual void on_accepted(ConnectionId, std::string_view /*address*/) {}
   virtual void on_frame(ConnectionId connection, Bytes frame) = 0;
@@ -97,7 +99,7 @@ class Process : public Network {
 
   SimNetwork& network_;
   Host& host_;
-  bool alive_ = true, paused_ = false;
+  bool was_woken_ = false, alive_ = true, paused_ = false;
   Instant clock_base_;
   Duration time_suspended_{};
   int clock_percent_ = 100;

@@ -182,7 +182,7 @@ void SimNetwork::arrive(Socket& socket) {
     if (packet.kind == Packet::handshake) shake_hands(socket);
     socket.received.append(packet.bytes);
     socket.peer_closed |= packet.kind == Packet::close;
-    socket.owner->wake();
+    socket.owner->wake_for_input();
   }
 }
 
