@@ -19,7 +19,7 @@
 #define NEW 2
 #define BIT(e) (1 << (e))
 
-mtype = { event, checkpoint, acknowledgement };
+mtype = { event, checkpoint, position, acknowledgement };
 mtype = { idle, fencing, confirming, logging };
 
 chan down = [2] of { mtype, byte };
@@ -33,11 +33,11 @@ byte logged_filter = OLD, logged_cut;
 
 /* The edge's memory. Events after `cursor` that have been published are on their way, or held. */
 mtype step = idle;
-byte cursor, marker, change_cut, checkpointed, skipped;
+byte cursor, marker, change_cut, checkpointed, positioned, skipped;
 bool must_acknowledge;
 
 /* The subscriber's process. */
-byte in_force = OLD, highest;
+byte in_force = OLD, highest, last_position;
 bool change_sent, unanswered;
 
 /* The observer. Sets of events are bit masks. */
@@ -55,7 +55,8 @@ inline check_received(events, filter) {
 inline resume_from_log() {
   do :: down ? _, _ :: empty(down) -> break od;
   do :: confirmations ? _ :: empty(confirmations) -> break od;
-  cursor = logged_cut; checkpointed = logged_cut;
+  cursor = (last_position > logged_cut -> last_position : logged_cut);
+  checkpointed = logged_cut; positioned = cursor;
   step = idle; marker = 0; change_cut = 0; skipped = 0;
   must_acknowledge = unanswered && logged_filter == NEW
 }
@@ -94,6 +95,11 @@ end:
        if :: (accepted_by[skipped] & logged_filter) != 0 -> down ! event, skipped :: else fi;
        skipped = 0 }
 #endif
+  /* A process that outlives its edge resumes from its position. */
+#ifdef POSITION_BEYOND_HELD_EVENTS
+  :: d_step { nfull(down) && change_is_pending && positioned < published -> positioned = published; down ! position, published }
+#endif
+  :: d_step { nfull(down) && positioned < cursor && skipped == 0 -> positioned = cursor; down ! position, cursor }
   /* Routine checkpoints move the logged offset along. */
   :: d_step { nfull(down) && checkpointed < cursor && skipped == 0 -> checkpointed = cursor; down ! checkpoint, cursor }
   :: d_step { nempty(confirmations) ->
@@ -139,6 +145,7 @@ end:
        number = 0 }
   :: d_step { nfull(confirmations) && down ? [checkpoint, number] ->
        down ? checkpoint, number; confirmations ! number; number = 0 }
+  :: d_step { down ? [position, number] -> down ? position, last_position }
   :: atomic { down ? [acknowledgement, number] ->
        down ? acknowledgement, _;
        assert(unanswered);
@@ -152,6 +159,7 @@ active proctype faults() {
   do
   :: d_step { crashes < CRASHES -> crashes++; resume_from_log(); skip }  /* The edge. */
   :: d_step { crashes < CRASHES -> crashes++;                             /* The subscriber. */
+       last_position = 0;
        unanswered = false; highest = 0; in_force = logged_filter; resume_from_log(); skip }
   :: break
   od;

@@ -2,6 +2,7 @@
 
 #include "core/cluster/settings.h"
 #include "core/edge/backup/settings.h"
+#include "core/edge/sessions/settings.h"
 #include "tests/sim/stories/story.h"
 
 namespace weir::sim {
@@ -64,6 +65,20 @@ TEST_F(Failover, AFailoverTargetHasItsSessionsReplayedByThePrimaryAndSparesTheRe
   EXPECT_EQ(count("replay_bytes_fetched"), 0);
   EXPECT_GT(count("replay_events_sent"), 50);
   EXPECT_LT(count("replay_events_sent"), 100) << "nothing should have been sent before the summary was in";
+}
+
+TEST_F(Failover, ABusySubscriberIsNotReplayedWhatItHasHadSinceItsLastCheckpoint) {
+  plan.settings[setting::checkpoint] = 1s;
+  begin();
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber("desk", "b5");
+  acknowledged(sub.subscribe(1, topic_is("red")));
+  for (int sent = 0; sent < 25; ++sent, pass(30ms)) pub.publish({.topic = "red", .payload_bytes = 1000});
+
+  kill_for_good(edge());
+  until_received(sub, pub.publish({"red"}));
+  EXPECT_EQ(count("positions_used"), 1);
+  EXPECT_LT(count("events_replayed"), 7);
 }
 
 TEST_F(Failover, AWarmBackupTakesOverAndSoDoesTheBrokerThatGetsTheGroupBack) {

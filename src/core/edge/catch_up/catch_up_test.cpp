@@ -30,6 +30,30 @@ struct CatchUpTest : CatchUpFixture {
   int times_reported = 0;
 };
 
+TEST_F(CatchUpTest, AResumingProcessGoesOnFromItsPositionAndMustStillConfirmThat) {
+  deliver(1);
+  dispatcher.writer().take_unconfirmed(*session->connection);
+  session->options.position = PositionCipher(context).encrypt(*offsets.current());
+  catch_up.expect(*session, /*is_resuming=*/true);
+  EXPECT_EQ(*session->progress().sent, *offsets.current());
+  EXPECT_TRUE(dispatcher.writer().take_unconfirmed(*session->connection));
+}
+
+TEST_F(CatchUpTest, APositionIsIgnoredIfItIsAlteredOrAnotherClustersOrANewProcessBringsIt) {
+  deliver(1);
+  const std::string foreign = PositionCipher(context).encrypt(*offsets.current());
+  ++context.cluster.membership.identity;
+  const std::string own = PositionCipher(context).encrypt(*offsets.current());
+  std::string altered = own;
+  altered.back() ^= 1;
+  for (const auto& [token, is_resuming] :
+       {std::pair(foreign, true), {altered, true}, {own + 'x', true}, {own, false}}) {
+    session->options.position = token;
+    catch_up.expect(*session, is_resuming);
+    EXPECT_EQ(session->progress().sent, session->logged());
+  }
+}
+
 TEST_F(CatchUpTest, ASessionOnAFullConnectionIsSentWhatItMissedOnceItsClientHasRead) {
   deliver(1);
   clients.unread[kClient] = context.settings[setting::client_backlog_bytes] + 1;
