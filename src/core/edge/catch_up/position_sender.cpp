@@ -7,7 +7,7 @@ namespace weir {
 void PositionSender::after_round(std::span<ClientConnection* const> written) {
   // It is so many times as frequent as checkpoints are, by time and by bytes.
   constexpr int kFactorByTime = 8, kFactorByBytes = 32;
-  if (context_.clock.now < next_) return;
+  if (context_.clock.now < next_ || written.empty()) return;
   next_ = context_.clock.now + context_.settings[setting::checkpoint] / kFactorByTime;
   const std::size_t spacing = checkpoints_.spacing_bytes() / kFactorByBytes;
   std::string token;
