@@ -15,9 +15,12 @@ constexpr std::size_t kLeastOwnBuffer = 16 << 10;
 
 /// How far a connection's agent may read ahead of the loop. When many clients are waiting for the loop, their input is
 /// better left in the kernel.
-std::size_t read_ahead(Port port, std::size_t waiting) {
-  constexpr std::size_t kForAPeer = 4 << 20, kForAllClients = 16 << 20, kLeast = 16 << 10;
-  return port == Port::peer ? kForAPeer : std::clamp(kForAllClients / (waiting + 1), kLeast, kBytesPerTurn);
+/// Only one that has just sent much gets more than a turn's worth, so that it is not held to the loop's pace.
+std::size_t read_ahead(const Connection& connection, std::size_t waiting) {
+  constexpr std::size_t kMost = 4 << 20, kForAllClients = 16 << 20, kLeast = 16 << 10;
+  if (connection.port == Port::peer) return kMost;
+  const std::size_t wanted = std::clamp(4 * connection.last_reported_bytes, kBytesPerTurn, kMost);
+  return std::clamp(kForAllClients / (waiting + 1), kLeast, wanted);
 }
 
 void record(std::vector<Wait>& waits, DurationHistogram& histogram) {
@@ -31,7 +34,7 @@ bool TcpNetwork::wait(Instant deadline) {
   awaited_.assign({{inbox_.event_fd(), POLLIN}, {news_.event_fd(), POLLIN}});
   for (const PortState& port : ports_)
     for (const auto& agent : port.agents)
-      if (!agent->is_on_thread()) awaited_.push_back({agent->descriptor(), POLLIN});
+      if (!agent->is_on_worker()) awaited_.push_back({agent->descriptor(), POLLIN});
   os::wait_for_any(awaited_, deadline);
   if (awaited_[1].revents) news_.clear_notification();
   return awaited_.front().revents != 0;
@@ -39,10 +42,11 @@ bool TcpNetwork::wait(Instant deadline) {
 
 void TcpNetwork::report_input(Receiver& receiver) {
   turn_began_ = Instant::clock::now();
+  const Duration budget = std::min(options_.client_read_budget, options_.longest_client_read);
   for (const Port port : {Port::peer, Port::client}) {
     collect_reports(port);
     take_accepted(port, receiver);
-    read_queued(port, receiver, port == Port::peer ? kNever : Instant::clock::now() + options_.client_read_budget);
+    read_queued(port, receiver, port == Port::peer ? kNever : Instant::clock::now() + budget);
   }
 }
 
@@ -52,9 +56,10 @@ void TcpNetwork::collect_reports(Port which) {
   port.input_delay = {};
   for (const auto& agent : port.agents) {
     const auto awaited = std::ranges::find(awaited_, agent->descriptor(), &pollfd::fd);
-    Reports& reports = agent->collect(awaited != awaited_.end() && awaited->revents != 0);
+    Reports& reports = agent->collect(awaited != awaited_.end() && awaited->revents != 0, offload_of(port));
     for (std::size_t ahead = kConnectionsAhead; Report & report : reports.list) {
-      if (ahead < reports.list.size()) prefetch_connection(reports.list[ahead++].connection);
+      if (ahead < reports.list.size())
+        prefetch(slots_[slot_of(reports.list[ahead++].connection)].get(), sizeof(Connection));
       take_report(report);
     }
     reports.list.clear();
@@ -62,27 +67,7 @@ void TcpNetwork::collect_reports(Port which) {
     record(reports.in_output, timings_[is_peer ? metric::peer_output : metric::client_output]);
     counters_ += reports.counters;
     if (is_peer) calls_for_peers_ += reports.counters.reads + reports.counters.writes;
-    if (agent->is_on_thread()) counters_.busy_on_threads += reports.counters.busy;
-    (agent->is_on_thread() ? port.on_threads : port.on_loop) += reports.counters;
     port.input_delay = std::max(port.input_delay, reports.input_delay);
-  }
-}
-
-/// Clients leave first, because an event crosses more links between brokers. Peers count only by their bytes, since a
-/// busier loop makes fewer calls for those, and a thread would make more.
-void TcpNetwork::balance(Instant now, Duration turn, Duration worked) {
-  constexpr Duration kCostOfAByte = 1ns;
-  PortState &peers = state_of(Port::peer), &clients = state_of(Port::client);
-  // More threads would not help a loop that is waiting for a processor.
-  const Duration without_io = std::min(turn, worked) - std::min(peers.on_loop.busy + clients.on_loop.busy, worked);
-  peers.on_loop += peers.on_threads;
-  clients.on_loop += clients.on_threads;
-  const Duration with_peers =
-      without_io + kCostOfAByte * static_cast<std::int64_t>(peers.on_loop.bytes_read + peers.on_loop.bytes_written);
-  for (const auto& [port, busy] : {std::pair(&peers, with_peers), {&clients, with_peers + clients.on_loop.busy}}) {
-    const bool is_worthwhile = port->has_threads && port->offload.is_worthwhile(now, busy);
-    for (const auto& agent : port->agents) agent->use_thread(is_worthwhile);
-    port->on_loop = port->on_threads = {};
   }
 }
 
@@ -91,6 +76,7 @@ void TcpNetwork::take_report(Report& report) {
   Connection* connection = find(report.connection);
   if (!connection) return;
   connection->status = report.status;
+  connection->with_agent = connection->on_the_way_to_socket() + report.status.unsent;
   if (connection->input.empty()) connection->input_read_at = report.read_at;
   add_input(*connection, std::move(report.frames));
   resume_input(*connection);
@@ -147,7 +133,7 @@ void TcpNetwork::resume_input(Connection& connection) {
   }
   if (is_suspended || !connection.agent) return;
   // The agent is told only when it has used half of its allowance, so a quiet connection needs almost no commands.
-  const std::size_t allowance = read_ahead(connection.port, port.to_read.size());
+  const std::size_t allowance = read_ahead(connection, port.to_read.size());
   if (connection.read_up_to + connection.input_bytes > status.received + allowance / 2) return;
   connection.read_up_to = status.received + allowance - connection.input_bytes;
   connection.agent->commands().push_back({connection.id, command::Read{connection.read_up_to, connection.input_group}});
@@ -156,7 +142,7 @@ void TcpNetwork::resume_input(Connection& connection) {
 void TcpNetwork::read_queued(Port port, Receiver& receiver, Instant stop) {
   ReadQueue& queue = state_of(port).to_read;
   Instant now = Instant::clock::now();
-  for (std::size_t left = queue.size(); left > 0; --left) {
+  while (!queue.empty()) {
     const auto [id, group] = queue.pop();
     Connection* connection = find(id);
     if (!connection) continue;
@@ -190,7 +176,8 @@ void TcpNetwork::give_up_if_retained(Buffer& input) {
 void TcpNetwork::read(Connection& connection, Receiver& receiver) {
   const Instant stop = connection.port == Port::peer ? kNever : Instant::clock::now() + options_.longest_client_read;
   std::vector<Buffer>& input = connection.input;
-  for (std::size_t reported = 0; !input.empty() && !connection.is_closed && !is_input_suspended(connection);) {
+  std::size_t reported = 0;
+  while (!input.empty() && !connection.is_closed && !is_input_suspended(connection)) {
     Bytes rest = input.front().view(), frame;
     WEIR_CHECK(wire::split_frame(rest, frame, rest.size()) == wire::Split::frame);
     const std::size_t bytes = input.front().size() - rest.size();
@@ -206,6 +193,7 @@ void TcpNetwork::read(Connection& connection, Receiver& receiver) {
     }
     if (stop != kNever && ((rest.empty() && reported >= kBytesPerTurn) || Instant::clock::now() >= stop)) break;
   }
+  connection.last_reported_bytes = reported;
   if (!input.empty()) give_up_if_retained(input.front());
   if (connection.is_closed) return;
   if (is_input_suspended(connection) ? connection.status.is_broken : input.empty() && connection.status.has_ended) {

@@ -19,12 +19,17 @@ class WriteBudget {
 
   explicit WriteBudget(Options options) : options_(options) {}
 
-  /// Returns whether output that has waited since then may be written, and if so charges for it.
-  bool try_write(Instant now, Instant waiting_since) {
+  /// Returns whether output that has waited since then may be written, and if so charges for it. A write counts as
+  /// `slowdown` writes (see loop::Contention).
+  bool try_write(Instant now, Instant waiting_since, double slowdown = 1) {
     if (spent_until_ > now) return now - waiting_since >= options_.longest_wait;
-    spent_until_ = std::max(spent_until_, now - options_.longest_wait) + options_.between_writes;
+    spent_until_ = std::max(spent_until_, now - options_.longest_wait) +
+                   std::chrono::duration_cast<Duration>(slowdown * options_.between_writes);
     return true;
   }
+
+  /// A connection that has been quiet for so long must not wait as well, or its client might take the broker for dead.
+  bool has_been_quiet(Instant now, Instant last_written) const { return now - last_written > options_.longest_wait; }
 
  private:
   Options options_;
