@@ -68,12 +68,12 @@ TEST_F(Failover, AFailoverTargetHasItsSessionsReplayedByThePrimaryAndSparesTheRe
 }
 
 TEST_F(Failover, ABusySubscriberIsNotReplayedWhatItHasHadSinceItsLastCheckpoint) {
-  plan.settings[setting::checkpoint] = 1s;
+  plan.settings[setting::checkpoint] = 8s;
   begin();
   Publisher& pub = publisher();
   Subscriber& sub = subscriber("desk", "b5");
   acknowledged(sub.subscribe(1, topic_is("red")));
-  for (int sent = 0; sent < 25; ++sent, pass(30ms)) pub.publish({.topic = "red", .payload_bytes = 1000});
+  for (int sent = 0; sent < 25; ++sent, pass(200ms)) pub.publish({"red"});
 
   kill_for_good(edge());
   until_received(sub, pub.publish({"red"}));
