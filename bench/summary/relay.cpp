@@ -2,8 +2,9 @@
 
 #include <ctime>
 
+#include "base/check.h"
 #include "core/flow/selection.h"
-#include "matching/summary/exclusions.h"
+#include "core/flow/summary_index.h"
 #include "measurements.h"
 
 namespace weir::summary_bench {
@@ -37,50 +38,40 @@ class RelayedSite {
       const Workload::Change& change = workload_.changes[next_];
       apply(change, *edges_[change.subscriber % edges_.size()].summary, members_[change.subscription]);
     }
-    updates_.clear();
-    for (std::uint32_t edge = 0; edge < edges_.size(); ++edge) {
-      Summary& summary = *edges_[edge].summary;
-      for (Duration turn = worked_until_; turn < time; turn += Site::kTurn) summary.work(Instant(turn));
-      summary.take_changes(
-          [&](auto id, const SummaryEntry& entry) {
-            updates_.push_back({edge, id, entry});
-          },
-          [&](auto id) {
-            updates_.push_back({edge, id});
-          });
+    std::size_t updates = 0;
+    for (Edge& edge : edges_) {
+      for (Duration turn = worked_until_; turn < time; turn += Site::kTurn) edge.summary->work(Instant(turn));
+      edge.changes.clear();
+      const auto put = [&](Summary::EntryId id, const SummaryEntry& entry) {
+        flow::write_put(edge.changes, id, entry, entry.exclusions, entry.similar);
+        ++updates;
+      };
+      edge.summary->take_changes(put, [&](Summary::EntryId id) {
+        flow::write_drop(edge.changes, id);
+        ++updates;
+      });
     }
     worked_until_ = time;
-    return updates_.size();
+    return updates;
   }
 
-  void update(Index& index) {
-    for (const auto& [edge, id, entry] : updates_) {
-      auto& handles = edges_[edge].handles;
-      if (id >= handles.size()) handles.resize(id + 1);
-      if (!entry)
-        index.remove(std::exchange(handles[id], {}).value());
-      else if (handles[id])
-        index.replace(*handles[id], summary::filter_of(*entry, entry->exclusions).value());
-      else
-        handles[id] = index.add(summary::filter_of(*entry, entry->exclusions).value(), edge);
+  void update(SummaryIndex& index) {
+    for (std::uint32_t edge = 0; edge < edges_.size(); ++edge) {
+      const bool is_applied = index.apply(edges_[edge].at_relay, edge, edges_[edge].changes.view());
+      WEIR_CHECK(is_applied);
     }
   }
 
  private:
   struct Edge {
     std::unique_ptr<Summary> summary = make_summary("unmerged");
-    std::vector<std::optional<Index::Handle>> handles;
-  };
-  struct Update {
-    std::uint32_t edge;
-    Summary::EntryId id;
-    std::optional<SummaryEntry> entry;
+    Buffer changes;
+    ChildSummary at_relay;
   };
 
   const Workload& workload_;
   std::vector<Edge> edges_;
   std::vector<std::optional<Summary::Member>> members_;
-  std::vector<Update> updates_;
   std::size_t next_ = 0;
   Duration worked_until_{};
 };
@@ -89,7 +80,8 @@ class RelayedSite {
 
 void measure_relay(const Workload& workload, const std::string& name, std::size_t edge_count) {
   RelayedSite site(workload, edge_count);
-  Index index;
+  SummaryIndex summaries(nullptr);
+  Index& index = summaries.index();
   BatchMatcher matcher;
   Selection selection(InlineWorkers::without_a_clock());
   const std::vector<bool> slots(edge_count, true);
@@ -104,7 +96,7 @@ void measure_relay(const Workload& workload, const std::string& name, std::size_
   std::span samples(workload.samples);
   const auto next_batch = [&] {
     sum.updates += site.change_until(samples.front().at);
-    sum.updating += time_of([&] { site.update(index); });
+    sum.updating += time_of([&] { site.update(summaries); });
     feed.clear();
     for (const Workload::Sample& sample : samples.first(kEventsInABatch)) {
       const wire::Publication publication{"publisher", feed.count(), sample.event};
@@ -118,8 +110,9 @@ void measure_relay(const Workload& workload, const std::string& name, std::size_
     decoded.clear();
     decoded.add(next_batch());
     sum.matching += time_of([&] { matcher.run(index, edge_count, nullptr, decoded.each(), [](auto&&...) {}); });
-    // These samples are a fiftieth of the feed, so the index gets the turns to adapt that the rest would give it.
-    for (int turn = 0; turn < 50; ++turn) matcher.report_to(index);
+    // These samples are a fiftieth of the feed, so the index gets the time to adapt that the rest would give it.
+    matcher.report_to(index);
+    for (int turn = 0; turn < 100 && index.is_adapting(); ++turn) index.adapt();
     sum.selecting += time_of([&, batch = next_batch()] {
       selection.make(index, {&batch, 1}, slots);
       for (std::uint32_t slot = 0; slot < edge_count; ++slot) {

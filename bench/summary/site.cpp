@@ -8,7 +8,8 @@
 namespace weir::summary_bench {
 
 void apply(const Workload::Change& change, Summary& summary, std::optional<Summary::Member>& member) {
-  const auto added = change.filter ? std::optional(summary.add(*change.filter)) : std::nullopt;
+  std::optional<Summary::Member> added;
+  if (change.filter) added = member ? summary.add_beside(*member, *change.filter) : summary.add(*change.filter);
   if (const auto old = std::exchange(member, added)) summary.remove(*old);
 }
 

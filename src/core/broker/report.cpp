@@ -53,7 +53,7 @@ json::array links_of(Roles& roles) {
                        {"flow", child->flow},
                        {"forwarded", child->forwarded},
                        {"withheld", child->offered - child->forwarded},
-                       {"entries", child->entry_count}});
+                       {"entries", child->entry_count()}});
     }
   };
   for (auto& [log, stream] : roles.logs.streams())

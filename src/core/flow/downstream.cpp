@@ -3,7 +3,6 @@
 #include "base/check.h"
 #include "base/linger.h"
 #include "core/flow/metrics.h"
-#include "matching/summary/exclusions.h"
 
 namespace weir {
 
@@ -46,53 +45,7 @@ void Downstream::remove(Child& child) {
 }
 
 void Downstream::apply(Child& child, const flow::Entries& entries) {
-  const auto prefetch = [&](std::span<const Summary::EntryId> ids) { prefetch_entries(child, ids); };
-  const auto change = [&](Summary::EntryId id, const SummaryEntry* term) {
-    if (id >= child.entries_.size()) child.entries_.resize(id + 1);
-    Child::Entry& entry = child.entries_[id];
-    const bool exists = entry.handle != Child::kNone;
-    if (!term) {
-      child.entry_count -= exists;
-      return drop(child, entry);
-    }
-    child.true_entries_ -= entry.is_true;
-    // Without its exclusions the entry is only wider, so malformed ones do no harm.
-    std::optional<Filter> filter =
-        term->exclusions.empty() ? std::nullopt : summary::filter_of(*term, term->exclusions);
-    if (!filter) filter = Filter::of(*term);
-    if (exists) {
-      index_.replace(entry.handle, *filter);
-      if (summary_) summary_->replace(entry.member, *term, std::move(*filter));
-    } else {
-      entry.handle = index_.add(*filter, child.slot);
-      if (summary_) entry.member = summary_->add(*term, std::move(*filter));
-      ++child.entry_count;
-    }
-    entry.is_true = term->constraints.empty();
-    child.true_entries_ += entry.is_true;
-  };
-  if (!flow::read_entries(entries.changes, scratch_, prefetch, change))
-    peers_.disconnect(child.link, "its summary is malformed");
-}
-
-void Downstream::prefetch_entries(const Child& child, std::span<const Summary::EntryId> ids) {
-  boost::container::small_vector<Index::Handle, 16> handles;
-  boost::container::small_vector<Summary::Member, 16> members;
-  for (const Summary::EntryId id : ids) {
-    if (id >= child.entries_.size() || child.entries_[id].handle == Child::kNone) continue;
-    handles.push_back(child.entries_[id].handle);
-    members.push_back(child.entries_[id].member);
-  }
-  if (summary_) summary_->prefetch({members.data(), members.size()});
-  index_.prefetch({handles.data(), handles.size()});
-}
-
-void Downstream::drop(Child& child, Child::Entry& entry) {
-  if (entry.handle == Child::kNone) return;
-  child.true_entries_ -= std::exchange(entry.is_true, false);
-  index_.remove(entry.handle);
-  entry.handle = Child::kNone;
-  if (summary_) summary_->remove(entry.member);
+  if (!summaries_.apply(child, child.slot, entries.changes)) peers_.disconnect(child.link, "its summary is malformed");
 }
 
 void Downstream::offer(std::span<const flow::Batch> batches, std::span<Child* const> filtered) {
@@ -147,10 +100,7 @@ void Downstream::work() {
   for (const auto& child : children_)
     if (child && !peers_.is_alive(child->link)) remove(*child);
   for (int budget = 512; !removed_.empty(); removed_.pop_front()) {
-    for (auto& entries = removed_.front()->entries_; !entries.empty(); entries.pop_back()) {
-      if (--budget < 0) return context_.clock.wake_at(context_.clock.now);
-      drop(*removed_.front(), entries.back());
-    }
+    if (!summaries_.clear(*removed_.front(), budget)) return context_.clock.wake_at(context_.clock.now);
     free_slots_.push_back(removed_.front()->slot);
   }
 }

@@ -4,17 +4,16 @@
 #include <memory>
 
 #include "core/cluster/peers.h"
-#include "core/flow/entries.h"
 #include "core/flow/match_bypass.h"
 #include "core/flow/messages.h"
 #include "core/flow/selection.h"
-#include "matching/summary/switching.h"
+#include "core/flow/summary_index.h"
 
 namespace weir {
 
 /// A parent's state for one child's flow. The parent's Downstream owns it, and each kind of parent derives from it to
 /// add its own fields.
-struct Child {
+struct Child : ChildSummary {
   Link link;
   flow::Id flow = 0;
   std::uint32_t slot = 0;  ///< Its place in Downstream::children(), and the tag of its entries in the index.
@@ -22,9 +21,6 @@ struct Child {
   flow::EventWriter events;  ///< The events of the batch that is being built for it.
   Buffer deferred;           ///< Frames from it that the parent has not handled yet. See Parent::handle_deferred().
   std::uint64_t forwarded = 0, offered = 0;
-  std::size_t entry_count = 0;
-  /// Whether its summary has the entry TRUE. It is then sent batches as they are.
-  bool wants_everything() const { return true_entries_ > 0; }
 
   /// A fence from the child that the parent has not answered yet.
   struct PendingFence {
@@ -48,28 +44,18 @@ struct Child {
   virtual ~Child() = default;
 
  private:
-  friend class Downstream;
-  struct Entry {
-    Index::Handle handle = kNone;
-    Summary::Member member = 0;
-    bool is_true = false;
-  };
-  static constexpr Index::Handle kNone = ~0u;
-  std::vector<Entry> entries_;  ///< By the child's entry id.
-  std::size_t true_entries_ = 0;
   flow::FenceNumber highest_fence_ = 0;
 };
 
-/// The children of one Parent, which owns this. It keeps the entries of all their summaries in one index, so that each
-/// event is matched once however many children there are.
+/// The children of one Parent, which owns this. It selects the events for each.
 ///
 /// To forward batches, call offer(), and then take() for each child and batch. No child may be added or changed in
 /// between.
 class Downstream {
  public:
-  /// A relay passes its own summary, which is then kept covering its children's entries. A primary passes null.
+  /// `summary` is as for SummaryIndex.
   Downstream(Context& context, Peers& peers, summary::SwitchingSummary* summary)
-      : context_(context), peers_(peers), summary_(summary) {}
+      : context_(context), peers_(peers), summaries_(summary) {}
 
   /// Indexed by slot. A slot is null if it has no child.
   const std::vector<std::unique_ptr<Child>>& children() const { return children_; }
@@ -111,13 +97,10 @@ class Downstream {
   void work();
 
  private:
-  void prefetch_entries(const Child& child, std::span<const Summary::EntryId> ids);
-  void drop(Child& child, Child::Entry& entry);
-
   Context& context_;
   Peers& peers_;
-  summary::SwitchingSummary* const summary_;
-  Index index_;
+  SummaryIndex summaries_;
+  Index& index_ = summaries_.index();
   MemoryReservation spare_;  ///< Counts the index's spare bytes in the broker's total.
   std::vector<std::unique_ptr<Child>> children_;
   std::deque<std::unique_ptr<Child>> removed_;  ///< Each keeps its slot until its entries are out of the index.
@@ -128,7 +111,6 @@ class Downstream {
   std::uint64_t events_ = 0, events_wanted_ = 0;
   Instant selecting_until_;
   BatchMatcher matcher_;
-  SummaryEntry scratch_;
 };
 
 }  // namespace weir

@@ -12,41 +12,51 @@ namespace weir::flow {
 
 // Writes and reads the changes in an Entries message. A put adds or replaces an entry, and a drop removes one.
 
-inline void write_put(Buffer& out, Summary::EntryId id, const Term& term, Bytes exclusions = {}) {
+inline void write_put(Buffer& out, Summary::EntryId id, const Term& term, Bytes exclusions = {},
+                      Summary::EntryId similar = SummaryEntry::kNoEntry) {
   out.append_varint(std::uint64_t{id} * 2);
+  out.append_varint(Summary::EntryId{similar + 1});
   encode_term(out, term);
   encode(out, exclusions);
 }
 
 inline void write_drop(Buffer& out, Summary::EntryId id) { out.append_varint(std::uint64_t{id} * 2 + 1); }
 
-/// Skips over the next few changes without decoding or checking them, and returns their entry ids.
-inline auto skip_entries(Reader& in) {
-  boost::container::static_vector<Summary::EntryId, 16> ids;
-  while (!in.empty() && ids.size() < ids.capacity()) {
+/// The entries that the next few changes name. The ids have not been validated.
+struct UpcomingEntries {
+  static constexpr std::size_t kMost = 16;
+  boost::container::static_vector<Summary::EntryId, kMost> changed, similar;
+};
+
+/// Skips over the next few changes without decoding or checking them.
+inline UpcomingEntries skip_entries(Reader& in) {
+  UpcomingEntries upcoming;
+  while (!in.empty() && upcoming.changed.size() < UpcomingEntries::kMost) {
     const std::uint64_t word = in.varint();
-    ids.push_back(word / 2);
-    for (std::uint64_t left = word % 2 ? 0 : in.varint(); left > 0 && !in.empty(); --left) ConstraintView::read(in);
-    if (word % 2 == 0) in.sized_bytes();
+    upcoming.changed.push_back(word / 2);
+    if (word % 2) continue;
+    upcoming.similar.push_back(in.varint() - 1);
+    for (std::uint64_t left = in.varint(); left > 0 && !in.empty(); --left) ConstraintView::read(in);
+    in.sized_bytes();
   }
-  return ids;
+  return upcoming;
 }
 
 /// Calls change(id, term) for each change, with a null term for a drop. Returns false if the bytes are malformed.
-/// prefetch(ids) is called ahead of every few changes, so that the caller can prefetch what they will touch. Those ids
-/// have not been validated.
+/// prefetch(upcoming) is called ahead of every few changes, so that the caller can prefetch what they will touch.
 template <class Prefetch, class Change>
 bool read_entries(Bytes bytes, SummaryEntry& scratch, Prefetch&& prefetch, Change&& change) {
   constexpr std::uint64_t kMostEntries = 1 << 24;
   std::size_t prefetched = 0;
   for (Reader in(bytes); !in.empty(); --prefetched) {
     if (Reader ahead = in; prefetched == 0) {
-      const auto ids = skip_entries(ahead);
-      prefetched = ids.size();
-      prefetch(std::span(ids.data(), ids.size()));
+      const UpcomingEntries upcoming = skip_entries(ahead);
+      prefetched = upcoming.changed.size();
+      prefetch(upcoming);
     }
     const std::uint64_t word = in.varint();
     const bool is_drop = word % 2;
+    if (!is_drop) scratch.similar = in.varint() - 1;
     if (!in.ok() || word / 2 >= kMostEntries || (!is_drop && !decode_term(in, scratch))) return false;
     if (!is_drop) scratch.exclusions = in.sized_bytes();
     if (!in.ok()) return false;

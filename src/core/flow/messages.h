@@ -88,8 +88,8 @@ struct Streams {
   std::vector<Stream> streams;
 };
 
-/// Changes to the child's summary: each a varint (entry id * 2, plus 1 for a drop), and for a put the term and its
-/// exclusions.
+/// Changes to the child's summary: each a varint (entry id * 2, plus 1 for a drop), and for a put a varint (the id
+/// of a similar entry plus 1, or 0), the term and its exclusions.
 struct Entries {
   static constexpr auto kType = PeerType::entries;
   static constexpr int kFieldNumbers[] = {1, 2};

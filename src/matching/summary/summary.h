@@ -13,7 +13,12 @@ namespace weir {
 
 /// An entry of a summary. Whoever treats it as a bare term only takes it to be wider than it is.
 struct SummaryEntry : Term {
+  static constexpr std::uint32_t kNoEntry = ~0u;
+
   std::string exclusions;  ///< See exclusions.h.
+  /// The id of an entry that probably differs little, beside which an index can store it. It may be any number.
+  /// Whoever renumbers entries on their way renumbers this too.
+  mutable std::uint32_t similar = kNoEntry;
 };
 
 /// What an edge or a relay tells its parents about all the filters below it: a set of *entries* that together cover
@@ -45,6 +50,10 @@ class Summary {
   virtual void prepare_to_add() {}
   /// Adds a subscription's filter. The summary keeps what it needs of it.
   virtual Member add(const Filter& filter) = 0;
+  /// Does the same for a filter that is about to replace that member.
+  virtual Member add_beside(Member, const Filter& filter) { return add(filter); }
+  /// Whether that tells it anything.
+  virtual bool finds_similar_entries() const { return false; }
   /// Adds an entry of a child's summary.
   virtual Member add(const Term& term) = 0;
   /// Changes a member that was added as a Term.

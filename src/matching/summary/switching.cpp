@@ -11,7 +11,10 @@ constexpr Duration kBetweenMoves = 1ms;
 constexpr std::size_t kFewestMovesInASlice = 16, kMostSlices = 4000;
 
 Summary::Put with_outer_ids(const Summary::Put& put, bool policy) {
-  return [&put, policy](Summary::EntryId id, const SummaryEntry& term) { put(2 * id + policy, term); };
+  return [&put, policy](Summary::EntryId id, const SummaryEntry& term) {
+    if (term.similar != SummaryEntry::kNoEntry) term.similar = 2 * term.similar + policy;
+    put(2 * id + policy, term);
+  };
 }
 
 }  // namespace
@@ -26,6 +29,13 @@ void SwitchingSummary::switch_to(std::unique_ptr<Summary> next) {
 Summary::Member SwitchingSummary::add(const Filter& filter) {
   ++added_;
   return members_.insert({filter, current().add(filter), /*is_present=*/true, /*is_term=*/false, current_});
+}
+
+Summary::Member SwitchingSummary::add_beside(Member like, const Filter& filter) {
+  if (!current().finds_similar_entries() || members_[like].policy != current_) return add(filter);
+  ++added_;
+  const Member inner = current().add_beside(members_[like].inner, filter);
+  return members_.insert({filter, inner, /*is_present=*/true, /*is_term=*/false, current_});
 }
 
 Summary::Member SwitchingSummary::add(const Term& term, Filter filter) {
@@ -67,8 +77,8 @@ void SwitchingSummary::move(Member member) {
 void SwitchingSummary::take_changes(const Put& put, const Drop& drop) {
   std::vector<EntryId> dropped;
   for (const bool policy : {current_, !current_}) {
-    const auto put_one = [&](EntryId id, const SummaryEntry& term) {
-      put(2 * id + policy, term);
+    const auto put_one = [&, outer = with_outer_ids(put, policy)](EntryId id, const SummaryEntry& term) {
+      outer(id, term);
       ++counters_.puts;
     };
     if (policies_[policy])

@@ -24,6 +24,7 @@ class SwitchingSummary final : public Summary {
 
   void prepare_to_add() override { current().prepare_to_add(); }
   Member add(const Filter& filter) override;
+  Member add_beside(Member like, const Filter& filter) override;
   Member add(const Term& term) override { return add(term, Filter::of(term)); }
   void replace(Member member, const Term& term) override { replace(member, term, Filter::of(term)); }
   /// These two are for a caller that has made a filter whose one term that is.

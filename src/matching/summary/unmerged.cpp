@@ -53,6 +53,10 @@ void for_each_list(const Term& term, auto visit) {
 
 Summary::Member UnmergedSummary::add(const Filter& filter) { return members_.insert(acquire(filter)); }
 
+Summary::Member UnmergedSummary::add_beside(Member like, const Filter& filter) {
+  return members_.insert(acquire(filter, members_[like]));
+}
+
 void UnmergedSummary::replace(Member member, const Term& term) {
   for (const NodeId id : std::exchange(members_[member], acquire(Filter::of(term)))) release(id);
 }
@@ -62,19 +66,19 @@ void UnmergedSummary::remove(Member member) {
   members_.erase(member);
 }
 
-UnmergedSummary::Nodes UnmergedSummary::acquire(const Filter& filter) {
+UnmergedSummary::Nodes UnmergedSummary::acquire(const Filter& filter, const Nodes& similar) {
   Nodes nodes;
   filter.terms(terms_);
   exclusions_.clear();
   write_exclusions(exclusions_, filter);
   for (Term& term : terms_) {
     round_outwards(term, grid_bits_);
-    nodes.push_back(acquire(term));
+    nodes.push_back(acquire(term, nodes.size() < similar.size() ? similar[nodes.size()] : kNone));
   }
   return nodes;
 }
 
-UnmergedSummary::NodeId UnmergedSummary::acquire(const Term& term) {
+UnmergedSummary::NodeId UnmergedSummary::acquire(const Term& term, NodeId similar) {
   encoding_.clear();
   encode_term(encoding_, term);
   encoding_.append(exclusions_.view());
@@ -85,8 +89,11 @@ UnmergedSummary::NodeId UnmergedSummary::acquire(const Term& term) {
     if (nodes_[id].members++ == 0) list(id, term);
     return id;
   }
-  const NodeId id = nodes_.insert(
-      {.encoded = std::string(encoding_.view()), .hash = hash, .members = 1, .has_exclusions = !exclusions_.empty()});
+  const NodeId id = nodes_.insert({.encoded = std::string(encoding_.view()),
+                                   .hash = hash,
+                                   .members = 1,
+                                   .similar = similar,
+                                   .has_exclusions = !exclusions_.empty()});
   found->second = id;
   place(id, term);
   return id;
@@ -231,6 +238,9 @@ const SummaryEntry& UnmergedSummary::term_of(NodeId id) const {
   Reader in(nodes_[id].encoded);
   read_term(in, decoded_);
   decoded_.exclusions = in.rest();
+  const NodeId similar = nodes_[id].similar;
+  const bool is_an_entry = similar < nodes_.end() && nodes_[similar].coverer == kNone;
+  decoded_.similar = is_an_entry ? nodes_[similar].entry : SummaryEntry::kNoEntry;
   return decoded_;
 }
 

@@ -22,6 +22,8 @@ class UnmergedSummary final : public Summary {
   explicit UnmergedSummary(int grid_bits = 2) : grid_bits_(grid_bits) {}
 
   Member add(const Filter& filter) override;
+  Member add_beside(Member like, const Filter& filter) override;
+  bool finds_similar_entries() const override { return true; }
   Member add(const Term& term) override { return add(Filter::of(term)); }
   void replace(Member member, const Term& term) override;
   void remove(Member member) override;
@@ -55,13 +57,14 @@ class UnmergedSummary final : public Summary {
     std::uint32_t members = 0, covered = 0;
     NodeId coverer = kNone;  ///< Without one, the node is an entry.
     EntryId entry = 0;
+    NodeId similar = kNone;          ///< The term that it was added to replace. That node may since have gone.
     std::uint32_t needed_until = 0;  ///< The round in which it was last needed.
     bool is_in_unneeded = false, has_exclusions = false;
     std::unique_ptr<Term> listed;  ///< Its term, while it is listed as a coverer.
   };
 
-  Nodes acquire(const Filter& filter);
-  NodeId acquire(const Term& term);
+  Nodes acquire(const Filter& filter, const Nodes& similar = {});
+  NodeId acquire(const Term& term, NodeId similar);
   void release(NodeId id);
   void place(NodeId id, const Term& term);
   void on_unused(NodeId id);
