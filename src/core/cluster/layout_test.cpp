@@ -142,6 +142,20 @@ TEST(Layout, TheFirstPublishersOfLargeSitesAreInDifferentLanes) {
   EXPECT_EQ(lanes.size(), 3u);
 }
 
+TEST(Layout, NoStreamOfALargeSiteSpreadsOntoAHolderOfStreams) {
+  const Membership membership = membership_of(80);
+  const Layout layout(membership, 40);
+  std::set<BrokerId> holders;
+  for (std::uint32_t stream = 0; stream < membership.shape.streams; ++stream)
+    for (const int copy : {0, 1}) holders.insert(layout.holders(LogId{stream})[copy]);
+  for (std::uint32_t stream = 0; stream < membership.shape.streams; ++stream) {
+    for (std::uint32_t id = 0; id < 80; ++id) {
+      const BrokerId child{id};
+      EXPECT_FALSE(holders.contains(layout.own_relay(child, stream, layout.most_spread(child, 1), 1).value()));
+    }
+  }
+}
+
 TEST(Layout, NoRelayOfEightyBrokersInheritsSessions) {
   const Membership membership = membership_of(80);
   const Layout layout(membership, 40);

@@ -43,18 +43,26 @@ std::vector<BrokerId> RelayLayout::relays(BrokerId child, std::uint32_t lane, st
   return list;
 }
 
+/// The brokers that may relay streams which have left their lanes. Those that hold streams are busiest when this is
+/// needed, so they are left out if there are enough others.
+std::vector<BrokerId> RelayLayout::spare_ring(BrokerId child, std::uint32_t tier) const {
+  std::vector<BrokerId> ring = relay_ring(child, tier);
+  const std::size_t lanes = rings_.membership().shape.lanes, holders = 2 * rings_.streams_in_site();
+  ring.erase(ring.begin(), ring.begin() + std::min(lanes, ring.size()));
+  if (tier == 1 && ring.size() >= 2 * holders) ring.resize(ring.size() - holders);
+  return ring;
+}
+
 std::uint32_t RelayLayout::most_spread(BrokerId child, std::uint32_t tier) const {
   constexpr std::size_t kFewestChildren = 3;
-  const std::size_t brokers = rings_.ring_of(child).size() / relay_blocks(child, tier),
-                    lanes = rings_.membership().shape.lanes;
-  return brokers <= lanes ? 0 : std::bit_floor(std::clamp<std::size_t>(brokers / kFewestChildren, 1, brokers - lanes));
+  const std::size_t brokers = rings_.ring_of(child).size() / relay_blocks(child, tier);
+  return std::bit_floor(std::min(std::max<std::size_t>(brokers / kFewestChildren, 1), spare_ring(child, tier).size()));
 }
 
 std::optional<BrokerId> RelayLayout::own_relay(BrokerId child, std::uint32_t stream, std::uint32_t spread,
                                                std::uint32_t tier) const {
   if (spread == 0) return std::nullopt;
-  std::vector<BrokerId> ring = relay_ring(child, tier);
-  ring.erase(ring.begin(), ring.begin() + std::min<std::size_t>(rings_.membership().shape.lanes, ring.size()));
+  std::vector<BrokerId> ring = spare_ring(child, tier);
   if (ring.empty()) return std::nullopt;
   // The parts' relays lie evenly around the ring. Doubling the spread leaves half of the children where they are.
   const std::size_t place = rings_.slot_of(child) / relay_blocks(child, tier);

@@ -21,6 +21,7 @@ class RelayLayout {
  private:
   std::size_t relay_blocks(BrokerId child, std::uint32_t tier) const;
   std::vector<BrokerId> relay_ring(BrokerId child, std::uint32_t tier) const;
+  std::vector<BrokerId> spare_ring(BrokerId child, std::uint32_t tier) const;
 
   const SiteRings& rings_;
   const std::uint32_t relay_fanout_;
