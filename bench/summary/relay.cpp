@@ -32,6 +32,7 @@ class RelayedSite {
   RelayedSite(const Workload& workload, std::size_t edges)
       : workload_(workload), edges_(edges), members_(workload.subscriptions) {}
 
+  std::size_t changes_made() const { return next_; }
   /// Returns how many updates the edges then send.
   std::size_t change_until(Duration time) {
     for (; next_ < workload_.changes.size() && workload_.changes[next_].at < time; ++next_) {
@@ -43,7 +44,7 @@ class RelayedSite {
       for (Duration turn = worked_until_; turn < time; turn += Site::kTurn) edge.summary->work(Instant(turn));
       edge.changes.clear();
       const auto put = [&](Summary::EntryId id, const SummaryEntry& entry) {
-        flow::write_put(edge.changes, id, entry, entry.exclusions, entry.similar);
+        flow::write_put(edge.changes, id, entry);
         ++updates;
       };
       edge.summary->take_changes(put, [&](Summary::EntryId id) {
@@ -89,13 +90,15 @@ void measure_relay(const Workload& workload, const std::string& name, std::size_
   flow::EventWriter feed, output;
   flow::EventList decoded;
   struct {
-    double batches = 0, updates = 0, updating = 0, matching = 0, selecting = 0, copies = 0;
+    double batches = 0, changes = 0, changing = 0, updates = 0, updating = 0, matching = 0, selecting = 0, copies = 0;
   } sum;
 
   // Each batch is only matched or also encoded, since doing both would warm the cache for the second.
   std::span samples(workload.samples);
   const auto next_batch = [&] {
-    sum.updates += site.change_until(samples.front().at);
+    const std::size_t changes_before = site.changes_made();
+    sum.changing += time_of([&] { sum.updates += site.change_until(samples.front().at); });
+    sum.changes += site.changes_made() - changes_before;
     sum.updating += time_of([&] { site.update(summaries); });
     feed.clear();
     for (const Workload::Sample& sample : samples.first(kEventsInABatch)) {
@@ -124,8 +127,11 @@ void measure_relay(const Workload& workload, const std::string& name, std::size_
     ++sum.batches;
   }
   const double events = sum.batches * kEventsInABatch;
-  fmt::print("{}\t{}\t{:.1f}\t{:.0f}\t{:.0f}\t{:.0f}\n", name, index.size(), sum.copies / events,
-             sum.updating / sum.updates, sum.matching / events, sum.selecting / events);
+  fmt::print(
+      "{}: {} entries. A change: {:.2f} updates, {:.0f} ns at the edge, {:.0f} at a relay. "
+      "An event: {:.1f} copies, {:.0f} ns to match, {:.0f} with encoding\n",
+      name, index.size(), sum.updates / sum.changes, sum.changing / sum.changes, sum.updating / sum.changes,
+      sum.copies / events, sum.matching / events, sum.selecting / events);
 }
 
 }  // namespace weir::summary_bench

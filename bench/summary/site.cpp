@@ -24,7 +24,7 @@ void Link::put(Summary::EntryId id, const SummaryEntry& term) {
   if (id >= received_.size()) received_.resize(id + 1);
   Received& entry = received_[id];
   const bool known = std::exchange(entry.present, true);
-  const Filter filter = summary::filter_of(term, term.exclusions).value();
+  const Filter filter = summary::filter_of(term).value();
   if (known)
     index_.replace(entry.handle, filter);
   else
@@ -32,10 +32,9 @@ void Link::put(Summary::EntryId id, const SummaryEntry& term) {
   if (!parent_) return;
   Summary& above = parent_->summary();
   parent_->changing.time([&] {
-    if (known)
-      above.replace(entry.member, term);
-    else
-      entry.member = above.add(term);
+    const Summary::Member added = term.alternatives.empty() ? above.add(term) : above.add(filter);
+    if (known) above.remove(entry.member);
+    entry.member = added;
   });
 }
 

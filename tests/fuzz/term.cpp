@@ -18,6 +18,10 @@ void weir::fuzz(Bytes input) {
     terms.push_back(term);
   }
   if (terms.empty()) return;
+  // They may also be the alternatives of one entry.
+  Index of_all;
+  const std::optional<Filter> any = Filter::decode(input);
+  if (any) of_all.add(*any, 0);
   for (const Event& event : events_near(terms.back())) {
     std::vector<std::uint32_t> found, expected;
     index.match(event.bytes(), found);
@@ -26,6 +30,9 @@ void weir::fuzz(Bytes input) {
       if (terms[tag].accepts(event.view())) expected.push_back(tag);
     WEIR_CHECK(found == expected);
     if (!found.empty()) WEIR_CHECK(overlaps(terms[found.front()], terms[found.back()]));
+    found.clear();
+    of_all.match(event.bytes(), found);
+    WEIR_CHECK(!any || found.size() == !expected.empty());
   }
   for (const Index::Handle handle : handles) index.remove(handle);
 }

@@ -64,7 +64,12 @@ struct Link {
   }
 
   void put(EntryId id, const SummaryEntry& term) {
-    filters[id] = filter_of(term, term.exclusions).value();
+    Buffer encoded;
+    encode_term(encoded, term);
+    Reader in(encoded.view());
+    Term decoded;
+    WEIR_CHECK(decode_term(in, decoded));
+    filters[id] = filter_of(term).value();
     const bool is_new = received.insert_or_assign(id, term).second;
     if (parent && is_new) in_parent[id] = parent->add(term);
     if (parent && !is_new) parent->replace(in_parent[id], term);

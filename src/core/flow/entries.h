@@ -12,13 +12,14 @@ namespace weir::flow {
 
 // Writes and reads the changes in an Entries message. A put adds or replaces an entry, and a drop removes one.
 
-inline void write_put(Buffer& out, Summary::EntryId id, const Term& term, Bytes exclusions = {},
-                      Summary::EntryId similar = SummaryEntry::kNoEntry) {
+inline void write_put(Buffer& out, Summary::EntryId id, const SummaryEntry& entry) {
   out.append_varint(std::uint64_t{id} * 2);
-  out.append_varint(Summary::EntryId{similar + 1});
-  encode_term(out, term);
-  encode(out, exclusions);
+  out.append_varint(Summary::EntryId{entry.similar + 1});
+  encode_term(out, entry);
+  encode(out, entry.alternatives);
+  encode(out, entry.exclusions);
 }
+inline void write_put(Buffer& out, Summary::EntryId id, const Term& term) { write_put(out, id, SummaryEntry{term}); }
 
 inline void write_drop(Buffer& out, Summary::EntryId id) { out.append_varint(std::uint64_t{id} * 2 + 1); }
 
@@ -37,6 +38,7 @@ inline UpcomingEntries skip_entries(Reader& in) {
     if (word % 2) continue;
     upcoming.similar.push_back(in.varint() - 1);
     for (std::uint64_t left = in.varint(); left > 0 && !in.empty(); --left) ConstraintView::read(in);
+    in.sized_bytes();
     in.sized_bytes();
   }
   return upcoming;
@@ -58,6 +60,7 @@ bool read_entries(Bytes bytes, SummaryEntry& scratch, Prefetch&& prefetch, Chang
     const bool is_drop = word % 2;
     if (!is_drop) scratch.similar = in.varint() - 1;
     if (!in.ok() || word / 2 >= kMostEntries || (!is_drop && !decode_term(in, scratch))) return false;
+    if (!is_drop) scratch.alternatives = in.sized_bytes();
     if (!is_drop) scratch.exclusions = in.sized_bytes();
     if (!in.ok()) return false;
     change(static_cast<Summary::EntryId>(word / 2), is_drop ? nullptr : &scratch);

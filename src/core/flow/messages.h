@@ -89,7 +89,7 @@ struct Streams {
 };
 
 /// Changes to the child's summary: each a varint (entry id * 2, plus 1 for a drop), and for a put a varint (the id
-/// of a similar entry plus 1, or 0), the term and its exclusions.
+/// of a similar entry plus 1, or 0), the term, its alternatives and its exclusions.
 struct Entries {
   static constexpr auto kType = PeerType::entries;
   static constexpr int kFieldNumbers[] = {1, 2};

@@ -26,7 +26,7 @@ EncodedSummary::EncodedSummary(const Summary& summary, std::size_t most_bytes) :
   if (entries > most_bytes / kTypicalEntryBytes) return;
   Buffer changes;
   std::size_t bytes = 0;
-  summary.for_each_entry([&](Summary::EntryId entry, const Term& term) {
+  summary.for_each_entry([&](Summary::EntryId entry, const SummaryEntry& term) {
     if (bytes > most_bytes) return;
     flow::write_put(changes, entry, term);
     if (changes.size() < flow::kEntriesFrameBytes) return;

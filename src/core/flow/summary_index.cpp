@@ -34,20 +34,24 @@ void SummaryIndex::prefetch(const ChildSummary& child, const flow::UpcomingEntri
 }
 
 void SummaryIndex::put(ChildSummary& child, ChildSummary::Entry& entry, std::uint32_t tag, const SummaryEntry& term) {
-  // Without its exclusions the entry is only wider, so malformed ones do no harm.
-  std::optional<Filter> filter = term.exclusions.empty() ? std::nullopt : summary::filter_of(term, term.exclusions);
+  // The bare term is only wider, so malformed alternatives and exclusions do no harm.
+  std::optional<Filter> filter = summary::filter_of(term);
   if (!filter) filter = Filter::of(term);
   const Index::Handle old = entry.handle, similar = child.handle_of(term.similar),
                       beside = similar != ChildSummary::kNone ? similar : old;
   entry.handle = beside != ChildSummary::kNone ? index_.add_beside(beside, *filter, tag) : index_.add(*filter, tag);
-  if (old != ChildSummary::kNone) {
-    index_.remove(old);
-    if (summary_) summary_->replace(entry.member, term, std::move(*filter));
-  } else {
-    if (summary_) entry.member = summary_->add(term, std::move(*filter));
-    ++child.count_;
+  const bool exists = old != ChildSummary::kNone, has_one_term = term.alternatives.empty();
+  if (exists) index_.remove(old);
+  child.count_ += !exists;
+  if (summary_ && exists && has_one_term && entry.has_one_term) {
+    summary_->replace(entry.member, term, std::move(*filter));
+  } else if (summary_) {
+    const Summary::Member added = has_one_term ? summary_->add(term, std::move(*filter)) : summary_->add(*filter);
+    if (exists) summary_->remove(entry.member);
+    entry.member = added;
   }
-  child.true_entries_ -= std::exchange(entry.is_true, term.constraints.empty());
+  entry.has_one_term = has_one_term;
+  child.true_entries_ -= std::exchange(entry.is_true, has_one_term && term.constraints.empty());
   child.true_entries_ += entry.is_true;
 }
 

@@ -19,7 +19,7 @@ class ChildSummary {
   struct Entry {
     Index::Handle handle = kNone;
     Summary::Member member = 0;
-    bool is_true = false;
+    bool is_true = false, has_one_term = false;
   };
 
   Index::Handle handle_of(Summary::EntryId id) const { return id < entries_.size() ? entries_[id].handle : kNone; }

@@ -31,7 +31,7 @@ void Uplink::on(const flow::ShortOfRoom& message) {
 
 void Uplink::send_entry(Summary::EntryId entry, const SummaryEntry& term) {
   encoded_.clear();
-  flow::write_put(encoded_, entry, term, term.exclusions);
+  flow::write_put(encoded_, entry, term);
   change(entry, &term, encoded_.view());
 }
 

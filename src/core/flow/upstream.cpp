@@ -210,7 +210,7 @@ void Upstream::send_changes() {
   const auto change = [&](Summary::EntryId entry, const SummaryEntry* term) {
     encoded_.clear();
     if (term)
-      flow::write_put(encoded_, entry, *term, term->exclusions, term->similar);
+      flow::write_put(encoded_, entry, *term);
     else
       flow::write_drop(encoded_, entry);
     uplinks_.for_each([&](Uplink& uplink) { uplink.change(entry, term, encoded_.view()); });

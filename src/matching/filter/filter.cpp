@@ -77,6 +77,14 @@ Filter Filter::compile(Bytes program) {
   return filter;
 }
 
+std::optional<Filter> Filter::decode(Bytes encoded_terms, Bytes remainder) {
+  Term term;
+  std::size_t count = 0;
+  for (Reader in(encoded_terms); !in.empty();)
+    if (++count > kMaxTerms || !decode_term(in, term)) return std::nullopt;
+  return Filter(encoded_terms, remainder);
+}
+
 Filter Filter::of(const Term& term, Bytes remainder) {
   Buffer encoded;
   encode_term(encoded, term);

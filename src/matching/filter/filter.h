@@ -44,6 +44,8 @@ class Filter {
   static Result<Filter> parse(Bytes selector, SelectorOrigin origin = SelectorOrigin::offered);
   /// `remainder` is a well-formed program (program.h).
   static Filter of(const Term& term, Bytes remainder = {});
+  /// The same for terms as encoded_terms() gives them, from untrusted bytes. Returns nothing if those are malformed.
+  static std::optional<Filter> decode(Bytes encoded_terms, Bytes remainder = {});
   static Filter everything() { return of(Term{}); }
 
   /// Whether the selector is true of the event, as opposed to false or unknown.

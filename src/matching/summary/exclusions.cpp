@@ -48,7 +48,8 @@ void write_exclusions(Buffer& out, const Filter& filter) {
   }
 }
 
-std::optional<Filter> filter_of(const Term& term, Bytes exclusions) {
+std::optional<Filter> filter_of(const SummaryEntry& entry) {
+  const Bytes exclusions = entry.exclusions;
   if (exclusions.size() > kMostExclusionBytes) return std::nullopt;
   Buffer program;
   std::vector<Literal> values;
@@ -66,7 +67,8 @@ std::optional<Filter> filter_of(const Term& term, Bytes exclusions) {
     Members::write(program, values);
     Step::close(program, opened);
   }
-  return Filter::of(term, program.view());
+  if (entry.alternatives.empty()) return Filter::of(entry, program.view());
+  return Filter::decode(entry.alternatives, program.view());
 }
 
 }  // namespace weir::summary

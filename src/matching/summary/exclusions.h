@@ -5,14 +5,14 @@
 
 #include <optional>
 
-#include "matching/filter/filter.h"
+#include "matching/summary/summary.h"
 
 namespace weir::summary {
 
 /// Encodes the filter's exclusions. Those that are too many or too long are left out, which only widens the entry.
 void write_exclusions(Buffer& out, const Filter& filter);
 
-/// The filter that accepts what the term does, but none of those values. Returns nothing if they are malformed.
-std::optional<Filter> filter_of(const Term& term, Bytes exclusions);
+/// The filter that accepts just what the entry does. Returns nothing if its alternatives or exclusions are malformed.
+std::optional<Filter> filter_of(const SummaryEntry& entry);
 
 }  // namespace weir::summary

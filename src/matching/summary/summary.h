@@ -15,6 +15,8 @@ namespace weir {
 struct SummaryEntry : Term {
   static constexpr std::uint32_t kNoEntry = ~0u;
 
+  /// Unless this is empty, the entry accepts only what one of these encoded terms does, and its own term is their hull.
+  std::string alternatives;
   std::string exclusions;  ///< See exclusions.h.
   /// The id of an entry that probably differs little, beside which an index can store it. It may be any number.
   /// Whoever renumbers entries on their way renumbers this too.

@@ -258,15 +258,49 @@ TEST(UnmergedSummary, ExcludesValuesAndIsNotCoveredByAnEntryThatDoes) {
   EXPECT_TRUE(link.admits(Event().set("room", "lab").set("size", 3.0)));
 }
 
+TEST(UnmergedSummary, SendsSeveralTermsAsOneEntryThatAdmitsNoMoreThanTheyDo) {
+  Link link(make_summary("unmerged"));
+  link.add("room = 'lab' AND kind = 1 AND (x < 10 OR x > 20 OR y = 5)");
+  EXPECT_EQ(link.send(), 1u);
+  const auto event = [](double x, double y) {
+    return Event().set("room", "lab").set("kind", 1.0).set("x", x).set("y", y);
+  };
+  for (const Event& wanted : {event(9, 0), event(21, 0), event(15, 5)}) {
+    EXPECT_TRUE(link.admits(wanted));
+    EXPECT_TRUE(link.received.begin()->second.accepts(wanted.view()));
+  }
+  EXPECT_FALSE(link.admits(event(15, 0)));
+}
+
+TEST(UnmergedSummary, CoversTheTermsOfAFilterOneByOne) {
+  Link link(make_summary("unmerged"));
+  link.add("room = 'lab' OR kind = 1");
+  link.send();
+  link.add("(room = 'lab' OR kind = 1) AND x > 1 AND y > 1");
+  EXPECT_EQ(link.send(), 0u);
+}
+
+TEST(Alternatives, ThatAreCutShortOrTooManyAreRefused) {
+  const std::string term(parsed("x > 1").encoded_terms());
+  SummaryEntry entry{.alternatives = term.substr(0, term.size() - 1)};
+  EXPECT_FALSE(filter_of(entry));
+  entry.alternatives.clear();
+  for (std::size_t count = 1; count <= kMaxTerms + 1; ++count) {
+    entry.alternatives += term;
+    EXPECT_EQ(filter_of(entry).has_value(), count <= kMaxTerms);
+  }
+}
+
 TEST(Exclusions, ThatAreCutShortOrSpoiltAreRefusedOrSafeToRun) {
   Buffer whole;
   write_exclusions(whole, parsed("room NOT IN ('lab', 'hall') AND size NOT IN (1, 2.5)"));
-  ASSERT_TRUE(filter_of({}, whole.view()));
-  EXPECT_FALSE(filter_of({}, whole.view().substr(0, whole.size() - 1)));
+  const auto excluding = [](Bytes exclusions) { return filter_of({.exclusions = std::string(exclusions)}); };
+  ASSERT_TRUE(excluding(whole.view()));
+  EXPECT_FALSE(excluding(whole.view().substr(0, whole.size() - 1)));
   for (std::size_t bit = 0; bit < 8 * whole.size(); ++bit) {
     std::string spoilt(whole.view());
     spoilt[bit / 8] ^= 1 << bit % 8;
-    EXPECT_FALSE(filter_of({}, spoilt).value_or(Filter()).accepts(Event().view()));
+    EXPECT_FALSE(excluding(spoilt).value_or(Filter()).accepts(Event().view()));
   }
 }
 

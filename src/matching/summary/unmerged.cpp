@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
+#include "base/codec.h"
 #include "base/shrink.h"
 #include "matching/filter/constraint_view.h"
 #include "matching/summary/exclusions.h"
@@ -71,16 +73,35 @@ UnmergedSummary::Nodes UnmergedSummary::acquire(const Filter& filter, const Node
   filter.terms(terms_);
   exclusions_.clear();
   write_exclusions(exclusions_, filter);
-  for (Term& term : terms_) {
-    round_outwards(term, grid_bits_);
-    nodes.push_back(acquire(term, nodes.size() < similar.size() ? similar[nodes.size()] : kNone));
+  for (Term& term : terms_) round_outwards(term, grid_bits_);
+  const auto next_similar = [&] { return nodes.size() < similar.size() ? similar[nodes.size()] : kNone; };
+  if (!should_join_terms()) {
+    for (const Term& term : terms_) nodes.push_back(acquire(term, next_similar()));
+    return nodes;
   }
+  alternatives_.clear();
+  for (const Term& term : terms_) encode_term(alternatives_, term);
+  const Term all = std::accumulate(terms_.begin() + 2, terms_.end(), weir::hull(terms_[0], terms_[1]), weir::hull);
+  nodes.push_back(acquire(all, next_similar(), alternatives_.view()));
   return nodes;
 }
 
-UnmergedSummary::NodeId UnmergedSummary::acquire(const Term& term, NodeId similar) {
+/// As one entry, a filter's terms take one update, and a parent's index tests what they share only once. But only a
+/// term that stands alone can cover or be covered.
+bool UnmergedSummary::should_join_terms() const {
+  const auto may_cover_many = [](const Term& term) {
+    const bool has_set = std::ranges::any_of(term.constraints, &Constraint::is_set);
+    return term.constraints.size() + has_set <= kMostTestsOfACoverer;
+  };
+  const auto is_covered = [this](const Term& term) { return find_coverer(term) != kNone; };
+  return terms_.size() > 1 && (!exclusions_.empty() || std::ranges::none_of(terms_, may_cover_many)) &&
+         !std::ranges::all_of(terms_, is_covered);
+}
+
+UnmergedSummary::NodeId UnmergedSummary::acquire(const Term& term, NodeId similar, Bytes alternatives) {
   encoding_.clear();
   encode_term(encoding_, term);
+  encode(encoding_, alternatives);
   encoding_.append(exclusions_.view());
   const std::uint64_t hash = keyed_hash(encoding_.view());
   const auto [found, is_new] = by_hash_.try_emplace(hash, kNone);
@@ -93,7 +114,7 @@ UnmergedSummary::NodeId UnmergedSummary::acquire(const Term& term, NodeId simila
                                    .hash = hash,
                                    .members = 1,
                                    .similar = similar,
-                                   .has_exclusions = !exclusions_.empty()});
+                                   .is_bare_term = exclusions_.empty() && alternatives.empty()});
   found->second = id;
   place(id, term);
   return id;
@@ -173,7 +194,7 @@ UnmergedSummary::NodeId UnmergedSummary::find_coverer(const Term& term) const {
 
 /// In a full list it takes the place of the one that covers the fewest, which then covers no more.
 void UnmergedSummary::list(NodeId id, const Term& term) {
-  if (nodes_[id].has_exclusions) return;
+  if (!nodes_[id].is_bare_term) return;
   for_each_list(term, [&](std::uint64_t key) {
     if (!nodes_[id].listed) nodes_[id].listed = std::make_unique<Term>(term);
     Nodes& list = coverers_[key];
@@ -237,6 +258,7 @@ std::size_t UnmergedSummary::unbounded_bytes() const {
 const SummaryEntry& UnmergedSummary::term_of(NodeId id) const {
   Reader in(nodes_[id].encoded);
   read_term(in, decoded_);
+  decoded_.alternatives = in.sized_bytes();
   decoded_.exclusions = in.rest();
   const NodeId similar = nodes_[id].similar;
   const bool is_an_entry = similar < nodes_.end() && nodes_[similar].coverer == kNone;

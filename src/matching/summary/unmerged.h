@@ -9,7 +9,7 @@
 
 namespace weir::summary {
 
-/// The most precise policy: each term of a member is an entry as it is, with the values that it excludes. A change
+/// The most precise policy: a member's terms are an entry as they are, with the values that it excludes. A change
 /// therefore costs about one update, and a busy key or a dozen tests cost no precision.
 ///
 /// A range is rounded outwards to a grid, which is its slack, and equal terms share a *node*. A term with few tests is
@@ -52,19 +52,20 @@ class UnmergedSummary final : public Summary {
   static constexpr NodeId kNone = ~NodeId{0};
 
   struct Node {
-    std::string encoded;  ///< The term, and then its exclusions.
+    std::string encoded;  ///< The term, its alternatives and its exclusions.
     std::uint64_t hash = 0;
     std::uint32_t members = 0, covered = 0;
     NodeId coverer = kNone;  ///< Without one, the node is an entry.
     EntryId entry = 0;
     NodeId similar = kNone;          ///< The term that it was added to replace. That node may since have gone.
     std::uint32_t needed_until = 0;  ///< The round in which it was last needed.
-    bool is_in_unneeded = false, has_exclusions = false;
+    bool is_in_unneeded = false, is_bare_term = false;
     std::unique_ptr<Term> listed;  ///< Its term, while it is listed as a coverer.
   };
 
   Nodes acquire(const Filter& filter, const Nodes& similar = {});
-  NodeId acquire(const Term& term, NodeId similar);
+  bool should_join_terms() const;
+  NodeId acquire(const Term& term, NodeId similar, Bytes alternatives = {});
   void release(NodeId id);
   void place(NodeId id, const Term& term);
   void on_unused(NodeId id);
@@ -99,7 +100,7 @@ class UnmergedSummary final : public Summary {
   Instant next_slice_, next_sweep_;
 
   std::vector<Term> terms_;
-  Buffer encoding_, exclusions_;
+  Buffer encoding_, exclusions_, alternatives_;
   mutable SummaryEntry decoded_;
 };
 
