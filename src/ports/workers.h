@@ -42,6 +42,8 @@ class Job {
   virtual bool is_done() const = 0;
   /// Runs the parts that have not begun on the caller's thread, and returns when the job is done.
   virtual void wait() = 0;
+  /// If no part has begun, this makes the job done without any, and returns true. It never waits.
+  virtual bool cancel_unless_begun() { return false; }
   /// Adds at least one part to a job that is open. Such a job needs a count() above 1, and must not be waited for.
   virtual void extend(Stages) { std::abort(); }
 };
@@ -53,6 +55,7 @@ class Workers {
  public:
   /// A part is never interrupted, so keep each to about a millisecond.
   enum class Priority {
+    sockets,     ///< The runtime's reads and writes. They go first of all.
     live,        ///< Events are waiting for it. Its parts begin before those of any background job.
     background,  ///< Parsing, loading and replays. Such jobs take turns, part by part.
   };

@@ -25,6 +25,14 @@ TEST(WriteBudget, OverdueOutputLeavesAndMakesNoDebt) {
   EXPECT_EQ(writes_allowed(budget, start + 8ms), 8);
 }
 
+TEST(WriteBudget, AllowsFewerWritesWhileProcessorsAreScarce) {
+  WriteBudget budget({.between_writes = 1ms, .longest_wait = 100ms});
+  const Instant now = Instant() + 1h;
+  int writes = 0;
+  while (writes < 1000 && budget.try_write(now, now, /*slowdown=*/2)) ++writes;
+  EXPECT_EQ(writes, 51);
+}
+
 TEST(WriteBudget, HasNoLimitByDefault) {
   WriteBudget budget({});
   EXPECT_EQ(writes_allowed(budget, Instant() + 1h), 1000);
