@@ -92,6 +92,14 @@ bool Downstream::wants(const Child& child, EventView event) {
   return std::ranges::count(slots, child.slot) > 0;
 }
 
+void Downstream::use_spare_time() {
+  constexpr Duration kBetweenSlices = 4ms;
+  const TurnClock& clock = context_.clock;
+  if (clock.now < next_adaptation_ || clock.is_in_burst || !index_.is_adapting()) return;
+  index_.adapt();
+  next_adaptation_ = clock.now + std::chrono::duration_cast<Duration>(kBetweenSlices * clock.slowdown);
+}
+
 void Downstream::work() {
   if (context_.clock.housekeeping) {
     spare_ = MemoryReservation(context_.tenants.downstream_spare_bytes, index_.spare_bytes() + index_.vacant_bytes());

@@ -95,6 +95,8 @@ class Downstream {
   /// Removes the children whose links have died. The entries of removed children leave the index a few hundred in each
   /// turn.
   void work();
+  /// Gives the index a twentieth of the time to adapt, or less if processors are short. Call it if nothing is waiting.
+  void use_spare_time();
 
  private:
   Context& context_;
@@ -109,7 +111,7 @@ class Downstream {
   MatchBypass bypass_;
   Selection selection_{context_.workers};
   std::uint64_t events_ = 0, events_wanted_ = 0;
-  Instant selecting_until_;
+  Instant selecting_until_, next_adaptation_;
   BatchMatcher matcher_;
 };
 

@@ -40,7 +40,10 @@ void Parent::handle_deferred() {
     context_.clock.wake_at(context_.clock.now);
   }
   ++next_deferred_;
-  if (entry_budget_ > 0) up_to_date_at_ = context_.clock.now;
+  if (entry_budget_ > 0) {
+    up_to_date_at_ = context_.clock.now;
+    downstream().use_spare_time();
+  }
   entry_budget_ = budget;
 }
 

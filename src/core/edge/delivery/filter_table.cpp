@@ -11,7 +11,10 @@ Version FilterTable::create(Session& session, wire::SubscriptionId id, const Com
   WEIR_CHECK(compiled.cost.bytes <= UINT32_MAX && has_room_for(1));
   prefetch_upcoming(kAdditionsAhead);
   const Version version = versions_.reserve();
-  Entry& entry = versions_[version] = {&session, id, summary_.add(compiled.filter)};
+  const Summary::Member like = replaces == kNoVersion ? kNone : versions_[replaces].member;
+  const Summary::Member member =
+      like == kNone ? summary_.add(compiled.filter) : summary_.add_beside(like, compiled.filter);
+  Entry& entry = versions_[version] = {&session, id, member};
   addresses_.add(version, session, id, Phase::waiting);
   entry.work = std::min<Work>(compiled.cost.work, kMostWork);
   entry.bytes = compiled.cost.bytes;
