@@ -47,3 +47,10 @@ shortcuts breaks it. The simulator moves streams in about one seed in five.
 With no timer at all, a relay sent each child a frame for every batch of every stream: about two events a frame on Tidewater, each with the names again.
 It now joins a stream's batches for as long as [the batching rule](../src/base/linger.h) allows for its number of children. A relay whose children all flood forwards
 at once. This was measured only together with rarer fences, on a saturated machine: 22.3 and 21.1 cores before, 21.4 after, which is within the noise.
+
+## The question for real machines
+
+On one machine streams spread and pack as they should, but every new relay takes its processor from the others. **When idle machines exist, does spreading lower the p99 of a heavy or
+very skewed load, compared with never spreading (`relay_work=1s`)?** And is a relay the busiest broker then, or a primary, which cannot spread?
+
+One site answers that: 27 brokers, with a third of the filters and changes, and the whole feed. The loads are `adverts`, `listings` and random seed 198, in which one of three publishers sends 48%.

@@ -153,7 +153,8 @@ struct DetailedTests {
     if (is_too_long(text, Check::Outcome::needs_filter)) return true;
     if (keys > 1) return constraint.holds(text);
     const Key wanted = load<Key>(constraint.keys.data());
-    if (const std::optional<Bytes> infix = text_of(wanted)) return find_bytes(text, *infix) != Bytes::npos;
+    if (const std::optional<Bytes> infix = text_of(wanted); infix && infix->size() == constraint.length)
+      return find_bytes(text, *infix) != Bytes::npos;
     bool is_found = false;
     for_each_infix(text, constraint.length, [&](Key infix) { is_found |= infix == wanted; });
     return is_found;

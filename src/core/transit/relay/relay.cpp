@@ -12,11 +12,12 @@ namespace {
 constexpr std::size_t kMostSendingThreads = 4;
 
 RelayLoad::Limits load_limits(const Context& context) {
+  constexpr std::uint32_t kFewestSharingARelay = 3;  // Parts of streams that have spread may meet at one.
   const Shape& shape = context.cluster.membership.shape;
   return {.sample = 6 * context.settings[setting::heartbeat],
           .most_work = context.settings[setting::relay_work],
           .hold = 4 * context.settings[setting::failback_delay],
-          .streams_in_lane = (shape.streams + shape.lanes - 1) / shape.lanes};
+          .streams_in_lane = std::max((shape.streams + shape.lanes - 1) / shape.lanes, kFewestSharingARelay)};
 }
 }  // namespace
 
