@@ -526,6 +526,21 @@ TEST_F(Stomp, DurableSubscriptionsOpenTogetherButAnswerInOrderUpToARefusal) {
   EXPECT_EQ(caller.read(), Lines{"ERROR quota_exceeded"});
 }
 
+TEST_F(Stomp, ADurableSubscriptionMayEndWhileItsOutputIsHeld) {
+  Caller caller(gateway);
+  caller.read();
+  for (const int number : {1, 2, 3}) {
+    caller.send(fmt::format("SUBSCRIBE\nid:{0}\ndestination:*\ndurable:true\nreceipt:{0}", number));
+    caller.say(number, wire::Welcome{"a1", 0, 100'000'000}, wire::Opened{1, kLog});
+  }
+  caller.deliver(3, 1);
+  caller.say(1, wire::Ended{1, Code::quota_exceeded});
+  caller.pass(5s);
+  caller.say(2, wire::Answered{1, 1});
+  caller.pass(1min);
+  EXPECT_EQ(caller.read(), Lines{"ERROR quota_exceeded"});
+}
+
 TEST_F(Stomp, TheErrorIsForTheEarliestFrameThatIsRefusedAndNoLaterOneGetsAReceipt) {
   Caller caller(gateway);
   for (const int number : {1, 2, 3}) caller.send(fmt::format("SEND\ndestination:d\nreceipt:{}", number));

@@ -329,6 +329,7 @@ SessionAdapter* Subscriptions::adapter_for(const Frame& frame) const {
 
 void Subscriptions::forget(const SessionAdapter& adapter) {
   std::erase_if(live_, [&](const auto& entry) { return entry.second.adapter == &adapter; });
+  std::erase_if(early_, [&](const auto& entry) { return entry.second == &adapter; });
 }
 
 }  // namespace weir::stomp

@@ -65,7 +65,7 @@ class Subscriptions {
 
   StompClient& client_;
   std::list<std::unique_ptr<SessionAdapter>> adapters_;
-  std::map<FrameNumber, SessionAdapter*> early_;  ///< Those whose output is held. None of them is over.
+  std::map<FrameNumber, SessionAdapter*> early_;  ///< Those whose output is held.
   FrameNumber tried_early_ = kNoFrame;            ///< The last frame that open_early() has tried.
   std::map<std::string, SubscriptionRef, std::less<>> live_;
   /// The id of the first subscription that asked for ACKs, and whether another has since. An ACK that names no
