@@ -28,6 +28,14 @@ class Address {
   Address with(VersionPhase phase) const {
     return std::bit_cast<Address>(word_ % (std::uint64_t{1} << kPhaseShift) | std::uint64_t(phase) << kPhaseShift);
   }
+  /// A slice marks its copy if the session is holding its events, or is diverted.
+  Address marked_as_held() const { return std::bit_cast<Address>(word_ | std::uint64_t{1} << kHeldShift); }
+  bool is_held() const { return (word_ >> kHeldShift) % 2; }
+  /// Whether it is steady and not held, and has its id.
+  bool is_plain() const {
+    return (word_ >> kSizeShift) - (std::uint64_t(VersionPhase::steady) << (kPhaseShift - kSizeShift)) - 1 <
+           sizeof(Version);
+  }
   std::uint32_t route() const { return (word_ >> kRouteShift) % kMostRoutes; }
 
   /// The id as it is in a frame. If that takes over four bytes, the size is zero, and version() may be called instead.
@@ -40,7 +48,7 @@ class Address {
   }
 
  private:
-  static constexpr unsigned kRouteShift = 32, kSizeShift = 58, kPhaseShift = 61;
+  static constexpr unsigned kRouteShift = 32, kSizeShift = 57, kHeldShift = 60, kPhaseShift = 61;
   static constexpr std::uint32_t kMostRoutes = 1 << (kSizeShift - kRouteShift);
 
   std::uint64_t word_ = 0;

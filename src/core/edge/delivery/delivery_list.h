@@ -52,7 +52,7 @@ struct DeliveryList {
   };
   /// One for each connection that has items.
   struct Total {
-    const Session* session;  ///< Any of its own.
+    Address address;         ///< Any of its own.
     std::size_t most_bytes;  ///< What its items take at most, if they are written as one frame.
     std::uint32_t connection;
   };
@@ -97,16 +97,12 @@ struct DeliveryList {
 
 /// A filter that accepts an event, with all that it takes to address the delivery.
 struct Match {
-  std::uint32_t event;       ///< Its index in the group that was matched together.
+  Address address;
   std::uint32_t connection;  ///< ClientConnection::slot
   wire::Channel channel;
-  bool is_holding;  ///< The session was holding its events when the round began, or is diverted.
-  Address address;
-  Session* session;
 };
 
-/// Turns the matches of a slice into the items of its DeliveryList, a group of events at a time. A group is small, so
-/// this work stays in the cache of the thread that has matched it. Each worker has its own.
+/// Turns the matches of a slice into the items of its DeliveryList. Each worker has its own.
 ///
 /// A client must learn nothing of other tenants, whose filters shape the order of matches. So an event's recipients on
 /// one connection are in the order of their channels and ids.
@@ -114,40 +110,29 @@ class RecipientEncoder {
  public:
   explicit RecipientEncoder(const FilterTable& filters) : filters_(filters) {}
 
-  /// The matches are in the order of their events, and `counts` says how many each has.
-  void add(std::span<Match> matches, std::span<const wire::SplitPublication> events, const std::uint32_t* counts,
-           DeliveryList& list);
-  /// Call it after a slice's last group.
+  /// The event has at least one match, and there is room for another after the last.
+  void add(const wire::SplitPublication& event, std::span<Match> matches, DeliveryList& list);
+  /// Call it after a slice's last event.
   void finish(DeliveryList& list);
 
  private:
-  /// An event of the group that has matches.
-  struct Event {
-    std::uint32_t first_match, matches;
-    std::uint32_t place;  ///< Its index in DeliveryList::events.
-    /// The most that it takes in a frame that has its shape already, and how much more in any other.
-    std::uint32_t most_bytes, shape_bytes;
-    const char* shape;
-  };
   /// What the slice has had so far for one connection.
   struct alignas(32) Tally {
     /// Its last event's place plus one, and below that the highest channel that gets the event.
     std::uint64_t last = 0;
     std::size_t most_bytes = 0;
     const char* shape = nullptr;
-    std::uint32_t counted_event = UINT32_MAX;
   };
 
-  void sort_by_channel(std::span<Match> matches);
-  void put_in_order(std::span<Match> matches);
-  void add_items(std::span<const Match> matches, DeliveryList& list);
+  template <std::uint32_t Match::*kKey>
+  void sort_by(std::span<Match> matches);
+  void tally_and_order(const wire::SplitPublication& event, std::uint32_t place, std::span<Match> matches);
   std::uint64_t encode(std::span<const Match> of_a_session, DeliveryList& list);
 
   const FilterTable& filters_;
-  std::array<Event, Matches::kMaxEvents> events_;
   std::vector<Tally> tallies_;  ///< By slot. All are empty between slices.
   WorkList<DeliveryList::Total> totals_;
-  WorkList<Match> sorted_;
+  WorkList<Match> unsorted_;
   std::vector<std::pair<wire::SubscriptionId, VersionPhase>> ids_;
 };
 

@@ -37,11 +37,11 @@ void RoundSizer::learn(std::size_t events, Work matching, Work encoding) {
 Round::Round(Context& context, FilterTable& filters)
     : context_(context),
       filters_(filters),
-      encoders_(context.workers.count()),
       slices_(2 * kSlicesForAThread * context.workers.count()),
       shards_(context.workers.count()),
       parts_(slices_.size() + shards_.size()) {
   while (scratches_.size() < context.workers.count()) scratches_.push_back(std::make_unique<SliceScratch>(filters));
+  while (encoders_.size() < context.workers.count()) encoders_.emplace_back(filters.addresses());
 }
 
 void Round::open(const Slice::Plan& plan, std::size_t first_event, std::size_t most_bytes) {

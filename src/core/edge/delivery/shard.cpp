@@ -33,12 +33,13 @@ wire::Channel channel_of(const DeliveryList& list, const DeliveryList::Item& ite
 
 void ShardEncoder::measure_outputs() {
   for (const Slice& slice : slices_) {
-    for (const auto& [session, most_bytes, slot] : slice.deliveries().by_shard[index_].totals) {
+    for (const auto& [address, most_bytes, slot] : slice.deliveries().by_shard[index_].totals) {
       if (slot >= output_of_.size()) output_of_.resize(2 * slot + 1);
       if (output_of_[slot] == 0) {
-        outputs_.push_back({.session = session, .slot = slot});
+        const Route& route = addresses_.route_of(address);
+        outputs_.push_back({.session = route.session, .slot = slot, .is_direct = route.is_direct});
         output_of_[slot] = outputs_.size();
-        prefetch(session);
+        prefetch(route.session);
       }
       outputs_[output_of_[slot] - 1].most_bytes += most_bytes;
     }
@@ -100,6 +101,7 @@ void ShardEncoder::place_outputs() {
   shard_->frames->commit(total);
   for (Output& output : outputs_) {
     prefetch_to_write(next);
+    WEIR_CHECK(output.is_direct == output.session->is_direct());  // Somebody has not updated its route.
     output.wants_sources = output.session->wants_sources;
     any_wants_sources_ |= output.wants_sources;
     output.start = output.frame = output.end = output.frame_is_full_at = next;
@@ -228,13 +230,13 @@ void ShardEncoder::send(Output& output, const DeliveryList& list, const Item& it
 
 void ShardEncoder::write_items(const DeliveryList& list, std::span<const Item> items) {
   // Other processors have written the items, their events and those events' bytes. All three are read in order.
-  constexpr std::size_t kItemsAhead = 64, kEventsTogether = 16;
+  constexpr std::size_t kItemsFetched = 64, kEventsTogether = 16;
   Output* const outputs = outputs_.data();
   const std::uint32_t* const output_of = output_of_.data();
   const DeliveryList::Event* const events = list.events.begin();
   std::size_t fetched = 0;
   for (const Item& item : items) {
-    prefetch(&item + kItemsAhead);
+    prefetch(&item + kItemsFetched);
     for (; fetched < item.event + kEventsTogether; fetched += kEventsTogether) {
       prefetch(events + fetched + kEventsTogether, kEventsTogether * sizeof *events);
       for (std::size_t at = fetched; at < std::min(fetched + kEventsTogether, list.events.size()); ++at) {

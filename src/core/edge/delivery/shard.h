@@ -37,6 +37,8 @@ struct alignas(64) Shard {
 /// depend on those cuts.
 class alignas(64) ShardEncoder {
  public:
+  explicit ShardEncoder(const AddressTable& addresses) : addresses_(addresses) {}
+
   /// If the connections of all shards would take over `bytes_for_all`, those that would take the most are cut short.
   void run(std::span<const Slice> slices, std::span<Shard> shards, std::size_t index, std::size_t bytes_for_all);
 
@@ -58,6 +60,7 @@ class alignas(64) ShardEncoder {
     std::size_t most_bytes = 0;
     char *start = nullptr, *frame = nullptr;
     std::uint32_t slot = 0;
+    bool is_direct = false;  ///< By the route of that session.
     bool is_cut_short = false;
   };
   /// A session whose items must not be sent, though the slice that listed them could not know that.
@@ -90,6 +93,7 @@ class alignas(64) ShardEncoder {
   void hold(Session& session, const wire::SplitPublication& event, Bytes recipient);
   void clear();
 
+  const AddressTable& addresses_;
   std::span<const Slice> slices_;
   Shard* shard_ = nullptr;
   std::size_t index_ = 0;

@@ -6,8 +6,6 @@
 namespace weir {
 namespace {
 
-using CountsOfAGroup = std::array<std::uint32_t, SliceScratch::kGroup>;
-
 /// Such a value is only for a session's Diversion, which makes a leave of it or drops it.
 bool is_replaced(const wire::SplitPublication& event) {
   return wire::Source(event.publisher).kind() == wire::Source::Kind::replaced;
@@ -25,41 +23,33 @@ void join_bodies(std::size_t count, SliceScratch& scratch) {
   }
 }
 
-/// Looks up the versions that the matcher has found, keeps those whose sessions are to get the event, and counts them
-/// for each event. It is one loop over all the events, since no branch could predict how many matches each has.
-template <bool kIsLive, class IsServed>
-std::span<Match> look_up_matches(SliceScratch& scratch, CountsOfAGroup& counts, IsServed is_served) {
-  const FilterTable& filters = scratch.matcher.filters();
-  const AddressTable& addresses = filters.addresses();
-  const Matches& found = scratch.matcher.found();
-  const Matches::Tags versions = found.all();
-  // In loops as short as these, dozens of misses overlap.
-  const std::span<Address> found_addresses(scratch.addresses.room(versions.size()), versions.size());
-  addresses.read(versions, found_addresses.data());
-  for (const Address address : found_addresses) {
-    const Route& route = addresses.route_of(address);
-    prefetch(kIsLive ? static_cast<const void*>(&route) : route.session);
+/// In loops as short as these, dozens of misses overlap.
+const Address* fetch_addresses(SliceScratch& scratch, bool needs_sessions) {
+  const AddressTable& table = scratch.matcher.filters().addresses();
+  const Matches::Tags versions = scratch.matcher.found().all();
+  const std::span<Address> addresses(scratch.addresses.room(versions.size()), versions.size());
+  table.read(versions, addresses.data());
+  for (const Address address : addresses) {
+    const Route& route = table.route_of(address);
+    prefetch(needs_sessions ? static_cast<const void*>(route.session) : &route);
+    if (address.encoded_id_bytes() == 0 && address.may_match()) prefetch(&scratch.matcher.filters()[address.version()]);
   }
-  scratch.event_starts.assign(versions.size() + 1, 0);
-  std::uint8_t* const event_starts = scratch.event_starts.data();
-  for (std::size_t event = 0; event < found.events(); ++event)
-    event_starts[found[event].data() - versions.data()] = event;
+  return addresses.data();
+}
 
-  Match *const matches = scratch.matches.room(versions.size()), *end = matches;
-  std::uint32_t event = 0;
-  for (std::size_t at = 0; at < versions.size(); ++at) {
-    event = std::max<std::uint32_t>(event, event_starts[at]);
-    const Address address = found_addresses[at];
+/// Keeps those of one event's addresses whose sessions are to get it.
+template <class IsServed>
+std::span<Match> keep_served(std::span<const Address> addresses, SliceScratch& scratch, IsServed is_served) {
+  const AddressTable& table = scratch.matcher.filters().addresses();
+  Match *const matches = scratch.matches.room(addresses.size() + 1), *end = matches;
+  for (Address address : addresses) {
     if (!address.may_match()) continue;
-    const Route route = addresses.route_of(address);
-    if (!is_served(route, event)) continue;
-    if (address.encoded_id_bytes() == 0) prefetch(&filters[versions[at]]);
-    const bool is_holding = !route.is_direct && (route.session->is_holding() || route.session->is_diverted());
-    *end++ = {event, route.connection, route.channel, is_holding, address, route.session};
-    ++counts[event];
+    const Route& route = table.route_of(address);
+    if (!is_served(route)) continue;
+    if (!route.is_direct && (route.session->is_holding() || route.session->is_diverted()))
+      address = address.marked_as_held();
+    *end++ = {address, route.connection, route.channel};
   }
-  // One sample is enough to find a caller that has not updated a route.
-  WEIR_CHECK(end == matches || addresses.route_of(matches->address).is_direct == matches->session->is_direct());
   return {matches, end};
 }
 
@@ -69,7 +59,7 @@ bool Slice::must_stop(const Matcher& matcher) const {
   return !matcher.must_match_one() && (matcher.is_out_of_time() || matches_left_ < 0 || is_out_of_bytes_);
 }
 
-template <bool kIsLive, class IsServed>
+template <class IsServed>
 bool Slice::deliver(const Plan& plan, std::size_t index_of_first, std::size_t count, SliceScratch& scratch,
                     IsServed is_served) {
   Matcher& matcher = scratch.matcher;
@@ -77,36 +67,32 @@ bool Slice::deliver(const Plan& plan, std::size_t index_of_first, std::size_t co
   for (std::size_t first = 0, group = 0; first < count && may_go_on; first += group) {
     group = matcher.match(std::span(scratch.bodies).subspan(first, count - first), index_of_first + first);
     if (group == 0) return false;
-    CountsOfAGroup counts{};
-    const auto gets = [&](const Route& route, std::size_t event) { return is_served(route, first + event); };
-    const auto gets_unless_replaced = [&](const Route& route, std::size_t event) {
-      return (!is_replaced(scratch.events[first + event]) ||
-              (route.session->is_diverted() && route.session->wants_sources)) &&
-             gets(route, event);
-    };
-    const std::span<Match> matches = std::ranges::any_of(std::span(scratch.events).subspan(first, group), is_replaced)
-                                         ? look_up_matches<kIsLive>(scratch, counts, gets_unless_replaced)
-                                         : look_up_matches<kIsLive>(scratch, counts, gets);
-
+    const Address* addresses = fetch_addresses(scratch, /*needs_sessions=*/plan.replayed);
     std::size_t at = 0, kept = 0;
     for (; at < group && may_go_on; ++at) {
       const Matches::Tags versions = matcher.found()[at];
+      if (versions.empty()) continue;
       costs_.work.add_matches(versions.size(),
                               [&](std::size_t one) { return matcher.filters().account_of(versions[one]); });
       const wire::SplitPublication& event = scratch.events[first + at];
-      wanted_ += !versions.empty();
-      kept += counts[at];
-      matches_left_ -= counts[at];
-      bytes_ += counts[at] * (event.size() + kBytesOfAMatch);
+      const bool is_for_leaves = is_replaced(event);
+      const std::span<Match> matches = keep_served({addresses, versions.size()}, scratch, [&](const Route& route) {
+        return (!is_for_leaves || (!route.is_direct && route.session->is_diverted() && route.session->wants_sources)) &&
+               is_served(route, first + at);
+      });
+      addresses += versions.size();
+      if (!matches.empty()) scratch.encoder.add(event, matches, deliveries_);
+      ++wanted_;
+      kept += matches.size();
+      matches_left_ -= matches.size();
+      bytes_ += matches.size() * (event.size() + kBytesOfAMatch);
       is_out_of_bytes_ = bytes_ > plan.most_bytes;
-      // An event that nobody wants has been dealt with already.
-      if (must_stop(matcher)) may_go_on = versions.empty();
+      may_go_on = !must_stop(matcher);
     }
     if (plan.matches_left) matches_left_ = plan.matches_left->fetch_sub(kept, std::memory_order_relaxed) - kept;
     may_go_on = !must_stop(matcher);
     matched_ += at;
     costs_.work.count_undelivered(group - at);
-    scratch.encoder.add(matches.first(kept), std::span(scratch.events).subspan(first, at), counts.data(), deliveries_);
     if (matcher.found().all().size() * sizeof(Match) > kMostBytesKeptBetweenRounds) {
       scratch.matches = {};
       scratch.addresses = {};
@@ -123,7 +109,7 @@ void Slice::run_live(const Plan& plan, SliceScratch& scratch) {
     const std::size_t count = cursor.read(scratch.events);
     size_ = matched_ + count + cursor.left();  // Duplicates do not count.
     join_bodies(count, scratch);
-    if (!deliver</*kIsLive=*/true>(plan, 0, count, scratch, is_served)) break;
+    if (!deliver(plan, 0, count, scratch, is_served)) break;
   }
   if (scratch.joined.capacity() > kMostBytesKeptBetweenRounds) scratch.joined.release();
 }
@@ -145,7 +131,7 @@ void Slice::run_replay(const Plan& plan, SliceScratch& scratch) {
       scratch.events[at] = wire::SplitPublication::of(event.publication, event.dictionary_ids.shape_bytes);
       scratch.bodies[at] = event.publication.event;
     }
-    if (!deliver</*kIsLive=*/false>(plan, events_.first + matched_, count, scratch, is_served)) break;
+    if (!deliver(plan, events_.first + matched_, count, scratch, is_served)) break;
   }
 }
 

@@ -16,7 +16,6 @@ struct alignas(64) SliceScratch {
   RecipientEncoder encoder;
   WorkList<Address> addresses;
   WorkList<Match> matches;
-  std::vector<std::uint8_t> event_starts;
 
   // The events that are being matched.
   std::array<wire::SplitPublication, kGroup> events;
@@ -66,7 +65,7 @@ class alignas(64) Slice {
   void run_replay(const Plan& plan, SliceScratch& scratch);
   bool must_stop(const Matcher& matcher) const;
   /// Delivers the first `count` events of the scratch. Returns whether it may go on with more.
-  template <bool kIsLive, class IsServed>
+  template <class IsServed>
   bool deliver(const Plan& plan, std::size_t index_of_first, std::size_t count, SliceScratch& scratch,
                IsServed is_served);
 
