@@ -1,5 +1,7 @@
 # What a round costs, and what it waits for
 
+**Status: its layout is replaced** by [cost-of-a-delivery.md](cost-of-a-delivery.md), and [matching-early.md](matching-early.md) shortens its chain.
+
 **Problem.** In a threefold burst an edge fell behind while half its workers were idle. A trace of each round of `rides` (6 brokers, 4 workers each) showed why.
 A burst's round had 15,000 events and took 13.9 ms, where 10 would have kept up: 6.1 to match, 5.4 to encode, and 2.4 for waking and for the loop. Encoding an event cost
 twice as much as in a small round, because the lists of matches left the cache and were freed and grown again each time. And four shards took 5.4 ms for 9.6 ms of work.

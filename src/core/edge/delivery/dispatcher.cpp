@@ -102,13 +102,13 @@ void Dispatcher::open_live_round(RoundSizer::Size expected) {
   round_.open(plan, 0, bytes_per_round());
 }
 
-void Dispatcher::match_early() {
+void Dispatcher::match_early(std::size_t least_slices) {
   WEIR_CHECK(!is_in_round());
   if (context_.workers.count() == 1 || has_discarded_ || filters_.is_updating_index()) return;
   const std::size_t events = gathered().events() - round_.next_event();
   const std::size_t slices = std::min(
       {live_sizer_.early_slices_of(events, context_.workers.least_part()), events, round_.room_for_early_slices()});
-  if (slices == 0) return;
+  if (slices < least_slices) return;
   if (!round_.is_open()) open_live_round(live_size_of(std::max(events, events_of_last_round_)));
   round_.add_slices(gathered(), slices);
 }

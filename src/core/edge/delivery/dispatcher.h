@@ -40,7 +40,7 @@ class Dispatcher {
   bool is_full() const;
 
   /// Call it any number of times between rounds. If it does anything, the FilterTable is frozen from then on.
-  void match_early();
+  void match_early(std::size_t least_slices = 1);
   bool is_matching_early() const { return round_.is_open(); }
   /// Thaws the FilterTable again. Nothing more is matched early until the next round has been.
   void discard_early_matches();

@@ -4,7 +4,7 @@ namespace weir {
 namespace {
 
 /// Another processor has written a batch's bytes, and each event's place is known only from the one before.
-constexpr std::size_t kBytesOfABatchAhead = 1024;
+constexpr std::size_t kBytesOfABatchAhead = 2048;
 
 void prefetch_start(Bytes events) { prefetch(events.data(), std::min(events.size(), kBytesOfABatchAhead)); }
 
@@ -39,13 +39,16 @@ std::size_t GatheredBatches::Cursor::read(std::span<wire::SplitPublication> plac
       offset_ = 0;
       from_ = batch.from;
     }
-    prefetch_line(in.rest().data() + kBytesOfABatchAhead);
-    prefetch_line(in.rest().data() + kBytesOfABatchAhead + 64);
+    const char* const start = in.rest().data();
     offset_ += in.varint();
     const Bytes shape_before = decoder.shape;
     if (decoder.publisher.empty()) decoder.shape = {};
     const bool is_readable = decoder.read_next(in);
     WEIR_CHECK(is_readable);
+    for (const char* line = start; line < in.rest().data(); line += 128) {
+      prefetch_line(line + kBytesOfABatchAhead);
+      prefetch_line(line + kBytesOfABatchAhead + 64);
+    }
     // Equal shapes get one address, so that no connection's encoder need compare their bytes.
     if (decoder.has_new_shape && same_bytes(decoder.shape, shape_before)) decoder.shape = shape_before;
     places[kept] = {decoder.publisher, decoder.shape, decoder.values, decoder.number};

@@ -11,13 +11,17 @@ bool is_replaced(const wire::SplitPublication& event) {
   return wire::Source(event.publisher).kind() == wire::Source::Kind::replaced;
 }
 
-/// The index reads an event in one piece.
+/// The index reads an event in one piece. One that came with its shape is that already.
 void join_bodies(std::size_t count, SliceScratch& scratch) {
   const auto events = std::span(scratch.events).first(count);
   std::size_t bytes = 0;
   for (const wire::SplitPublication& event : events) bytes += event.shape.size() + event.values.size();
   char* to = scratch.joined.room(bytes);
   for (Bytes* body = scratch.bodies.data(); const wire::SplitPublication& event : events) {
+    if (event.shape.data() + event.shape.size() == event.values.data()) {
+      *body++ = {event.shape.data(), event.shape.size() + event.values.size()};
+      continue;
+    }
     char* const end = store_bytes(store_bytes(to, event.shape), event.values);
     *body++ = {std::exchange(to, end), end};
   }
