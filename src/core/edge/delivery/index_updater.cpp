@@ -58,21 +58,22 @@ void IndexUpdater::read_sizes() {
 
 bool IndexUpdater::can_start(Limits limits) const {
   return !is_uncollected_ && !is_running() &&
-         (!additions_.empty() || (!removals_.empty() && limits.removals > 0) || limits.adaptations > 0);
+         (!additions_.empty() || (!removals_.empty() && limits.removals > 0) ||
+          (limits.adaptations > 0 && can_adapt()));
 }
 
 void IndexUpdater::start(Limits limits) {
   limits.additions = unused_for_additions_ = std::max(limits.additions, unused_for_additions_);
   if (additions_.empty()) unused_for_additions_ = 0;
-  if (!can_adapt()) limits.adaptations = 0;
   for_round_ = limits.is_for_next_round ? std::optional(limits) : std::nullopt;
   if (for_round_ || !can_start(limits)) return;
   is_uncollected_ = true;
   unused_for_additions_ = 0;
   // The broker's thread does not wait for the job, so less work than usual is worth handing over.
   const Work least = workers_.least_part() / 4ns;
-  if (additions_.take(least) + removals_.take(least) <= least && limits.adaptations == 0)
+  if (additions_.take(least) + removals_.take(least) <= least && !(limits.adaptations > 0 && can_adapt()))
     return apply(limits, workers_.own_thread());
+  promise_additions(limits.additions);
   job_ =
       workers_.start(Workers::Priority::live, 1, [this, limits](std::size_t, Worker worker) { apply(limits, worker); });
 }
@@ -84,7 +85,21 @@ std::function<void(Worker)> IndexUpdater::take_for_round() {
   unused_for_additions_ = 0;
   additions_.take(0);
   removals_.take(0);
+  promise_additions(limits->additions);
   return std::bind_front(&IndexUpdater::apply, this, *limits);
+}
+
+/// Their changes can then be opened while the slice runs, and not a round later. The clock must still be able to end a
+/// slice of large filters, whose estimates may be far out.
+void IndexUpdater::promise_additions(Work most) {
+  constexpr Work kMostOfASmallFilter = 16'000, kMostPromised = 4'000'000;
+  last_promised_ = last_applied_;
+  Work work = 0;
+  for (const Addition& addition : std::span(additions_.taken).subspan(additions_.next)) {
+    work += addition.estimated;
+    if (addition.estimated > kMostOfASmallFilter || work > std::min(most, kMostPromised)) return;
+    ++last_promised_;
+  }
 }
 
 void IndexUpdater::apply(Limits limits, Worker worker) {
@@ -113,7 +128,8 @@ void IndexUpdater::prefetch_from(const Queue<Update>& queue, Version Update::*ve
 void IndexUpdater::apply_additions(Work most, Worker worker) {
   Stopwatch stopwatch(worker.clock);
   Work work = 0;
-  for (std::size_t done = 0; additions_.next < additions_.taken.size() && work <= most; ++done) {
+  for (std::size_t done = 0; additions_.next < additions_.taken.size(); ++done) {
+    if (work > most && last_applied_ >= last_promised_) break;
     if (done % kUpdatesFetchedTogether == 0) {
       prefetch_from(additions_, &Addition::similar);
       stopwatch.lap();  // That was for several tenants.
@@ -127,7 +143,7 @@ void IndexUpdater::apply_additions(Work most, Worker worker) {
     addition.filter = {};
     addition.measured = stopwatch.lap();
     work += std::max(addition.estimated, addition.measured);
-    last_applied_.store(last_added() + 1, std::memory_order_relaxed);
+    last_applied_.store(last_applied_ + 1, std::memory_order_relaxed);
   }
 }
 
@@ -137,7 +153,7 @@ void IndexUpdater::apply_removals(Limits limits, Worker worker) {
   Stopwatch stopwatch(worker.clock);
   for (std::size_t done = 0; removals_.next < removals_.taken.size() && work_of_removals_ <= limits.removals; ++done) {
     const Removal& removal = removals_.taken[removals_.next];
-    if (removal.after > last_added()) return;
+    if (removal.after > last_applied_) return;
     if (done % kUpdatesFetchedTogether == 0) prefetch_from(removals_, &Removal::version);
     ++removals_.next;
     const Index::Handle handle = std::exchange(handle_of(removal.version), kNotIndexed);

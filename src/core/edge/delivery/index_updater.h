@@ -64,10 +64,10 @@ class IndexUpdater {
   template <class OnAdded, class OnRemoved>
   Work collect(OnAdded&& on_added, OnRemoved&& on_removed);
 
-  /// The last ticket that has been given out, and the last whose filter is in the index. The slice that put it there
-  /// may still be running, but no matching begins before that has ended.
+  /// The last ticket that has been given out, and the last whose filter is in the index, or will be when the slice that
+  /// has begun ends. No later round's matching begins before that.
   Ticket last_queued() const { return last_queued_; }
-  Ticket last_added() const { return last_applied_.load(std::memory_order_relaxed); }
+  Ticket last_added() const { return std::max(last_promised_, last_applied_.load(std::memory_order_relaxed)); }
   /// The estimated work of the additions that wait.
   Work backlog() const { return backlog_; }
   bool can_adapt() const { return !is_running() && index_.is_adapting(); }
@@ -95,6 +95,7 @@ class IndexUpdater {
   };
 
   bool can_start(Limits limits) const;
+  void promise_additions(Work most);
   void apply(Limits limits, Worker worker);
   void apply_additions(Work most, Worker worker);
   void apply_removals(Limits limits, Worker worker);
@@ -108,7 +109,7 @@ class IndexUpdater {
   LoadMarkers& markers_;
   Queue<Addition> additions_;
   Queue<Removal> removals_;
-  Ticket last_queued_ = 0;
+  Ticket last_queued_ = 0, last_promised_ = 0;
   Work backlog_ = 0;
   Work unused_for_additions_ = 0;  ///< The highest limit that start() was given since the last slice began.
   std::size_t size_ = 0, spare_bytes_ = 0;

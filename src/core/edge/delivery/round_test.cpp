@@ -311,6 +311,9 @@ TEST_F(RoundTest, DeliveriesDoNotWaitForTheUpdateOfTheIndexButTheNextRoundDoes) 
 
   CompiledFilter added = compiled_for(nullptr, "x = 1");
   const Version version = filters.add(*session, 8, added);
+  const IndexUpdater::Ticket of_the_small = filters.last_ticket();
+  CompiledFilter large = compiled_for(nullptr, "s = '" + std::string(20'000, 's') + "'");
+  filters.add(*session, 9, large);
   start_round();
   ASSERT_THAT(stepped.left, ElementsAre(0, 1, 2, 3));  // The slice, the update and two shards.
   for (const std::size_t part : {0, 2, 3}) stepped.run(part);
@@ -320,6 +323,7 @@ TEST_F(RoundTest, DeliveriesDoNotWaitForTheUpdateOfTheIndexButTheNextRoundDoes) 
   EXPECT_THAT(clients.read(kClient), ElementsAre("event 1 to 1:7"));
   edge.sweeper().collect();
   EXPECT_TRUE(filters.is_updating_index());
+  EXPECT_TRUE(filters.is_indexed(of_the_small)) << "the update is sure to get so far";
   EXPECT_FALSE(filters.is_indexed(filters.last_ticket()));
 
   filters.set_phase(version, Phase::steady);
