@@ -6,7 +6,30 @@ namespace weir {
 namespace {
 
 constexpr Index::Handle kNotIndexed = ~0u;
-constexpr std::size_t kUpdatesFetchedTogether = 16;
+constexpr std::size_t kUpdatesFetchedTogether = 32;
+
+/// Reading the clock takes time, and keeps one update from overlapping the next. So several are timed together, for as
+/// long as they keep near their estimates.
+class UpdateTimer {
+ public:
+  explicit UpdateTimer(WorkClock* clock) : stopwatch_(clock) {}
+
+  /// Returns whether it is time to call take().
+  bool add(Work estimated) { return (estimated_ += estimated) >= most_untimed_; }
+  Work estimated() const { return estimated_; }
+  /// Returns the work since the last call, by the clock or by the estimates.
+  Work take() {
+    constexpr Work kMostUntimed = 50'000, kMostTimesEstimate = 4;
+    const Work measured = stopwatch_.lap();
+    most_untimed_ = measured <= kMostTimesEstimate * estimated_ ? kMostUntimed : 0;
+    return std::max(measured, std::exchange(estimated_, 0));
+  }
+  void skip() { stopwatch_.lap(); }
+
+ private:
+  Stopwatch stopwatch_;
+  Work estimated_ = 0, most_untimed_ = 0;
+};
 
 }  // namespace
 
@@ -116,23 +139,31 @@ Index::Handle& IndexUpdater::handle_of(Version version) {
 /// An update is mostly a chain of cache misses, and this lets the chains of several overlap.
 template <class Update>
 void IndexUpdater::prefetch_from(const Queue<Update>& queue, Version Update::*version) {
+  const auto updates =
+      std::span(queue.taken).subspan(queue.next, std::min(queue.taken.size() - queue.next, kUpdatesFetchedTogether));
+  for (const Update& update : updates) {
+    if (update.version < handles_.size()) prefetch_to_write(&handles_[update.version]);
+    if constexpr (std::is_same_v<Update, Addition>) {
+      if (update.similar < handles_.size()) prefetch(&handles_[update.similar]);
+      update.filter.prefetch_references();
+    }
+  }
   boost::container::small_vector<Index::Handle, kUpdatesFetchedTogether> handles;
-  for (std::size_t at = queue.next; at < std::min(queue.taken.size(), queue.next + kUpdatesFetchedTogether); ++at) {
-    const Update& update = queue.taken[at];
-    if constexpr (std::is_same_v<Update, Addition>) update.filter.prefetch();
+  for (const Update& update : updates) {
+    if constexpr (std::is_same_v<Update, Addition>) update.filter.prefetch_all();
     if (update.*version < handles_.size()) handles.push_back(handles_[update.*version]);
   }
   index_.prefetch({handles.data(), handles.size()});
 }
 
 void IndexUpdater::apply_additions(Work most, Worker worker) {
-  Stopwatch stopwatch(worker.clock);
+  UpdateTimer timer(worker.clock);
   Work work = 0;
   for (std::size_t done = 0; additions_.next < additions_.taken.size(); ++done) {
     if (work > most && last_applied_ >= last_promised_) break;
     if (done % kUpdatesFetchedTogether == 0) {
       prefetch_from(additions_, &Addition::similar);
-      stopwatch.lap();  // That was for several tenants.
+      timer.skip();  // That was for several tenants.
     }
     Addition& addition = additions_.taken[additions_.next++];
     const LoadMarker::Step step(markers_[worker.index], addition.session.get());
@@ -141,19 +172,25 @@ void IndexUpdater::apply_additions(Work most, Worker worker) {
     handle_of(addition.version) = like == kNotIndexed ? index_.add(addition.filter, addition.version)
                                                       : index_.add_beside(like, addition.filter, addition.version);
     addition.filter = {};
-    addition.measured = stopwatch.lap();
-    work += std::max(addition.estimated, addition.measured);
     last_applied_.store(last_applied_ + 1, std::memory_order_relaxed);
+    const bool is_last_fetched =
+        (done + 1) % kUpdatesFetchedTogether == 0 || additions_.next == additions_.taken.size();
+    if (!timer.add(addition.estimated) && !is_last_fetched &&
+        additions_.taken[additions_.next].account == addition.account)
+      continue;
+    const Work of_others = timer.estimated() - addition.estimated, measured = timer.take();
+    addition.measured = measured - of_others;
+    work += measured;
   }
 }
 
 void IndexUpdater::apply_removals(Limits limits, Worker worker) {
   work_of_removals_ = 0;
   if (limits.removals == 0) return;
-  Stopwatch stopwatch(worker.clock);
+  UpdateTimer timer(worker.clock);
   for (std::size_t done = 0; removals_.next < removals_.taken.size() && work_of_removals_ <= limits.removals; ++done) {
     const Removal& removal = removals_.taken[removals_.next];
-    if (removal.after > last_applied_) return;
+    if (removal.after > last_applied_) break;
     if (done % kUpdatesFetchedTogether == 0) prefetch_from(removals_, &Removal::version);
     ++removals_.next;
     const Index::Handle handle = std::exchange(handle_of(removal.version), kNotIndexed);
@@ -162,8 +199,9 @@ void IndexUpdater::apply_removals(Limits limits, Worker worker) {
       index_.remove_one_of_many(handle);
     else
       index_.remove(handle);
-    work_of_removals_ += std::max(limits.are_many ? removal.estimated / 4 : removal.estimated, stopwatch.lap());
+    if (timer.add(limits.are_many ? removal.estimated / 4 : removal.estimated)) work_of_removals_ += timer.take();
   }
+  if (timer.estimated() > 0) work_of_removals_ += timer.take();
 }
 
 }  // namespace weir
