@@ -182,11 +182,11 @@ Buffer& Links::output_by(Link& link, Instant deadline, Instant now) {
 
 Buffer& Links::output_for_events(Link& link, Instant now) {
   if (!network_.output(link.connection).empty()) return output(link);
-  const Instant deadline = std::max(link.events.next(), now);
-  if (link.waiting_until > deadline) {  // These events begin a packet.
-    const double lingers = std::max(1.0 * link.time_to_answer / kPacketsForAnAnswer / Link::kLeastLinger, 1.0);
-    link.events.on_batch(deadline, lingers * lingers);
-  }
+  const Duration linger = std::max(link.time_to_answer / kPacketsForAnAnswer, Link::kLeastLinger);
+  // The last packet may have filled and left before its deadline. The time that it saved must not be added to this one.
+  const Instant deadline = std::clamp(link.events.next(), now, now + linger);
+  const bool begins_a_packet = link.waiting_until > deadline;
+  if (begins_a_packet) link.events.on_batch(deadline, std::pow(1.0 * linger / Link::kLeastLinger, 2));
   return output_by(link, deadline, now);
 }
 

@@ -27,6 +27,20 @@ TEST_F(Publishing, SplitsLongRunsIntoFrames) {
   EXPECT_EQ(harness.heard("a"), (Lines{"publish 1 #1-2", "publish 1 #3-4", "publish 1 #5-5"}));
 }
 
+TEST_F(Publishing, PacketsThatFillEarlyDoNotDelayALaterEvent) {
+  auto& feed = publisher();
+  open_at_a();
+  Event large;
+  large.set_payload(std::string(20'000, 'x'));
+  for (int count = 0; count < 40; ++count) {
+    feed.publish(large.bytes());
+    ASSERT_EQ(harness.heard("a").size(), 1);
+  }
+  feed.publish(event.bytes());
+  harness.pass(250us);
+  EXPECT_EQ(harness.heard("a"), Lines{"publish 1 #41-41"});
+}
+
 TEST_F(Publishing, AnswersItsOwnRefusalsInOrderWithoutUsingANumber) {
   auto& feed = publisher();
   open_at_a();
