@@ -27,7 +27,7 @@ All runs had TLS. [Their results](../bench/results/field/threads) name their com
 | Two sites | 32, 31, 31 | 111, 160, 86 | 217, 295, 193 | 19 |
 | One site, `linger=500us` | 27 | 68 | 164 | 17.8 |
 
-Two earlier runs with one site had a p99 of about 60 and of 119. A second site adds about 5 ms to the median. What it adds to p99 is lost in the noise. Neither mode is under 25 ms, so `one-site` stays the default.
+Two earlier runs with one site had a p99 of 65 and 119. A second site adds about 5 ms to the median. What it adds to p99 is lost in the noise. Neither mode is under 25 ms, so `one-site` stays the default.
 
 An edge makes 12,500 writes a second, twice as many as at 47954efc. The relays flood, which doubles the bytes between sites.
 
