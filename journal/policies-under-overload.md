@@ -73,6 +73,8 @@ Wherever the last is over 0.1, the boxes pull the whole feed, so a real relay fl
 
 ## Not solved
 
+[A later entry](even-lanes.md) found the cause of the collapses.
+
 Tidewater on 80 brokers still misses 25 ms by far. In most runs one or two relays are busier than the others by two thirds, apparently because their index has made a new plan and moves two entries for each update.
 
 With the index's moves slowed and all of the above, these were the p99s on 32 quiet cores. The cores that the host withheld are in brackets, and nothing was wrong in any run.

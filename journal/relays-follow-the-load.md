@@ -48,6 +48,23 @@ With no timer at all, a relay sent each child a frame for every batch of every s
 It now joins a stream's batches for as long as [the batching rule](../src/base/linger.h) allows for its number of children. A relay whose children all flood forwards
 at once. This was measured only together with rarer fences, on a saturated machine: 22.3 and 21.1 cores before, 21.4 after, which is within the noise.
 
+## Very skewed loads on one machine
+
+`bench/load/spreading`, at a twentieth of the load and of `relay_work`. Both seeds have three publishers. Nothing was wrong in any run.
+
+| Load | Relays in a site | Settled after | Packed again after |
+|---|---|--:|--:|
+| Seed 12, three sites of 12 | 4, then 6 | 15 s | 15 s |
+| Seed 198, one site of 27 | 4, then 13 | 42 s | 56 s |
+
+Earlier runs showed three faults, which the second row no longer has:
+
+- Each site's first publisher was in the same lane. Large sites now begin in different ones.
+- Parts of a stream went to the busiest primary while other brokers idled. Holders of streams are now left out, if there are enough others.
+- With one stream in a lane, parts went back and forth. A part now goes back only if six like it would fit.
+
+The parts are still uneven, from 2,500 to 38,000 events a second, because they are placed by position and may meet.
+
 ## The question for real machines
 
 On one machine streams spread and pack as they should, but every new relay takes its processor from the others. **When idle machines exist, does spreading lower the p99 of a heavy or

@@ -86,7 +86,7 @@ UnmergedSummary::Nodes UnmergedSummary::acquire(const Filter& filter, const Node
   return nodes;
 }
 
-/// As one entry, a filter's terms take one update, and a parent's index tests what they share only once. But only a
+/// As one entry, a filter's terms take one update, and about half the time. But only a
 /// term that stands alone can cover or be covered.
 bool UnmergedSummary::should_join_terms() const {
   const auto may_cover_many = [](const Term& term) {

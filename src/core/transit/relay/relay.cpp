@@ -163,7 +163,7 @@ void Relay::on_shortage(flow::Stream stream, const Shortage& shortage) {
 }
 
 /// A relay that is short of processor time must still take short turns. Otherwise its children take it for dead, and
-/// their move to the other relays overloads those too (journal/policies-under-overload.md).
+/// their move to the other relays overloads those too (journal/even-lanes.md).
 std::size_t Relay::most_bytes_in_a_turn() const { return 3 * context_.settings[setting::chunk_bytes]; }
 
 void Relay::forward_pending() {
