@@ -52,6 +52,8 @@ class Upstream {
   flow::FenceNumber last_sent() const { return sent_; }
   /// At an edge, how long events take to come from their primaries. A fence waits in the same queues, and shows that.
   Duration behind() const;
+  /// The least that that has been, which is mostly distance.
+  Duration least_behind() const { return quickest_fence_; }
   bool wants(flow::Stream stream) const { return receivers_[stream] != nullptr; }
   /// Whether that fence has yet to pass on that stream.
   bool awaits(flow::Stream stream, flow::FenceNumber fence) const {

@@ -60,7 +60,10 @@ class BackupIndex {
   void set_due(Serial through) { due_through_ = through; }
   /// So many more selectors may be deferred than the limits allow, unless they are due.
   void set_postponed(std::size_t count) { postponed_ = count; }
-  std::size_t deferred() const { return deferred_.size(); }
+  /// About how many deferred selectors take so much memory.
+  std::size_t selectors_within(std::size_t bytes) const {
+    return bytes / (sizeof(Deferred) + selectors_.size() / std::max<std::size_t>(deferred_.size(), 1));
+  }
   /// An estimate of what it would take to index all that is deferred.
   Work deferred_work() const { return wanted_ * work_of_a_filter_; }
 

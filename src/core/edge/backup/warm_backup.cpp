@@ -20,6 +20,7 @@ constexpr std::size_t kMostBytesBehind = 16 << 20;
 constexpr int kMostIdleReviews = 64;
 /// One group's index may take this fraction of `memory_limit`.
 constexpr std::uint64_t kShareOfMemory = 16;
+constexpr Duration kLate = 30ms;
 constexpr BackupIndex::Serial kEverySerial = std::numeric_limits<BackupIndex::Serial>::max();
 
 }  // namespace
@@ -39,8 +40,11 @@ void WarmBackup::work(const SessionTable& table, const Situation& situation) {
   if (context_.clock.now >= next_review_ && !is_urgent) continue_review(table);
   index_->set_due(situation.need == Need::some_day ? deferred_by_review_.front() : kEverySerial);
   const std::size_t added = index_->last_deferred() - std::exchange(last_deferred_, index_->last_deferred());
-  index_->set_postponed(
-      postponement_.update(context_.clock.now, context_.clock.is_in_burst, added, index_->deferred() / 3));
+  const std::uint64_t limit = context_.settings[setting::memory_limit];
+  const std::size_t most_bytes = limit ? std::min(kMostBytesBehind, limit / kShareOfMemory / 8) : kMostBytesBehind;
+  const bool gives_way = situation.need == Need::some_day && situation.are_events_late;
+  index_->set_postponed(postponement_.update(context_.clock.now, context_.clock.is_in_burst || gives_way, added,
+                                             index_->selectors_within(most_bytes)));
   tap_->is_warming = awaits_activity_ || !to_restate_.empty() ||
                      reading_.size() + copied_.size() > kMostBytesToFinish / 2 ||
                      index_->deferred_work() > kWorkOfAnUrgentJob / 4;
@@ -49,12 +53,12 @@ void WarmBackup::work(const SessionTable& table, const Situation& situation) {
     copied_.clear();
   }
   if (reading_.empty()) {
-    if (!is_urgent) restate_some(table);
+    if (!is_urgent && (!gives_way || context_.clock.housekeeping)) restate_some(table);
     if (copied_.size() >= kBytesWorthAJob || is_urgent || context_.clock.housekeeping) reading_.swap(copied_);
   }
   if (reading_.empty() && !index_->has_work()) return;
   start_job(is_urgent && context_.workers.count() > 1 ? kWorkOfAnUrgentJob : kWorkOfAJob);
-  if (job_->is_done() && (!reading_.empty() || !to_restate_.empty() || index_->has_work()))
+  if (job_->is_done() && (!reading_.empty() || (!to_restate_.empty() && !gives_way) || index_->has_work()))
     context_.clock.wake_at(context_.clock.now);
 }
 
@@ -184,7 +188,7 @@ std::unique_ptr<BackupIndex> WarmBackup::finish() {
   return reading_.empty() && index_->deferred_work() == 0 ? std::move(index_) : nullptr;
 }
 
-void WarmBackups::keep(LogId group, SessionTable& table, const WarmBackup::Situation& situation) {
+void WarmBackups::keep(LogId group, SessionTable& table, WarmBackup::Situation situation) {
   const auto [used, limit] = context_.tenants.shedder.reading();
   auto found = warm_backups_.find(group);
   if (found != warm_backups_.end()) {
@@ -194,6 +198,7 @@ void WarmBackups::keep(LogId group, SessionTable& table, const WarmBackup::Situa
     if (limit != 0 && used > limit / 10 * 4) return;
     found = warm_backups_.try_emplace(group, context_, markers_, table).first;
   }
+  situation.are_events_late = lateness_ > kLate;
   found->second.work(table, situation);
 }
 

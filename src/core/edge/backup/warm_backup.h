@@ -14,6 +14,9 @@ namespace weir {
 ///
 /// It follows a session only once its stored offsets have been seen to move. So the primary has survived loading those
 /// filters, and a session that is away takes no more memory than its record.
+///
+/// While events are late it defers selectors for as long as it may, and most are replaced meanwhile. A takeover then
+/// has more to index (journal/deferred-backup-index.md).
 class WarmBackup {
  public:
   using Markers = std::vector<StepMarker<const Suspect*>>;  ///< By worker.
@@ -23,6 +26,7 @@ class WarmBackup {
     Need need = Need::some_day;
     BrokerId partner = kNoBroker;   ///< It is told if a filter crashes this broker.
     std::uint64_t incarnation = 0;  ///< This broker's.
+    bool are_events_late = false;   ///< WarmBackups sets this.
   };
 
   WarmBackup(Context& context, Markers& markers, SessionTable& table);
@@ -99,8 +103,10 @@ class WarmBackups {
   explicit WarmBackups(Context& context) : context_(context) {}
 
   /// Call one of these two in every turn, for each group that this broker has a copy of and does not lead.
-  void keep(LogId group, SessionTable& table, const WarmBackup::Situation& situation);
+  void keep(LogId group, SessionTable& table, WarmBackup::Situation situation);
   void drop(LogId group) { warm_backups_.erase(group); }
+  /// For how long events are queueing on their way through this edge.
+  void set_lateness(Duration lateness) { lateness_ = lateness; }
   bool has(LogId group) const { return warm_backups_.contains(group); }
   /// Once this broker leads a group that it has, call hurry() in every turn until it returns true, and then take().
   /// That returns null if there is no index.
@@ -115,6 +121,7 @@ class WarmBackups {
 
  private:
   Context& context_;
+  Duration lateness_{};
   WarmBackup::Markers markers_{context_.workers.count()};
   std::map<LogId, WarmBackup> warm_backups_;
 };

@@ -143,6 +143,19 @@ TEST_F(TwoStoredSessions, OnlySoManySelectorsAreDeferredAndAHandoverWaitsForThem
   EXPECT_EQ(backups.take(kGroup, table)->index().size(), 100'001u);
 }
 
+TEST_F(TwoStoredSessions, NothingIsCompiledWhileEventsAreLateAndNothingIsLost) {
+  serve(1);
+  review();
+  backups.set_lateness(1s);
+  for (int id = 100; id < 100'100; ++id) {
+    put(1, id, fmt::format("x = {}", id));
+    backups.keep(kGroup, table, {});
+  }
+  EXPECT_EQ(backups.progress(0) / 2, 1u);
+  while (!backups.hurry(kGroup, table)) continue;
+  EXPECT_EQ(backups.take(kGroup, table)->index().size(), 100'001u);
+}
+
 TEST_F(TwoStoredSessions, OneThatHasLongBeenAwayIsForgotten) {
   serve(2);
   for (int round = 0; round < 100; ++round) {
