@@ -48,3 +48,46 @@ The general compiler built its terms from strings and vectors. It now builds the
 | 14 random loads | 341 to 3,257 | 315 to 2,796 |
 
 That is a sixth, where a third was expected. The lexer now takes a fifth of the time, and no other function of the general path over 4%.
+
+## A second account, at the rate of a burst
+
+Two brokers with a third of the filters, 100,000 changes a second and few events, on four cores of a busy machine. The figures are µs for each change, from `perf`, one run each. Runs of one build differ by a tenth.
+Among 500,000 events a second the same work costs up to 1.6 times as much.
+
+| Tidewater | d5a52d1c | After the steps below, and others' work on rounds |
+|---|--:|--:|
+| Loop: intake, admission and quotas | 0.72 | 0.79 |
+| Loop: opening, checkpoints, logging and answering | 0.79 | 0.84 |
+| Loop: versions and the summary | 0.54 | 0.50 |
+| Workers: compiling, at both copies | 0.82 | 0.92 |
+| Workers: session tables | 0.70 | 0.60 |
+| Workers: the warm backup's notes | 0.46 | 0.54 |
+| Workers: both indexes | 3.05 | 3.15 |
+
+**The aim was to halve this, and it did not fall at all.** The right column is from a busier hour, so only the pairs below show what each step gains. Packets cost about as much again.
+The indexes take 8 µs on `adverts`, and 15 and 39 on the random loads 760001 and 760004, whose filters have many terms. What did help was to [move the work out of bursts](events-first.md), and to have
+[the warm backup give way](deferred-backup-index.md#when-the-broker-is-behind).
+
+| Step | Before | After |
+|---|--:|--:|
+| A filter's form and keys are hashed in one pass, unsorted (`compile_bench`: Tidewater; `adverts`) | 0.37; 1.29 | 0.32; 0.90 |
+| The session table prefetches all that a note touches, and remembers the last session | 0.70 | 0.56 |
+| A version's record is one line, in place of two in different arrays | 0.31 | 0.32 |
+| Prefetches go in groups of 32, on the loop (two alternating pairs) | 2.35, 2.37 | 2.13, 2.33 |
+| The same for index updates, with flat handles and fewer readings of the clock | 3.70, 3.69 | 3.15, 3.26 |
+
+**A prefetch is not free when the TLB is cold,** as it is after every sleep. A probe visited 256 random lines, with 22 ns of work for each:
+
+| ns for each line | No prefetch | One in each iteration, 8 ahead | In groups of 8 | In groups of 32 | The same, to L2 only |
+|---|--:|--:|--:|--:|--:|
+| Of 24 MB | 132 | 70 | 51 | 37 | 170 |
+| Of 512 MB | 351 | 200 | 70 | 60 | 168 |
+
+So each page that a change touches costs 15 to 40 ns however it is fetched, and the loop touches about thirty. Only fewer visits would halve that.
+
+## Work for each session, which had passed for the cost of changes
+
+- **Reviews.** Retention visited all of a group's records in one turn every second, and the warm backup twice a second. By a profile of three brokers with 30,000 sessions, those took about 14 and 12 ms of each loop's second, in a few long turns. Both now go in slices of 128 records.
+- **Checkpoints.** One followed every 4 KiB for each of a connection's sessions, and had an item for each. On `adverts` that is by arithmetic a million items a second, each logged and applied at two or three copies. Those checkpoints are for slow readers, so a client that confirms promptly now gets an eighth as many.
+
+Neither was measured by itself.

@@ -19,3 +19,13 @@ A worker indexes the queue while the broker takes over, which takes about as lon
 the queue first. So does one whose group has been quiet for 10 s.
 
 A crash or a hang in this work is blamed on the session, as in the edge's own index. The report goes to the primary, which quarantines the session, and no backup then compiles it.
+
+## When the broker is behind
+
+The queue is bounded by work, so it is shortest just where filters are dearest. A filter of many terms takes 20 µs to compile and index. The queue then holds a few tenths of a second, and the backup repeats nearly every change,
+which by arithmetic is three cores at Tidewater's rate of changes.
+
+So while its own edge's events are over 30 ms late, or in a burst, a backup indexes only what has waited 10 s or does not fit in 16 MB. It also slows the warming of new sessions while events are late. By calculation it then indexes a fifth of the changes.
+The price is a takeover in that state, which has up to 10 s of changed filters to index first. That is never more than a cold one has.
+
+Random load 760001 on six brokers, one run each on a busy machine: p50 803 and p99 16,515 ms before, and 360 and 1,835 after. The machine's other work may explain much of that.
