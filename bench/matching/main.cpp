@@ -176,11 +176,11 @@ class Holder {
       soon.push_back(handles_[change.place]);
       change.filter.terms();
     }
-    prefetch(soon);
+    prefetch(soon, {.removes = options_.lag == 0});
     for (const Script::Change& change : changes) watch_.time(totals_.change, [&] { apply(change); });
 
     for (soon.clear(); outgoing_.size() > options_.lag; outgoing_.pop_front()) soon.push_back(outgoing_.front());
-    prefetch(soon);
+    prefetch(soon, {.adds = false});
     for (const Index::Handle handle : soon) watch_.time(totals_.change, [&] { index.remove(handle); });
   }
 
@@ -212,8 +212,8 @@ class Holder {
   Index::Scratch scratch;
 
  private:
-  void prefetch(std::span<const Index::Handle> handles) {
-    if (handles.size() > 1) watch_.time(totals_.change, [&] { index.prefetch(handles); });
+  void prefetch(std::span<const Index::Handle> handles, match::Intent intent) {
+    if (handles.size() > 1) watch_.time(totals_.change, [&] { index.prefetch(handles, intent); });
   }
 
   void apply(const Script::Change& change) {

@@ -29,16 +29,20 @@ void Axis::learn_shares(std::span<const std::uint8_t> bytes) {
   share_below_[0] = 0;
   for (const std::uint8_t byte : bytes) share_below_[byte + 1] += each;
   std::partial_sum(share_below_.begin(), share_below_.end(), share_below_.begin());
+  for (std::size_t part = 0; part < share_of_bins_.size(); ++part) {
+    share_of_bins_[part][0] = 0;
+    for (unsigned bins = 1; bins < 16; ++bins) {
+      const std::size_t first = 16 * (4 * part + std::countr_zero(bins));
+      share_of_bins_[part][bins] = share_of_bins_[part][bins & (bins - 1)] + (share_below_[first + 16] - share_below_[first]);
+    }
+  }
 }
 
 void Axis::locate(Condition& condition) {
   condition.axis = this;
   if (feature.facet == Facet::infix) return;  // A string has many, and only one byte.
   if (feature.is_set) {
-    condition.test = test_of_set(condition);
-    condition.is_test_exact = condition.size() <= listed.size();
-    for (std::size_t i = 0; condition.is_test_exact && i < condition.size(); ++i)
-      condition.is_test_exact = has_own_bin(condition.key(i));
+    locate_set(condition);
   } else {
     condition.first = condition.has_low() ? scale(condition.interval.low) : 0;
     condition.last = condition.has_high() ? scale(condition.interval.high) : INT64_MAX;
@@ -59,21 +63,24 @@ bool Axis::has_exact_words(const Condition& range, Unit unit) const {
          (!range.has_high() || is_exact(range.interval.high, true));
 }
 
-Test Axis::test_of_set(const Condition& set) const {
-  if (set.size() == 1 && !set.is_negated) return Test::of_range(byte_of_key(set.key(0)), byte_of_key(set.key(0)));
-  unsigned mask = 0;
-  for (std::size_t i = 0; i < set.size(); ++i)
-    mask |= unsigned{!set.is_negated || has_own_bin(set.key(i))} << (byte_of_key(set.key(i)) >> 4);
-  return Test::of_mask(set.is_negated ? ~(mask | 1) : mask);
+void Axis::locate_set(Condition& set) const {
+  unsigned own_bins = 0, shared_bins = 0, byte = 0;
+  for (std::size_t i = 0; i < set.size(); ++i) {
+    byte = byte_of_key(set.key(i));
+    own_bins |= unsigned{byte < first_shared_} << (byte >> 4);
+    shared_bins |= unsigned{byte >= first_shared_} << (byte >> 4);
+  }
+  set.is_test_exact = shared_bins == 0 && !(own_bins & 1);
+  set.test = set.is_negated    ? Test::of_mask(~(own_bins | 1))
+             : set.size() == 1 ? Test::of_range(byte, byte)
+                               : Test::of_mask(own_bins | shared_bins);
 }
 
 float Axis::share_passing(Test test) const {
   if (!test.is_mask) return share_below_[std::min(test.a + test.b + 1, 256)] - share_below_[test.a];
   float share = 0;
-  for (unsigned bins = test.mask(); bins; bins &= bins - 1) {
-    const std::size_t first = 16 * std::size_t(std::countr_zero(bins));
-    share += share_below_[first + 16] - share_below_[first];
-  }
+#pragma GCC unroll 4
+  for (std::size_t part = 0; part < 4; ++part) share += share_of_bins_[part][(test.mask() >> 4 * part) % 16];
   return share;
 }
 

@@ -52,13 +52,14 @@ class Axis : public Registered, public Encoding {
  private:
   bool has_own_bin(Key key) const { return keys_[guesses_[key * multiplier_ >> 56]] == key; }
   bool try_multiplier(std::uint64_t multiplier);
-  Test test_of_set(const Condition& set) const;
+  void locate_set(Condition& set) const;
 
   // A perfect hash from the listed values to their bins.
   std::uint64_t multiplier_ = 0, first_shared_;
   std::array<Key, 16> keys_;
   std::array<std::uint8_t, 256> guesses_;
 
+  std::array<std::array<float, 16>, 4> share_of_bins_;  ///< For each four bits of a mask.
   std::array<float, 257> share_below_;  ///< By byte.
 };
 

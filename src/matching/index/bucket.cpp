@@ -95,11 +95,13 @@ Row Pages::remove(Bucket& bucket, const Row& like, std::uint32_t position, Spars
   return removed;
 }
 
-void Pages::prefetch(const Bucket& bucket, std::uint32_t position) const {
-  if (bucket.empty()) return;
-  const Page& page = of(bucket)[position / Page::kMaxRows];
+void Pages::prefetch_row(const Bucket& bucket, std::uint32_t position) const {
+  prefetch_to_write(of(bucket)[position / Page::kMaxRows].rows(pool_) + position % Page::kMaxRows);
+}
+
+void Pages::prefetch_room(const Bucket& bucket) const {
+  const Page& page = bucket.page;
   if (page.capacity == 0) return;
-  prefetch_to_write(page.rows(pool_) + position % Page::kMaxRows);
   prefetch_to_write(page.rows(pool_) + page.next_position());
   prefetch_to_write(page.digests(pool_) + page.next_position());
 }

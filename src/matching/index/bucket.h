@@ -52,8 +52,9 @@ class Pages {
   std::uint32_t add(Bucket& bucket, const Row& row, Digest digest);
   /// Removes and returns a row that has the same link. It is at `position` unless it has moved within its page.
   Row remove(Bucket& bucket, const Row& like, std::uint32_t position, Sparse sparse);
-  /// Prefetches the row at that position, and the place for the next one.
-  void prefetch(const Bucket& bucket, std::uint32_t position) const;
+  void prefetch_row(const Bucket& bucket, std::uint32_t position) const;
+  /// Prefetches the place for the next row.
+  void prefetch_room(const Bucket& bucket) const;
 
   std::span<const Page> of(const Bucket& bucket) const {
     return bucket.has_several_pages() ? std::span(lists_[bucket.page.line].pages) : std::span(&bucket.page, 1);

@@ -86,7 +86,7 @@ void Index::replace(Handle handle, const Filter& filter) {
 }
 void Index::replace(Handle handle, const Term& term) { replace(handle, Filter::of(term)); }
 
-void Index::prefetch(std::span<const Handle> handles) { parts_->placer.prefetch(handles); }
+void Index::prefetch(std::span<const Handle> handles, Intent intent) { parts_->placer.prefetch(handles, intent); }
 
 void Index::remove(Handle handle) { parts_->remove(handle, Sparse::compact); }
 void Index::remove_one_of_many(Handle handle) { parts_->remove(handle, Sparse::keep); }

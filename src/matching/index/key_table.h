@@ -24,7 +24,19 @@ inline std::uint64_t join(std::uint64_t key, std::uint64_t value) {
 /// A hash table of buckets. Each Table owns one. It uses extendible hashing: it grows by splitting one small segment,
 /// and never pauses to rehash the whole table. A reference to a bucket is valid only until the table changes.
 class KeyTable {
-  struct Segment;
+  /// The directory has a copy of this at each place that the segment serves. Its slots are probed linearly. Its *sieve*
+  /// is a Bloom filter of its keys, at a byte for each slot. Sieves are allocated apart, so that they share few pages.
+  struct Segment {
+    /// This comes before the slots.
+    struct alignas(Pool::kLineBytes) Header {
+      std::uint32_t depth = 0, size = 0;
+      std::uint32_t stale = 0;  ///< How many erased keys still have their bits set in the sieve.
+    };
+    Header& header() const { return reinterpret_cast<Header*>(slots)[-1]; }
+
+    Bucket* slots;
+    std::uint64_t* sieve;
+  };
   static constexpr unsigned kSlotBits = 9;
   static constexpr std::size_t kSlotsInALine = Pool::kLineBytes / sizeof(Bucket);
 
@@ -37,15 +49,15 @@ class KeyTable {
   /// overlap. It is valid until the table changes.
   struct Cursor {
     Bucket* slots;
+    std::uint64_t* sieve_word;
     std::uint64_t key;
     std::uint16_t mask;
 
     /// The first slot of a line.
     std::size_t home() const { return key & mask & -kSlotsInALine; }
-    std::uint64_t& sieve_word() const { return reinterpret_cast<std::uint64_t*>(slots + mask + 1)[(key & mask) / 8]; }
     std::uint64_t sieve_bits() const { return 1ull << (key >> 58) | 1ull << (key >> 52) % 64; }
     /// False for nearly every key that is not in the table.
-    bool passes_sieve() const { return (sieve_bits() & ~sieve_word()) == 0; }
+    bool passes_sieve() const { return (sieve_bits() & ~*sieve_word) == 0; }
 
     bool is_passed(std::size_t at) const { return (slots[at].key != key) & !slots[at].empty(); }
     /// Reads the first line, and prefetches the second if the search will go on there.
@@ -62,11 +74,12 @@ class KeyTable {
 
   /// All that it takes to begin a lookup. A loop that has a copy keeps it in registers.
   struct Directory {
-    Segment* const* segments;
+    const Segment* segments;
     std::size_t last_segment, mask;
 
     Cursor cursor_for(std::uint64_t key) const {
-      return {segments[key >> kSlotBits & last_segment]->slots(), key, std::uint16_t(mask)};
+      const Segment segment = segments[key >> kSlotBits & last_segment];
+      return {segment.slots, segment.sieve + (key & mask) / 8, key, std::uint16_t(mask)};
     }
   };
   Directory directory() const { return {segments_.data(), segments_.size() - 1, mask_}; }
@@ -85,26 +98,16 @@ class KeyTable {
   void erase(Bucket& bucket);
 
  private:
-  /// Followed in memory by its slots, which are probed linearly, and then by its *sieve*: a Bloom filter of its keys,
-  /// at a byte for each slot.
-  struct alignas(Pool::kLineBytes) Segment {
-    std::uint32_t depth = 0, size = 0;
-    std::uint32_t stale = 0;  ///< How many erased keys still have their bits set in the sieve.
-    Bucket* slots() { return reinterpret_cast<Bucket*>(this + 1); }
-  };
-
   std::size_t place_of(std::uint64_t key) const { return key >> kSlotBits & (segments_.size() - 1); }
-  Segment* segment_of(std::uint64_t key) const { return segments_[place_of(key)]; }
-  std::uint64_t* sieve_of(Segment* segment) const {
-    return reinterpret_cast<std::uint64_t*>(segment->slots() + mask_ + 1);
-  }
+  Segment segment_of(std::uint64_t key) const { return segments_[place_of(key)]; }
   void count_in(std::uint64_t key);
-  void renew_sieve(Segment* segment);
-  Segment* make_segment(std::uint32_t depth);
+  void renew_sieve(Segment segment);
+  Segment make_segment(std::uint32_t depth);
+  void free_segment(Segment segment, std::size_t slots);
   void grow(std::uint64_t key);
 
   Pool& pool_;
-  std::vector<Segment*> segments_;
+  std::vector<Segment> segments_;
   std::size_t mask_ = 3;
 };
 

@@ -174,7 +174,7 @@ void Lookup::start_key_lookups(const Table& table, const Open& open) {
   const KeyTable::Directory directory = table.keys.directory();
   for (std::size_t i = 0; i < count; ++i) {
     cursors[i] = directory.cursor_for(open.hashes[i]);
-    prefetch_line(&cursors[i].sieve_word());
+    prefetch_line(cursors[i].sieve_word);
   }
   std::size_t kept = 0;
   for (std::size_t i = 0; i < count; ++i) {

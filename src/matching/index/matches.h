@@ -12,7 +12,12 @@ namespace weir {
 
 namespace match {
 class Lookup;
-}
+
+/// What is about to be done with the handles that are being prefetched.
+struct Intent {
+  bool adds = true, removes = true;
+};
+}  // namespace match
 
 /// A *check* decides whether a filter accepts an event that passed one of its rows. The caller of Index::match
 /// implements this interface to learn what checks and the walk through the index cost, and to stop matching early.

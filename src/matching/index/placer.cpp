@@ -51,14 +51,15 @@ bool Placer::is_as_planned(std::uint32_t handle) {
 }
 
 // Each pass reads the memory that the pass before it prefetched.
-void Placer::prefetch(std::span<const std::uint32_t> handles) {
+void Placer::prefetch(std::span<const std::uint32_t> handles, Intent intent) {
   records_.prefetch_next_free();
   for (const std::uint32_t handle : handles) records_.prefetch(handle);
   for (const std::uint32_t handle : handles) {
     if (!records_.is_live(handle)) continue;
     Record& record = records_[handle];
     weir::prefetch(record.rows.all().data(), std::min(record.rows.size(), kRowsAtOnce) * sizeof(Location));
-    record.filter.prefetch();
+    if (!intent.removes) continue;
+    record.filter.prefetch_references();
     if (record.check) prefetch_check(pool_, record.check);
   }
   prefetched_.clear();
@@ -67,18 +68,20 @@ void Placer::prefetch(std::span<const std::uint32_t> handles) {
     const std::span<const Location> rows = records_[handle].rows.all();
     for (const Location& row : rows.first(std::min(kRowsAtOnce, rows.size()))) prefetched_.push_back(row);
   }
-  prefetch_rows(prefetched_);
+  prefetch_rows(prefetched_, intent);
 }
 
-void Placer::prefetch_rows(std::span<const Location> locations) const {
+void Placer::prefetch_rows(std::span<const Location> locations, Intent intent) const {
   for (const Location& location : locations) catalog_.tables()[location.table].keys.prefetch(location.key);
   for (const Location& location : locations) {
     const Table& table = catalog_.tables()[location.table];
     const Bucket& bucket = table.keys.find(location.key);
-    if (table.has_trees())
+    if (table.has_trees()) {
       prefetch_node(pool_, location.position, table.geometry.sides, bucket.tree.capacity);
-    else
-      table.pages.prefetch(bucket, location.position);
+      continue;
+    }
+    if (intent.removes) table.pages.prefetch_row(bucket, location.position);
+    if (intent.adds) table.pages.prefetch_room(bucket);
   }
   for (const Location& location : locations) {
     if (!catalog_.tables()[location.table].has_trees()) continue;
@@ -111,6 +114,9 @@ void Placer::place(std::uint32_t handle, Filter filter, std::uint32_t similar) {
     record.check =
         checks_.write({.tag = record.tag, .handle = handle, .may_repeat = may_repeat()}, record.filter, reader_);
   record.rows.assign(placings_.size(), pool_);
+  for (std::size_t i = 1; i < std::min(kRowsAtOnce, placings_.size()); ++i)
+    if (const Table& table = *placings_[i].table; !table.has_trees())
+      table.pages.prefetch_room(table.keys.find(placings_[i].key));
   for (std::uint32_t i = 0; i < placings_.size(); ++i) {
     if (i + kRowsAtOnce < placings_.size()) prefetch_bucket(i + kRowsAtOnce);
     placings_[i].row.link = record.check;
@@ -362,7 +368,7 @@ void Placer::remove(std::uint32_t handle, Sparse sparse) {
   if (check) prefetch_check(pool_, check);
   for (std::uint32_t index = 0; index < rows.size(); ++index) {
     if (index > 0 && index % kRowsAtOnce == 0)
-      prefetch_rows(rows.subspan(index, std::min(kRowsAtOnce, rows.size() - index)));
+      prefetch_rows(rows.subspan(index, std::min(kRowsAtOnce, rows.size() - index)), {.adds = false});
     erase({handle, index}, sparse);
   }
   if (check) checks_.erase(check);

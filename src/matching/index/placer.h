@@ -5,6 +5,7 @@
 
 #include "matching/index/check_writer.h"
 #include "matching/index/filter_reader.h"
+#include "matching/index/matches.h"
 #include "matching/index/plan.h"
 #include "matching/index/tree_writer.h"
 
@@ -25,7 +26,7 @@ class Placer {
   bool is_surely_as_planned(std::uint32_t handle) const;
   bool is_as_planned(std::uint32_t handle);
 
-  void prefetch(std::span<const std::uint32_t> handles);
+  void prefetch(std::span<const std::uint32_t> handles, Intent intent = {});
   /// The rows of `similar` are likely to be much like the new ones, so its leaves are tried first.
   void place(std::uint32_t handle, Filter filter, std::uint32_t similar = kNoHandle);
   void replace(std::uint32_t handle, Filter filter);
@@ -67,7 +68,7 @@ class Placer {
   void read_filter(const Filter& filter);
   void forget_filter();
   void erase(Owner owner, Sparse sparse);
-  void prefetch_rows(std::span<const Location> locations) const;
+  void prefetch_rows(std::span<const Location> locations, Intent intent) const;
 
   Pool& pool_;
   Catalog& catalog_;

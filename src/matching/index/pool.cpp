@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 
 namespace weir::match {
 
@@ -23,6 +24,8 @@ Pool::Line Pool::allocate(std::size_t lines) {
   Line block = free_lists_[lines];
   if (block) {
     unlink(block);
+    constexpr std::size_t kMostLinesPrefetched = 4;
+    if (const Line next = free_lists_[lines]) prefetch_to_write((*this)[next], std::min(lines, kMostLinesPrefetched) * kLineBytes);
   } else {
     if (left_ < lines) add_chunk(lines);
     left_ -= lines;

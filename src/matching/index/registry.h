@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/keyed_hash.h"
+#include "base/same_bytes.h"
 
 namespace weir::match {
 
@@ -62,9 +63,13 @@ class Registry {
   std::uint64_t version() const { return version_; }
 
  private:
+  struct SameName {
+    bool operator()(Bytes one, Bytes other) const { return same_bytes(one, other); }
+  };
+
   std::vector<std::unique_ptr<Item>> items_ = std::vector<std::unique_ptr<Item>>(1);
   std::vector<std::uint32_t> free_ids_;
-  boost::unordered_flat_map<Bytes, Item*, KeyedHash> by_name_;
+  boost::unordered_flat_map<Bytes, Item*, KeyedHash, SameName> by_name_;
   std::uint64_t version_ = 1;
 };
 

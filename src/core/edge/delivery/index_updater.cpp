@@ -107,7 +107,8 @@ void IndexUpdater::prefetch_from(const Queue<Update>& queue, Version Update::*ve
     if constexpr (std::is_same_v<Update, Addition>) update.filter.prefetch();
     if (update.*version < handles_.size()) handles.push_back(handles_[update.*version]);
   }
-  index_.prefetch({handles.data(), handles.size()});
+  constexpr bool kAdds = std::is_same_v<Update, Addition>;
+  index_.prefetch({handles.data(), handles.size()}, {.adds = kAdds, .removes = !kAdds});
 }
 
 void IndexUpdater::apply_additions(Work most, Worker worker) {
