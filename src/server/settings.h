@@ -4,10 +4,9 @@
 
 namespace weir::setting {
 
-inline const Count io_offload_percent("io_offload_percent", 100, {0, 1000},
-                                      "Peers' sockets move to I/O threads when the event loop would be this busy with "
-                                      "them, and clients' at 40% of that.",
-                                      Audience::tests);
+inline const Time io_offload("io_offload", 250us, {0s, 1s},
+                             "Reads and writes that would take the event loop this long go to workers.",
+                             Audience::tests);
 
 inline const Size stomp_bytes("stomp_bytes", kGiB, {32 * kMiB, kMaxMemory},
                               "Memory for STOMP connections, subscriptions and buffers, which tenants share. It is "
@@ -25,9 +24,10 @@ inline const Count brokers_on_host(
     "brokers_on_host", 1, {1, 100'000},
     "How many brokers share the machine's memory and cores, unless `memory_limit` and `threads` are set.");
 
-inline const Count threads("threads", 0, {1, 256},
-                           "How many threads share the broker's matching and other computation. By default it is the "
-                           "cores that the process may use, shared among the machine's brokers, and 32 at most. With "
-                           "1, the broker's loop does all the work of its roles.");
+inline const Count threads(
+    "threads", 0, {1, 256},
+    "How many threads share the broker's matching and other computation. By default it is the "
+    "cores that the process may use, and 32 at most. Brokers on one machine each take 1.5 shares. With "
+    "1, the broker's loop does all the work of its roles.");
 
 }  // namespace weir::setting

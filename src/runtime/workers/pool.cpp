@@ -5,10 +5,10 @@
 #include <boost/container/small_vector.hpp>
 
 #include "base/check.h"
-#include "runtime/loop/thread_work_clock.h"
 #include "runtime/os/process.h"
 #include "runtime/os/signal_stack.h"
 #include "runtime/os/try_thread.h"
+#include "runtime/workers/thread_work_clock.h"
 
 namespace weir::workers {
 namespace {
@@ -59,6 +59,14 @@ class Pool::QueuedJob final : public Job {
     }
   }
 
+  bool cancel_unless_begun() override {
+    const Lock lock(pool_.mutex_);
+    if (begun > 0) return false;
+    std::erase(pool_.queue_of(priority), this);
+    has_ended = true;
+    return true;
+  }
+
   void extend(Stages more) override {
     Lock lock(pool_.mutex_);
     WEIR_CHECK(is_open && more.first > 0);
@@ -76,6 +84,7 @@ class Pool::QueuedJob final : public Job {
 
   const Priority priority;
   const Task task;
+  const Instant started = Instant::clock::now();
   std::size_t parts, ready, begun = 0, ended = 0;
   bool is_open, is_awaited = false;
   /// It is read without the lock, and the job may be destroyed as soon as it is set.
@@ -93,7 +102,6 @@ Pool::Pool(Options options)
     if (!os::try_to_start_thread([&] { next->thread = std::thread(&Pool::work, this, std::ref(*next), index); })) break;
     threads_.push_back(std::move(next));
   }
-  most_in_background_ = std::max<std::size_t>(threads_.size(), 2) - 1;
   thread_ids_.resize(count());
   thread_ids_.front() = os::ThreadId::of_this_thread();
   wait_on_own_thread(lock, [this] { return asleep_.size() == threads_.size(); });
@@ -102,7 +110,7 @@ Pool::Pool(Options options)
 Pool::~Pool() {
   {
     const Lock lock(mutex_);
-    WEIR_CHECK(live_.empty() && background_.empty());
+    WEIR_CHECK(std::ranges::all_of(queues_, std::ranges::empty));
     is_stopping_ = true;
   }
   for (const auto& each : threads_) each->wake.notify_one();
@@ -118,6 +126,26 @@ std::unique_ptr<Job> Pool::start(Priority priority, Stages stages, Task task) {
   return job;
 }
 
+void Pool::set_slowdown(double slowdown) {
+  constexpr long kLeast = 2;
+  most_computing_.store(std::max(std::lround(threads_.size() / (slowdown * slowdown)), kLeast),
+                        std::memory_order_relaxed);
+}
+
+/// One thread is kept from background jobs, unless it is the only one.
+std::size_t Pool::room_for(Priority priority) const {
+  std::size_t most = threads_.size();
+  if (priority != Priority::sockets) most = std::min(most, most_computing_.load(std::memory_order_relaxed));
+  if (priority == Priority::background && most > 1) --most;
+  return most - std::min(most, running_[raw(priority)]);
+}
+
+std::size_t Pool::parts_to_begin(Priority priority) {
+  std::size_t parts = 0;
+  for (const QueuedJob* job : queue_of(priority)) parts += job->ready - job->begun;
+  return std::min(parts, room_for(priority));
+}
+
 void Pool::wait_for_stuck_parts(Instant now) {
   if (now < next_check_) return;
   next_check_ = now + longest_part_;
@@ -130,15 +158,21 @@ void Pool::wait_for_stuck_parts(Instant now) {
 
 Duration Pool::time_in_live_jobs() {
   const Lock lock(mutex_);
-  return time_in_live_jobs_ + (in_live_ > 0 ? Instant::clock::now() - in_live_since_ : Duration{});
+  return time_in_live_jobs_ + (running_[raw(Priority::live)] > 0 ? Instant::clock::now() - in_live_since_ : Duration{});
+}
+
+Pool::Usage Pool::usage(Priority priority) {
+  const Lock lock(mutex_);
+  return usage_[raw(priority)];
 }
 
 void Pool::wake_and_unlock(Lock& lock, Priority priority, std::size_t most) {
-  std::size_t parts = 0, coming = waking_;
-  for (const QueuedJob* job : queue_of(priority)) parts += job->ready - job->begun;
+  std::size_t parts = parts_to_begin(priority), coming = waking_;
   if (priority == Priority::background) {
-    parts = std::min(parts, room_for_background());
-    coming += in_live_;  // A live part ends soon, and background work can wait for that.
+    coming += running_[raw(Priority::live)];  // A live part ends soon, and background work can wait for that.
+  } else {
+    // A thread that was woken for one of these kinds may take the other.
+    parts += parts_to_begin(priority == Priority::live ? Priority::sockets : Priority::live);
   }
   most = std::min(most, parts - std::min(parts, coming));
   boost::container::small_vector<Thread*, kMostWokenByAWorker> waking;
@@ -152,11 +186,13 @@ void Pool::wake_and_unlock(Lock& lock, Priority priority, std::size_t most) {
 }
 
 Pool::QueuedJob* Pool::next_job() {
-  if (!live_.empty()) return live_.front();
-  if (background_.empty() || room_for_background() == 0) return nullptr;
-  background_.push_back(background_.front());
-  background_.pop_front();
-  return background_.back();
+  for (const Priority priority : {Priority::sockets, Priority::live})
+    if (!queue_of(priority).empty() && room_for(priority) > 0) return queue_of(priority).front();
+  std::deque<QueuedJob*>& background = queue_of(Priority::background);
+  if (background.empty() || room_for(Priority::background) == 0) return nullptr;
+  background.push_back(background.front());
+  background.pop_front();
+  return background.back();
 }
 
 bool Pool::end_part(QueuedJob& job) {
@@ -177,7 +213,7 @@ bool Pool::end_part(QueuedJob& job) {
 void Pool::work(Thread& self, std::size_t index) {
   os::name_this_thread("weir-worker");
   const os::SignalStack signal_stack;
-  loop::ThreadWorkClock clock;
+  ThreadWorkClock clock;
   Lock lock(mutex_);
   thread_ids_[index] = os::ThreadId::of_this_thread();
   part_ended_.notify_one();  // The constructor waits for that.
@@ -192,16 +228,22 @@ void Pool::work(Thread& self, std::size_t index) {
     }
     const std::size_t part = job->take_part();
     const Priority priority = job->priority;
-    std::size_t& running = priority == Priority::live ? in_live_ : in_background_;
-    if (priority == Priority::live && running == 0) in_live_since_ = Instant::clock::now();
+    const Instant began = Instant::clock::now();
+    Usage& usage = usage_[raw(priority)];
+    usage.jobs += part == 0;
+    if (part == 0) usage.waited += began - job->started;
+    std::size_t& running = running_[raw(priority)];
+    if (priority == Priority::live && running == 0) in_live_since_ = began;
     ++running;
     ++self.progress;
     wake_and_unlock(lock, job->priority, kMostWokenByAWorker);
     job->task(part, {index, &clock});
+    const Instant ended = Instant::clock::now();
     lock.lock();
+    usage.ran += ended - began;
     ++self.progress;
     --running;
-    if (priority == Priority::live && running == 0) time_in_live_jobs_ += Instant::clock::now() - in_live_since_;
+    if (priority == Priority::live && running == 0) time_in_live_jobs_ += ended - in_live_since_;
     const bool is_awaited = job->is_awaited;
     if (!end_part(*job) || is_awaited) continue;
     lock.unlock();
