@@ -39,7 +39,7 @@ Extent extent_of(Bytes bytes) {
 
 Number magnitude(Opcode opcode, Number left, Number right) {
   if (!left.is_known() || !right.is_known()) return {};
-  const double greater = std::max({std::abs(left.real()), std::abs(right.real()), 0x1p-200});
+  const double greater = std::max({std::abs(left.real()), std::abs(right.real()), kLeastMagnitude});
   const bool is_exact = opcode == Opcode::real_magnitude && left.is_integer && right.is_integer && greater < 0x1p62;
   return Number::of(is_exact ? 0 : greater);
 }

@@ -9,6 +9,9 @@
 
 namespace weir {
 
+/// See Opcode::magnitude.
+inline constexpr double kLeastMagnitude = 0x1p-200;
+
 /// It fits two registers. NaN stands for no value.
 struct Number {
   std::uint64_t bits = std::bit_cast<std::uint64_t>(double{NAN});

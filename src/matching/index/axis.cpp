@@ -33,7 +33,8 @@ void Axis::learn_shares(std::span<const std::uint8_t> bytes) {
     share_of_bins_[part][0] = 0;
     for (unsigned bins = 1; bins < 16; ++bins) {
       const std::size_t first = 16 * (4 * part + std::countr_zero(bins));
-      share_of_bins_[part][bins] = share_of_bins_[part][bins & (bins - 1)] + (share_below_[first + 16] - share_below_[first]);
+      share_of_bins_[part][bins] =
+          share_of_bins_[part][bins & (bins - 1)] + (share_below_[first + 16] - share_below_[first]);
     }
   }
 }

@@ -60,7 +60,7 @@ class Axis : public Registered, public Encoding {
   std::array<std::uint8_t, 256> guesses_;
 
   std::array<std::array<float, 16>, 4> share_of_bins_;  ///< For each four bits of a mask.
-  std::array<float, 257> share_below_;  ///< By byte.
+  std::array<float, 257> share_below_;                  ///< By byte.
 };
 
 }  // namespace weir::match

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/same_bytes.h"
+#include "matching/index/column_arithmetic.h"
 
 namespace weir::match {
 namespace {
@@ -105,7 +106,9 @@ EventReader::Source EventReader::look_up(Bytes name, Type type) const {
     at += 2 + name.size();
     if (at > shape.size()) break;
     const Source source = source_of(name, type);
-    visit(by_source[source] == &absent_values_ ? lend_values(source) : *by_source[source], index, type);
+    Values& values = by_source[source] == &absent_values_ ? lend_values(source) : *by_source[source];
+    values.has_type[int(type)] = true;
+    visit(values, index, type);
   }
 }
 
@@ -141,6 +144,7 @@ EventReader::Values& EventReader::lend_values(Source source) {
   Values& values = *spare_values_[sources_.size()];
   std::fill_n(values.keys.begin(), count_, kAbsentKey);
   std::fill_n(values.places.begin(), count_, kNoValuePlace);
+  values.has_type = {};
   sources_.push_back(source);
   values_[source] = &values;
   return values;
@@ -148,17 +152,25 @@ EventReader::Values& EventReader::lend_values(Source source) {
 
 void EventReader::compute(const Attribute& expression) {
   std::array<double, kGroupSize> results;
-  const auto places_of = [this](Bytes name) {
+  const auto values_of = [this](Bytes name) -> std::array<const Values*, 3> {
     const Attribute* named = is_expression(name) ? nullptr : catalog_.attributes().find(name);
-    const auto places = [&](Facet facet) {
-      return (named ? values_for(named->id, facet) : absent_values_).places.data();
-    };
-    return ValuePlaces{places(Facet::number), places(Facet::text), places(Facet::boolean)};
+    const auto of = [&](Facet facet) { return named ? &values_for(named->id, facet) : &absent_values_; };
+    return {of(Facet::number), of(Facet::text), of(Facet::boolean)};
   };
-  evaluate_expression(expression.name, std::span(events_).first(count_), places_of, results);
+  const auto column_of = [&](Bytes name) {
+    const auto [numbers, texts, booleans] = values_of(name);
+    return NumberColumn{numbers->keys.data(), numbers->has_type[int(Type::integer)], numbers->has_type[int(Type::real)],
+                        texts != &absent_values_ || booleans != &absent_values_};
+  };
+  const auto places_of = [&](Bytes name) {
+    const auto [numbers, texts, booleans] = values_of(name);
+    return ValuePlaces{numbers->places.data(), texts->places.data(), booleans->places.data()};
+  };
+  if (!evaluate_columns(expression.name, count_, column_of, results.data()))
+    evaluate_expression(expression.name, std::span(events_).first(count_), places_of, results);
   Values& values = lend_values(4 * expression.id + static_cast<int>(Facet::number));
   for (std::size_t event = 0; event < count_; ++event)
-    values.keys[event] = std::isnan(results[event]) ? kAbsentKey : number_key(results[event]);
+    values.keys[event] = number_key(results[event]) | kAbsentKey * std::isnan(results[event]);
 }
 
 EventReader::AxisValues& EventReader::on(const Axis& axis) {

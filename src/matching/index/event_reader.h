@@ -77,6 +77,7 @@ class EventReader {
   struct alignas(64) Values {
     std::array<Key, kGroupSize> keys;
     std::array<ValuePlace, kGroupSize> places;
+    std::array<bool, 4> has_type{};
   };
   struct AxisValues {
     std::size_t derived, encoded, worded[2];  ///< How many events have been asked for so far.

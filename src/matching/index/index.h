@@ -68,8 +68,8 @@ class Index {
   /// Does the same, but never moves other filters to keep the trees compact. Use it when most of them are about to go.
   void remove_one_of_many(Handle handle);
 
-  /// Prefetches what it will take to add beside these handles, remove them, or both. A change is mostly a chain of cache
-  /// misses, and this lets the chains of a dozen or two overlap. Numbers that are not handles are ignored.
+  /// Prefetches what it will take to add beside these handles, remove them, or both. A change is mostly a chain of
+  /// cache misses, and this lets the chains of a dozen or two overlap. Numbers that are not handles are ignored.
   void prefetch(std::span<const Handle> handles, match::Intent intent = {});
 
   /// Appends the tag of each handle that accepts the event, once for each such handle. Safe on any bytes.

@@ -25,7 +25,8 @@ Pool::Line Pool::allocate(std::size_t lines) {
   if (block) {
     unlink(block);
     constexpr std::size_t kMostLinesPrefetched = 4;
-    if (const Line next = free_lists_[lines]) prefetch_to_write((*this)[next], std::min(lines, kMostLinesPrefetched) * kLineBytes);
+    if (const Line next = free_lists_[lines])
+      prefetch_to_write((*this)[next], std::min(lines, kMostLinesPrefetched) * kLineBytes);
   } else {
     if (left_ < lines) add_chunk(lines);
     left_ -= lines;
