@@ -111,7 +111,8 @@ Sliced Planner::run(const Records& records, std::span<const std::string> events,
   double old_cost = 0;
   for (Sliced part = list_bids(problem, old_cost); !part.is_done();) co_yield part.advance();
   for (Sliced part = problem.solve(); !part.is_done();) co_yield part.advance();
-  write_plan(problem);
+  for (Sliced part = write_plan(problem); !part.is_done();) co_yield part.advance();
+  for (; !candidates_.empty(); candidates_.pop_back()) co_yield 100 * (1 + candidates_.back().quotes.size());
 
   constexpr double kCostOfAnyEvent = 100, kLeastShareSaved = 0.08;
   expected_work_ = kCostOfAnyEvent + problem.cost();
@@ -269,7 +270,7 @@ Sliced Planner::list_bids(FacilityLocation& problem, double& old_cost) {
 }
 
 // A table without cuts is never offered, or terms of forms that nobody has planned for would all go there.
-void Planner::write_plan(const FacilityLocation& solution) {
+Sliced Planner::write_plan(const FacilityLocation& solution) {
   std::vector<double> saved_by_review(candidates_.size());
   for (std::size_t term = 0; term < current_candidates_.size(); ++term)
     saved_by_review[current_candidates_[term]] +=
@@ -280,6 +281,7 @@ void Planner::write_plan(const FacilityLocation& solution) {
     candidate.usual_price.offer =
         plan_->add_offer(candidate.cuts, candidate.usual_price, /*keeps_its_terms=*/saved_by_review[number] < 0);
     for (const Quote& quote : candidate.quotes) plan_->add_price(quote.form->key, price_of(candidate, quote));
+    co_yield 200 * candidate.quotes.size();
   }
 }
 

@@ -60,7 +60,7 @@ class Planner {
   Sliced price(Form& form);
   Plan::Price price_of(const Candidate& candidate, const Quote& quote) const;
   Sliced list_bids(FacilityLocation& problem, double& old_cost);
-  void write_plan(const FacilityLocation& solution);
+  Sliced write_plan(const FacilityLocation& solution);
   std::size_t number_of(const Sample::Term* term) const { return term - sample_.terms().data(); }
 
   Sample sample_;
