@@ -28,7 +28,7 @@ class CostModel {
 
   /// It leaves out the terms that do not fit.
   Tally tally(const Cuts& cuts, Terms terms) const;
-  static Work work_to_tally(const Cuts& cuts, std::size_t terms) { return terms * (100 + 40 * cuts.size()); }
+  static Work work_to_tally(const Cuts& cuts, std::size_t terms) { return terms * (150 + 60 * cuts.size()); }
 
   // A table costs the sum of these four.
   double cost_of_lookups(const Cuts& cuts, const Tally& tally) const;

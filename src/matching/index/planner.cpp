@@ -119,6 +119,7 @@ Sliced Planner::run(const Records& records, std::span<const std::string> events,
   saving_ = std::max(1 - expected_work_ / (kCostOfAnyEvent + old_cost), sample_.has_new_axes() ? 0.25 : 0);
   plan_->generation = current.generation + sample_.has_new_axes();
   if (saving_ < kLeastShareSaved) plan_.reset();
+  for (Sliced part = sample_.discard(); !part.is_done();) co_yield part.advance();
 }
 
 void Planner::find_forms() {

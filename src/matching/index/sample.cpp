@@ -137,6 +137,12 @@ Sliced Sample::draw(const Records& records, std::span<const std::string> events,
   }
 }
 
+Sliced Sample::discard() {
+  for (; !terms_.empty(); terms_.pop_back()) co_yield 50;
+  for (; !trials_.empty(); trials_.pop_back()) co_yield 50;
+  for (; !filters_.empty(); filters_.pop_back()) co_yield 150;
+}
+
 const SampledEvents& Sample::reaching(const Condition& condition, const Cut& cut) const {
   const Trial& trial = trial_of(&condition);
   if (cut.kind != Cut::Kind::grid) return trial.passing;

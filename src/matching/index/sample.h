@@ -70,6 +70,8 @@ class Sample {
   /// `events` are kSampledEvents real ones, or none. Values that no event has are made up, to lie where the filters do.
   /// Axes are taken from `current` while they still serve. The arguments must outlive the computation.
   Sliced draw(const Records& records, std::span<const std::string> events, const Plan& current, SplitMix& random);
+  /// Frees most of its memory, which would take too long at once. Nothing else may be called afterwards.
+  Sliced discard();
 
   const std::vector<Term>& terms() const { return terms_; }
   const std::vector<Dimension>& dimensions() const { return dimensions_; }
