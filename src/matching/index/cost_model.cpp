@@ -9,7 +9,7 @@ namespace {
 // journal/index-by-forms.md says where these come from.
 constexpr double kCostOfARow = 0.9, kCostOfARowInATree = 2, kCostOfACheck = 35, kCostOfABucket = 50, kCostOfANode = 20;
 /// Of one more row for every filter.
-constexpr double kCostOfACopy = 25, kCostOfACopyInATree = 40, kCostOfASide = 10;
+constexpr double kCostOfACopy = 16, kCostOfACopyInATree = 15, kCostOfASide = 8;
 /// For every event, for one that passes the gates, and for each of that one's cuts.
 constexpr double kCostOfATable = 4, kCostOfAKey = 7, kCostOfACut = 1.5;
 /// Matches are too rare for a sample to show. Each term is taken to have this many.
@@ -19,6 +19,13 @@ double cost_of_key(const Cut& cut) {
   const Facet facet = cut.feature.facet;
   if (facet == Facet::infix) return cut.feature.length > kMaxPlainKeyBytes ? 120 : 60;
   return kCostOfACut + (facet >= Facet::prefix ? 5 : 0);
+}
+
+/// Compared with a usual one.
+double size_of_check(const Sample::Term& term) {
+  double size = 0.7;
+  for (const Condition* each : term.conditions) size += 0.1 + 0.03 * each->size();
+  return size;
 }
 
 /// How many nodes an event reads in a tree of so many rows, of which it lies in the boxes of so many. The more
@@ -66,7 +73,7 @@ Tally CostModel::tally(const Cuts& cuts, Terms terms) const {
     for (const Condition* tested : most_selective(cuts, term->conditions))
       if (tested)
         events &= cut_taking(cuts, *tested) ? Sample::trial_of(tested).passing : Sample::trial_of(tested).passing_test;
-    tally.checked += count(events);
+    tally.checked += count(events) * size_of_check(*term);
   }
   // An event that passes the thresholds of one term passes those of most. The sample may well have missed a rare one.
   if (inside_if_independent < 3 * tally.terms) tally.inside = std::max(tally.inside, inside_if_independent);
@@ -110,11 +117,13 @@ double CostModel::cost_of_descending(const Cuts& cuts, Tally tally) const {
   return sides_of(cuts) > 0 ? cost_of_reading(cuts, tally) : 0;
 }
 
-// A band that moves in a grid changes its tree, and so cannot start from its old leaf.
+// A band that moves in a grid changes its tree, and so cannot start from its old leaf. Changes are made on one thread,
+// so they count for more where filters of many terms keep that busy.
 double CostModel::cost_of_a_copy(const Cuts& cuts) const {
   const bool has_grid = std::ranges::count(cuts, Cut::Kind::grid, &Cut::kind) > 0;
   const double in_a_tree = (kCostOfACopyInATree + kCostOfASide * sides_of(cuts)) * (has_grid ? 1.4 : 1);
-  return (sides_of(cuts) > 0 ? in_a_tree : kCostOfACopy) / sample_.filters();
+  const double busyness = std::sqrt(double(sample_.terms().size()) / sample_.filters());
+  return busyness * (sides_of(cuts) > 0 ? in_a_tree : kCostOfACopy) / sample_.filters();
 }
 
 double CostModel::cost_of_a_term(const Cuts& cuts, const Sample::Term& term) const {

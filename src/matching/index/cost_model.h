@@ -9,7 +9,7 @@ namespace weir::match {
 struct Tally {
   double terms = 0, copies = 0, exposure = 0;  ///< The second sums Copies::weight().
   /// Pairs of a term and an event, in which the event reaches the term's bucket, lies in its box too, and runs its
-  /// check in vain.
+  /// check in vain. A long check counts for more.
   double reached = 0, inside = 0, checked = 0;
   double screened = 0;  ///< The share of events that meet the loosest of each threshold in the boxes.
 
