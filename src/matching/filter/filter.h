@@ -44,6 +44,8 @@ class Filter {
   static Result<Filter> parse(Bytes selector, SelectorOrigin origin = SelectorOrigin::offered);
   /// `remainder` is a well-formed program (program.h).
   static Filter of(const Term& term, Bytes remainder = {});
+  /// The same for terms as encoded_terms() gives them, from untrusted bytes. Returns nothing if those are malformed.
+  static std::optional<Filter> decode(Bytes encoded_terms, Bytes remainder = {});
   static Filter everything() { return of(Term{}); }
 
   /// Whether the selector is true of the event, as opposed to false or unknown.
@@ -79,6 +81,10 @@ class Filter {
   /// Prefetches what accepts() needs.
   void prefetch() const {
     if (code_) weir::prefetch(code_.get(), kUsualBytes);
+  }
+  /// The same for a filter of any ordinary size. It reads what prefetch_references() fetches.
+  void prefetch_all() const {
+    if (code_) weir::prefetch(code_.get() + 1, std::min<std::size_t>(code_->remainder_bytes + code_->term_bytes, 1024));
   }
   /// Prefetches what copying or destroying the filter needs.
   void prefetch_references() const {

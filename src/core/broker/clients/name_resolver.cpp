@@ -21,11 +21,12 @@ wire::Open NameResolver::Request::open() const {
   whole.sequence = sequence;
   whole.key = key_attributes;
   whole.from_publisher = from_publisher;
+  whole.position = position;
   return whole;
 }
 
 /// The estimate allows for the copies that the directory makes.
-std::size_t NameResolver::Request::bytes() const { return 1024 + 2 * advertisement.size(); }
+std::size_t NameResolver::Request::bytes() const { return 1024 + 2 * advertisement.size() + position.size(); }
 
 NameResolver::NameResolver(Context& context, Network& network, Placements& placements, DirectoryLimiter& directory,
                            ConnectionTable& connections, NameLimits& limits, Logs& logs)

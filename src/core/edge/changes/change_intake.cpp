@@ -37,7 +37,6 @@ void ChangeIntake::take_due() {
   // While the edge floods, a change's fence travels during its wait. Otherwise it follows, and is as late as events.
   pacer_.update(context_.clock.now, behind_, /*times=*/upstream_.flood_fence() ? 2 : 1);
   take(/*is_paced=*/true);
-  delay_ = has_requests() ? pacer_.wait() : Duration{};
   if (has_requests()) context_.clock.wake_at(context_.clock.now + 2ms);
 }
 
@@ -53,6 +52,7 @@ void ChangeIntake::take(bool is_paced) {
       taken_.push_back({request, in.bytes(sizeof request + request.selector_bytes).substr(sizeof request)});
     }
     for (Taken& taken : taken_) taken.session = sessions_.find(taken.request.channel_key);
+    pool_.prefetch(taken_.size());
     for_each_pipelined(
         taken_,
         [](const Taken& taken) {
