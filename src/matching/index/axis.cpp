@@ -58,7 +58,8 @@ void Axis::locate(Condition& condition) {
 
 bool Axis::has_exact_words(const Condition& range, Unit unit) const {
   const auto is_exact = [&](double bound, bool is_high) {
-    return std::isfinite(bound) && word_of(next_double(bound, is_high), unit) != word_of(bound, unit);
+    const auto [own, beyond] = words_of(TwoDoubles{bound, next_double(bound, is_high)}, unit);
+    return std::isfinite(bound) && own != beyond;
   };
   return (!range.has_low() || is_exact(range.interval.low, false)) &&
          (!range.has_high() || is_exact(range.interval.high, true));

@@ -30,9 +30,18 @@ class Axis : public Registered, public Encoding {
     return std::min<std::int64_t>(
         std::max<std::int64_t>(std::int64_t(place - Scale::kSpanStart) >> (Scale::kSpanBits - 8), 1), UINT8_MAX);
   }
-  Word word_of(double number, Unit unit) const {
-    if (unit == Unit::steps) return match::word_of(scale.in_steps(number));
-    return match::word_of(double(std::int64_t(scale(number) - Scale::kSpanStart)) * 0x1p-22);
+  /// This never reverses the order of two numbers. It rounds to odd, so that `x > 100` does not tie with 100.
+  std::array<Word, 2> words_of(TwoDoubles numbers, Unit unit) const {
+    constexpr std::int64_t kDropped = (1 << 29) - 1;
+    const auto in_places = [&](double number) {
+      return double(std::int64_t(scale(number) - Scale::kSpanStart)) * 0x1p-22;
+    };
+    const auto bits = TwoMasks(unit == Unit::steps ? scale.in_steps(numbers)
+                                                   : TwoDoubles{in_places(numbers[0]), in_places(numbers[1])});
+    const TwoDoubles size = absolute(TwoDoubles((bits | ((bits & kDropped) + kDropped)) & ~kDropped));
+    const TwoDoubles limited = size > 0 ? lesser_of(greater_of(size, two(0x1p-100)), two(0x1p100)) : two(0);
+    const auto words = TwoDoubles(TwoMasks(limited) | (bits & INT64_MIN) | ~(numbers <= Interval::kInfinity));
+    return {Word(words[0]), Word(words[1])};
   }
   /// Whether every number that has the word of a bound is inside the range.
   bool has_exact_words(const Condition& range, Unit unit) const;

@@ -5,15 +5,11 @@
 
 #include "matching/filter/number.h"
 #include "matching/filter/term.h"
+#include "matching/index/two_doubles.h"
 
 namespace weir::match {
 namespace {
 
-using TwoDoubles [[gnu::vector_size(16)]] = double;
-using TwoMasks [[gnu::vector_size(16)]] = std::int64_t;
-
-TwoDoubles absolute(TwoDoubles a) { return TwoDoubles(TwoMasks(a) & INT64_MAX); }
-TwoDoubles greater_of(TwoDoubles a, TwoDoubles b) { return a > b ? a : b; }
 TwoMasks is_known(TwoDoubles a) { return a <= Interval::kInfinity; }
 TwoMasks is_finite(TwoDoubles a) { return absolute(a) < Interval::kInfinity; }
 /// A double whose bits are all set is NaN.
@@ -80,7 +76,6 @@ class ColumnEvaluator {
       return each([&](Two a, Two b) { return only_if(is_known(a) & is_known(b), compute(a, b)); });
     };
     const bool has_two_integers = left.has_integers && right.has_integers;
-    constexpr Two kZero{};
     switch (opcode) {
       case Opcode::add:
         return if_finite(std::plus());
@@ -92,7 +87,7 @@ class ColumnEvaluator {
         return !has_two_integers && if_finite(std::divides());
       case Opcode::order:
         return !(left.has_others && right.has_others) &&
-               if_known([&](Two a, Two b) { return (a > b ? kZero + 1 : kZero) - (a < b ? kZero + 1 : kZero); });
+               if_known([&](Two a, Two b) { return (a > b ? two(1) : two(0)) - (a < b ? two(1) : two(0)); });
       case Opcode::ratio:  // Keys have lost the sign of zero.
         return !any(right, [](Two b) { return b == 0; }) && each(std::divides());
       case Opcode::product:
@@ -102,11 +97,11 @@ class ColumnEvaluator {
       case Opcode::least:
         return if_known([](Two a, Two b) { return -greater_of(-a, -b); });
       case Opcode::real_magnitude:
-        if (has_two_integers) return !left.has_reals && !right.has_reals && if_known([&](Two, Two) { return kZero; });
+        if (has_two_integers) return !left.has_reals && !right.has_reals && if_known([&](Two, Two) { return two(0); });
         [[fallthrough]];
       case Opcode::magnitude:
         return if_known(
-            [&](Two a, Two b) { return greater_of(greater_of(absolute(a), absolute(b)), kZero + kLeastMagnitude); });
+            [&](Two a, Two b) { return greater_of(greater_of(absolute(a), absolute(b)), two(kLeastMagnitude)); });
       default:
         return false;
     }

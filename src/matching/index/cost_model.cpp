@@ -47,6 +47,8 @@ Tally CostModel::tally(const Cuts& cuts, Terms terms) const {
   Tally tally;
   std::array<float, kMaxCuts> loosest{};
   double inside_if_independent = 0;
+  // Made-up events may all fail a threshold, and a plan must not rely on that.
+  const auto share_of_threshold = [&](const Condition& each) { return sample_.has_real_events() ? each.share : 0.1; };
   for (const Sample::Term* term : terms) {
     const std::optional<Copies> copies = Copies::of(term->conditions, cuts);
     if (!copies) continue;
@@ -65,7 +67,9 @@ Tally CostModel::tally(const Cuts& cuts, Terms terms) const {
     for (const Cut& cut : cuts)
       if (const Condition* boxed = cut.sides() > 0 ? cut.find_in(term->conditions) : nullptr) {
         events &= sample_.reaching(*boxed, cut);
-        share_inside *= cut.sides() == 1 ? boxed->share : 0;
+        share_inside *= cut.sides() == 1
+                            ? share_of_threshold(*boxed)
+                            : std::min(std::ldexp(boxed->last - boxed->first, -int{Scale::kSpanBits}), 1.0);
       }
     inside_if_independent += reached * share_inside;
     tally.inside += count(events);
@@ -76,7 +80,8 @@ Tally CostModel::tally(const Cuts& cuts, Terms terms) const {
     tally.checked += count(events) * size_of_check(*term);
   }
   // An event that passes the thresholds of one term passes those of most. The sample may well have missed a rare one.
-  if (inside_if_independent < 3 * tally.terms) tally.inside = std::max(tally.inside, inside_if_independent);
+  if (inside_if_independent < 3 * tally.terms || !sample_.has_real_events())
+    tally.inside = std::max(tally.inside, inside_if_independent);
   // Terms that were not sampled are looser still.
   tally.screened = 1;
   for (std::size_t c = 0; c < cuts.size(); ++c) tally.screened *= std::min(loosest[c] * (1.1 + 1 / tally.terms), 1.0);

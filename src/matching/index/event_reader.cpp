@@ -237,9 +237,11 @@ const Word* EventReader::words(const Axis& axis, Unit unit, Events wanted) {
   const Events events = still_to_do(wanted, values.worded[int(unit)]);
   Word* const words = values.words[int(unit)].data();
   const Key* all = keys(axis, events);
-  for (const std::size_t event : events) {
-    const auto word = std::bit_cast<std::uint32_t>(axis.word_of(number_of(all[event]), unit));
-    words[event] = std::bit_cast<Word>(word | -std::uint32_t{std::isnan(number_of(all[event]))});
+  for (std::size_t i = 0; i < events.size(); i += 2) {
+    const std::size_t one = events[i], other = events[std::min(i + 1, events.size() - 1)];
+    const std::array both = axis.words_of(TwoDoubles{number_of(all[one]), number_of(all[other])}, unit);
+    words[one] = both[0];
+    words[other] = both[1];
   }
   return words;
 }

@@ -24,15 +24,6 @@ using FourWords [[gnu::vector_size(16)]] = Word;
 /// No event passes this, so a search need not know how many slots of a node are in use.
 inline constexpr Word kUnusedWord = std::numeric_limits<Word>::infinity();
 
-/// This never reverses the order of two numbers. It rounds to odd, so that `x > 100` does not tie with 100.
-inline Word word_of(double number) {
-  constexpr std::uint64_t kDropped = (1 << 29) - 1, kSign = 1ull << 63;
-  constexpr auto kLeast = std::bit_cast<std::uint64_t>(0x1p-100), kMost = std::bit_cast<std::uint64_t>(0x1p100);
-  const auto bits = std::bit_cast<std::uint64_t>(number);
-  const std::uint64_t size = (bits | ((bits & kDropped) + kDropped)) & ~kDropped & ~kSign;
-  return Word(std::bit_cast<double>((bits & kSign) | std::min(std::max(size, (size > 0) * kLeast), kMost)));
-}
-
 /// The line at which a node's sides begin, and below that a bit that is set for a leaf. Zero is no node.
 using NodeId = std::uint32_t;
 inline bool is_leaf(NodeId id) { return id & 1; }

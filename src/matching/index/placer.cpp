@@ -214,9 +214,10 @@ void Placer::list_rows(Conditions term) {
     const Condition& taken = *listed.taken[c];
     if (cut.is_hashed()) multiply(first, cut, taken, tested);
     if (cut.sides() == 0) continue;
-    const Unit unit = table->geometry.unit();
-    if (taken.has_low()) placings_[first].box[side++] = taken.axis->word_of(taken.interval.low, unit);
-    if (taken.has_high()) placings_[first].box[side++] = -taken.axis->word_of(taken.interval.high, unit);
+    const auto [low, high] =
+        taken.axis->words_of(TwoDoubles{taken.interval.low, taken.interval.high}, table->geometry.unit());
+    if (taken.has_low()) placings_[first].box[side++] = low;
+    if (taken.has_high()) placings_[first].box[side++] = -high;
   }
   const std::size_t copies = placings_.size() - first;
   for (std::size_t i = 0; i < Row::kTests; ++i) table->columns[row.column(i)].uses += copies - 1;

@@ -111,6 +111,10 @@ Sliced Planner::run(const Records& records, std::span<const std::string> events,
   double old_cost = 0;
   for (Sliced part = list_bids(problem, old_cost); !part.is_done();) co_yield part.advance();
   for (Sliced part = problem.solve(); !part.is_done();) co_yield part.advance();
+  // An OR that was left out when its filter was stored may not be now. Nothing says what such terms cost as they are.
+  for (const Sample::Term& term : sample_.terms())
+    if (const double cost = problem.cost_of(number_of(&term)); !term.table)
+      old_cost += cost - std::exchange(current_costs_[number_of(&term)], cost);
   for (Sliced part = write_plan(problem); !part.is_done();) co_yield part.advance();
   for (; !candidates_.empty(); candidates_.pop_back()) co_yield 100 * (1 + candidates_.back().quotes.size());
 

@@ -100,6 +100,7 @@ Sliced Sample::draw(const Records& records, std::span<const std::string> events,
   // An index that has seen no events is probably still being loaded. A plan for its later size spares moving filters.
   const std::size_t size = events.empty() ? std::max(records.size() * 3 / 2, kLikelySize) : records.size();
   weight_ = double(size) / std::max<std::size_t>(filters_.size(), 1);
+  has_real_events_ = !events.empty();
   made_from_.resize(filters_.size());
 
   const std::uint64_t seed = random.next();

@@ -80,6 +80,7 @@ class Sample {
   /// Whether more than a few filters would get an axis that the current plan lacks.
   bool has_new_axes() const { return 10 * on_new_axes_ > filters_.size(); }
 
+  bool has_real_events() const { return has_real_events_; }
   std::size_t filters() const { return filters_.size(); }
   /// How many filters each sampled one stands for.
   double weight() const { return weight_; }
@@ -116,6 +117,7 @@ class Sample {
   std::deque<Trial> trials_;
   std::vector<Term> terms_;
   std::vector<Dimension> dimensions_;
+  bool has_real_events_ = false;
   double weight_ = 1;
   std::size_t on_new_axes_ = 0;
 };

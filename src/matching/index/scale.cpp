@@ -66,7 +66,7 @@ bool Scale::serves_as_well_as(const Scale& fresh) const {
   constexpr std::size_t kEnoughBounds = 200;
   if (!fresh.is_fitted()) return true;
   if (fitted_to_ < std::min(kEnoughBounds, (fresh.fitted_to_ + 3) / 4)) return false;
-  const double tolerance = kSpan * (0.1 + 1.5 / std::sqrt(fresh.fitted_to_));
+  const double tolerance = kSpan * (0.15 + 1.5 / std::sqrt(fresh.fitted_to_));
   for (std::size_t at = 1; at < kPieces && !std::isnan(fresh.from_[at]); ++at)
     if (fresh.start_[at] >= place_of_quantile(0.04) && fresh.start_[at] <= place_of_quantile(0.96) &&
         std::abs(double((*this)(fresh.from_[at])) - double(fresh.start_[at])) > tolerance)

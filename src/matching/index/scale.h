@@ -6,6 +6,7 @@
 #include <span>
 
 #include "base/lanes.h"
+#include "matching/index/two_doubles.h"
 
 namespace weir::match {
 
@@ -32,14 +33,13 @@ class Scale {
   /// A number as an R-tree measures it, before it is rounded to a float. This too never reverses the order of two.
   /// Bounds tend to be multiples of a *step* such as 0.01. Just those multiples become whole numbers, which floats hold
   /// exactly. Numbers that lie close together far from zero, such as times, are measured from their middle.
-  double in_steps(double number) const {
-    if (steps_in_one_ == 0) return number - origin_;
+  TwoDoubles in_steps(TwoDoubles numbers) const {
+    if (steps_in_one_ == 0) return numbers - origin_;
     constexpr double kRounder = 0x1.8p52, kLeastFraction = 0x1p-20;
-    const double steps = lanes::clamp(number * steps_in_one_, -kMostSteps, kMostSteps),
-                 whole = steps + kRounder - kRounder;
-    const double multiple = whole / steps_in_one_;
-    return whole - origin_ +
-           ((number > multiple) - (number < multiple)) * lanes::clamp(std::abs(steps - whole), kLeastFraction, 1);
+    const TwoDoubles steps = lesser_of(greater_of(numbers * steps_in_one_, two(-kMostSteps)), two(kMostSteps));
+    const TwoDoubles whole = steps + kRounder - kRounder, multiple = whole / steps_in_one_;
+    const TwoDoubles fraction = greater_of(absolute(steps - whole), two(kLeastFraction));
+    return whole - origin_ + (numbers > multiple ? fraction : numbers < multiple ? -fraction : two(0));
   }
   /// Whether it is nearly as good as one that has just been fitted.
   bool serves_as_well_as(const Scale& fresh) const;
