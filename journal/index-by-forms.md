@@ -41,6 +41,10 @@ Visits and checks are for each event at 333,000 filters. Times are of old and ne
 | Every `OR` multiplied the rows | One that rules out too little is left to the check | Seed 503979: 51 visits to 21, and a change from 12.8 µs to 9.9, together with the row above |
 | A tree's cost was shared out by how many events lie in each box, so thin boxes paid nothing | Each term pays for the descent | Seed 720012: 160 visits to 6 |
 | Loads of 1,000 forms had one sampled term of each | Families of terms that share conditions get a search too | Seed 11071: 47 visits to 28. On four others it was within the noise |
+| Expressions were computed with a test for integers at every node | Columns of doubles, with the old evaluator wherever those might differ | `spreads`: 488 ns to 330 |
+| Made-up events could all fail a threshold, and the plan then relied on it | Before any event, each threshold is taken to pass a tenth | Seed 760004: 158 visits to 59 |
+| Moving filters took up to half of matching's time, in bursts too | Matching pays the square of the share saved, and the edge does the rest in spare time | Not measured by itself. Adapting 50 seeds took 16 s in all, where it took 31 |
+| A change prefetched three lines for each row, sieves lay 17 KB apart, and words were made one at a time | Two lines to add and one to remove; sieves side by side; two words at once | Within the noise of this machine |
 
 ## Wrong guesses
 
@@ -49,5 +53,45 @@ Visits and checks are for each event at 333,000 filters. Times are of old and ne
 - **That an unknown form should get a tree of its own if it is dear.** Seed 720247 then had 917 tables and 70 lookups.
 - **That a share which no sampled event showed is tiny.** Dropping `OR`s by such shares took seed 11039 from 5 checks to 10.
 - **That a plan which saves 3% is worth adopting.** Two seeds never stopped moving, because each sample flatters its own plan by more than that.
+- **That a row should cost several times its processor time,** because changes are made on one thread. Tidewater's long lists then left their keys for one shared tree, at two checks an event: 166 ns, against 98 after.
 
 Highway was not brought back. Its functions are dispatched for each instruction set, and the new vector code is a few instructions inside scalar loops, which must be inlined. It needs only SSE2, and is in `base/lanes.h`.
+
+## Results
+
+One core, AVX2, 222,000 filters, a change for every ten events. Nanoseconds.
+
+**The named shapes.** The first figures are medians of three runs on the busy machine, with 47954efc and the final code sharing one core. Their changes include a slow clock, about 1 µs. The last column is the median of
+three runs on the quiet machine at `1fc0b57a`, before the last wrong guess above was undone. The run of 47954efc there was lost to a mistake in the script.
+
+| | An event: 47954efc, now | A change: 47954efc, now | Bytes a filter | Quiet: event, change |
+|---|--:|--:|--:|--:|
+| Tidewater | 156, 119 | 3,532, 4,124 | 202, 288 | 199, 1,330 |
+| `adverts` | 1,735, 436 | 9,052, 4,936 | 1,106, 855 | 528, 2,606 |
+| `logs` | 874, 312 | 2,228, 2,428 | 182, 328 | 319, 1,242 |
+| `listings` | 976, 355 | 3,880, 2,576 | 449, 233 | 371, 1,137 |
+| `rides` | 605, 257 | 2,896, 3,146 | 118, 270 | 176, 1,074 |
+| `payments` | 419, 290 | 3,112, 3,219 | 366, 430 | 170, 975 |
+| `telemetry` | 808, 623 | 3,859, 3,636 | 272, 320 | 518, 1,397 |
+| `gauges` | 339, 407 | 2,737, 3,212 | 85, 183 | 286, 1,151 |
+
+**Fresh seeds.** On the quiet machine, 31026 to 31050 took 722 ns an event at the median and 2,089 at worst, and 1,939 a change. On the busy one, 32001 to 32050 ran once each beside `d5a52d1c`. The median event went from 902 ns to 637,
+and a change from 2,790 to 2,880. Tidewater took 93. Eight seeds were over 2 µs before, and four are now. The worst read 7,024 while other work was running. Run again by the processor's clock, those four took 649 to 1,752, and 883 to 2,660 before.
+
+| Target | Result | |
+|---|---|---|
+| `adverts`, `logs` and `listings` three times as fast as 47954efc | 4.0, 2.8 and 2.7 times | Met, missed, missed |
+| The other shapes at most a tenth slower | `gauges` is a fifth slower. Tidewater was a quarter faster, and 9% slower in an earlier sitting. The others are faster | Missed on `gauges`, and on the changes of it and Tidewater, by 17% |
+| Fresh seeds: the median within 5 times Tidewater's, and none over 15 | 6.8 times, and several over 15 | Missed |
+| A change: 2 µs at the median | 1.94 on the quiet machine, over 25 seeds | Barely met |
+| No operation over 1 ms | At most 0.8 ms on the named shapes and 24 seeds, and 1.5 on one. Up to 7 ms with 2M filters | Missed |
+| From 20,000 to 2M filters at fixed matches, 4 times | 1.3 to 2.7 times on 31001 to 31010, on the busy machine. A seed may draw other forms at the other size | Met |
+| 600 bytes a filter on Tidewater | 288 | Met |
+
+## What is left
+
+- Loads whose filters have many `OR`s or optional parts, about one seed in twenty, still take 2 to 4 µs an event and 7 to 12 µs a change. A cluster of six falls behind on them. Two thirds of such a change
+  only reads the filter and the plan, and could run on many threads if checks and rows did not count their uses of the catalog as they are written.
+- Before any event, those loads take up to three times their later work (720104, 720144, 11034). An exception that real events do meet is unknown until then too (12038).
+- A node of eight sides is nine cache lines. Thresholds would do with 16 bits each.
+- Each table with an infix reads the whole string again.
