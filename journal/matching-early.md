@@ -37,6 +37,20 @@ The saving of processor time was not expected. The pool wakes the thread that sl
 Three smaller steps were not timed apart. Changes are answered while the workers end a round. A turn that reads much starts slices before it has read all. And a round that ends while changes are being admitted
 is written in the same turn.
 
+The update of the index now usually ends after the round is written, and so just after the openings. Changes then waited for one more round. So an update promises to add the small filters at the head of its queue, and their
+changes open at once (`tests/model/index_updates.pml`).
+
+These are *quiet* runs of 8 s, one each. The second of each pair has those four steps, but also a quicker index, more workers, and sockets on the pool, so it does not show their gain alone.
+
+| ms | Three brokers | `gauges` | `payments` | `rides` |
+|---|---|---|---|---|
+| p99 of a round with its wait | 29 to 14 | 29 to 12 | 20 to 12 | 29 to 10 |
+| Mean time until a change is opened | 15.5 to 13.0 | 12.9 to 10.0 | 13.3 to 10.9 | 13.0 to 9.2 |
+| p99 of delivery | 48 to 28 | 46 to 24 | 49 to 28 | 48 to 21 |
+| Its worst second | 57 to 35 | 55 to 28 | 62 to 32 | 58 to 26 |
+
+A round then ends 0.9 to 1.6 ms after it is due, on average, and the linger is the rest.
+
 ## Wrong guesses
 
 - **That the rounds were most of the worst second.** On a *quiet* machine, after this change, a round with its wait had a p99 of 20 to 29 ms where delivery had 46 to 49. The loops were 75 to 80% busy at the mean rate.

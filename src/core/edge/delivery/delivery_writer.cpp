@@ -34,8 +34,19 @@ void DeliveryWriter::write(const Shard& shard) {
         since_routine = std::min<std::size_t>(since_routine + piece.bytes, UINT32_MAX);
         network_.share(connection.id, shard.frames->view().substr(piece.start, piece.bytes), owner);
       });
-  for (const auto& [session, start, bytes, account, deliveries] : shard.held)
-    hold(*session, shard.held_frames.view().substr(start, bytes));
+  using Held = Shard::Piece<Session>;
+  for_each_pipelined(
+      std::span(shard.held),
+      [](const Held& piece) {
+        piece.recipient->prefetch_head();
+        prefetch(&piece.recipient->held);
+      },
+      [](const Held& piece) {
+        constexpr std::size_t kMostBytesFetched = 512;
+        if (const Bytes held = piece.recipient->held().view(); !held.empty())
+          prefetch_to_write(held.data() + held.size(), std::min(piece.bytes, kMostBytesFetched));
+      },
+      [&](const Held& piece) { hold(*piece.recipient, shard.held_frames.view().substr(piece.start, piece.bytes)); });
   for (const auto& [connection, channel] : shard.overflowed) overflows_.add(*connection->sessions().at(channel));
 }
 
@@ -57,7 +68,6 @@ void DeliveryWriter::hold(Session& session, Bytes frames) {
     return overflows_.add(session);
   held.append(frames);
   held_bytes_ += frames.size();
-  ++context_.telemetry.counters[metric::deliveries];
   ++context_.telemetry.counters[metric::deliveries_held];
 }
 

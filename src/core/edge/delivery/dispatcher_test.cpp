@@ -1,5 +1,6 @@
 #include "core/edge/delivery/dispatcher.h"
 
+#include "core/edge/sessions/metrics.h"
 #include "core/edge/sessions/settings.h"
 #include "tests/support/edge_fixtures.h"
 
@@ -41,6 +42,7 @@ TEST_F(DispatcherTest, HoldsEverythingFromTheFirstEventOnWhichTwoVersionsDiffer)
   as_owner(session->batch_size) = 0;
   dispatcher.writer().release(*session);
   EXPECT_THAT(clients.read(kClient), ElementsAre("event 103 to 1:7"));
+  EXPECT_EQ(context.telemetry.counters[metric::deliveries], 2u);
 }
 
 TEST_F(DispatcherTest, ReportsASessionForWhichTooMuchWouldBeHeld) {

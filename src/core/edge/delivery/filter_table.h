@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "base/check.h"
 #include "base/slots.h"
 #include "core/edge/delivery/address_table.h"
