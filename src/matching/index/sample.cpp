@@ -100,6 +100,7 @@ Sliced Sample::draw(const Records& records, std::span<const std::string> events,
   // An index that has seen no events is probably still being loaded. A plan for its later size spares moving filters.
   const std::size_t size = events.empty() ? std::max(records.size() * 3 / 2, kLikelySize) : records.size();
   weight_ = double(size) / std::max<std::size_t>(filters_.size(), 1);
+  has_real_events_ = !events.empty();
   made_from_.resize(filters_.size());
 
   const std::uint64_t seed = random.next();
@@ -135,6 +136,12 @@ Sliced Sample::draw(const Records& records, std::span<const std::string> events,
           each->feature.is_set && !each->can_be_key() ? trial_of(each).passing_test : trial_of(each).passing;
     co_yield 50 + 30 * term.conditions.size();
   }
+}
+
+Sliced Sample::discard() {
+  for (; !terms_.empty(); terms_.pop_back()) co_yield 50;
+  for (; !trials_.empty(); trials_.pop_back()) co_yield 50;
+  for (; !filters_.empty(); filters_.pop_back()) co_yield 150;
 }
 
 const SampledEvents& Sample::reaching(const Condition& condition, const Cut& cut) const {
