@@ -3,7 +3,17 @@ import copy
 import itertools
 import json
 
-from judge import NEVER, Judge
+from judge import NEVER, Event, Judge
+
+
+def reconnect_before(judge: Judge, event: Event) -> None:
+    """Parts the event's process in two, so that the second begins with that event."""
+    whole, old, new = event.process, copy.copy(event.process), copy.copy(event.process)
+    count = [attributes for _, attributes in whole.sent].index(event.attributes)
+    old.sent, old.got = whole.sent[:count], whole.answers()[:count]
+    new.sent, new.got = whole.sent[count:], [(time, line | {"receipt": line["receipt"] - count}) for time, line in whole.answers()[count:]]
+    new.number += .5
+    judge.processes = dict(sorted((judge.processes | {old.number: old, new.number: new}).items()))
 
 
 def forgeries(judge):
@@ -54,6 +64,11 @@ def forgeries(judge):
     yield "a delivery is repeated", "repeat", life
     sub.got.insert(twin, sub.got.pop(at))
     yield "two deliveries change places", "order", life
+    over_stomp = [place for place in events if event_at(sub, place).process.is_stomp][:2]
+    if len(over_stomp) == 2:
+        reconnect_before(judge, event_at(sub, over_stomp[1]))
+        sub.got.insert(over_stomp[1], sub.got.pop(over_stomp[0]))
+        yield "events of two STOMP connections change places", "order", life
     alter(sub, at, subscriptions=sub.got[at][1]["subscriptions"] + [77])
     yield "a delivery names a subscription too many", "exact", life
     for place in acks[:40]:

@@ -44,6 +44,7 @@ RULES = {
     "recovery": "B7 B13 D20 D21 D24",
     "crash": "B13 D29",
     "bench": "B2 B3 B4 B5 B6 B9 D43",
+    "boundaries": "B2 B3 B4 B5 B6 B9 D7 D8 D62",
     "stomp": "D36 D37",
     "python": "D40",
     "site_failure": "D49",
@@ -314,11 +315,12 @@ class Judge:
             self.counts["revoked credentials offered"] += 1
             if '"ack"' in note["said"]:
                 self.broke("revocation", note["time"], f"{note['at']} took an event from the revoked credential {note['credential']}")
-        for note in self.notes["bench"]:
-            report = note["report"]
-            self.counts["deliveries checked by weir bench"] += report.get("deliveries", 0)
-            if any(report.get("wrong", {"no report": 1}).values()):
-                self.broke("bench", note["time"], f"weir bench exited {note['code']}: {report.get('wrong')} {str(report.get('examples'))[:400]}")
+        for rule in "bench", "boundaries":
+            for note in self.notes[rule]:
+                report = note["report"]
+                self.counts[f"deliveries checked by {rule}"] += report.get("deliveries", 0)
+                if any(report.get("wrong", {"no report": 1}).values()):
+                    self.broke(rule, note["time"], f"it exited {note['code']}: {report.get('wrong')} {str(report.get('examples'))[:1200]}")
         self.counts["faults"] = sum(fault["what"] not in ("start", "resume", "mend", "room", "release", "old_machine_is_off") for fault in self.notes["fault"])
         self.counts["faults of clients"] = sum(name != "SIGCONT" for process in self.processes.values() for _, name in process.signals)
 
@@ -354,6 +356,10 @@ def merged(worlds):
         if twin is not world:
             alike[key] = World(world.filters, world.entitlement, twin.sure & world.sure, twin.maybe | world.maybe)
     return list(alike.values())
+
+
+def number_in(id: str) -> int:
+    return int(id.rpartition(":")[2])
 
 
 def is_same(sent, got, is_text):
@@ -428,7 +434,7 @@ class Life(Judge):
                         self.broke("ids", time, f"got {name} also as {self.ids[event.u]}", process)
                     before, seen = latest.get(event.source), self.first_seen.get(event.u)
                     if event.process.is_stomp and not seen and event.process is not newest.get(event.source, event).process \
-                            and event.rank < newest[event.source].rank:
+                            and event.rank < newest[event.source].rank and number_in(line["id"]) > number_in(self.ids[newest[event.source].u]):
                         self.counts["STOMP events that came after those of a later connection"] += 1  # Reported once, by its ID.
                         self.first_seen[event.u] = place
                         overtaken.add(event.u)
