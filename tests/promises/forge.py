@@ -3,7 +3,7 @@ import copy
 import itertools
 import json
 
-from judge import NEVER, Event, Judge
+from judge import NEVER, Event, Judge, Process
 
 
 def reconnect_before(judge: Judge, event: Event) -> None:
@@ -139,6 +139,13 @@ def forgeries(judge):
                 return
 
 
+def remove_snapshots(judge: Judge, process: Process) -> None:
+    """A session is judged only as far as its first breach, and a snapshot could show a missing line before its own rule does."""
+    plain = judge.processes[process.number] = copy.copy(process)
+    plain.sent = [(time, change | {"snapshot": False}) for time, change in process.sent]
+    plain.got = [item for item in process.got if not item[1]["type"].startswith("snapshot")]
+
+
 def keyed_forgeries(judge):
     def pick(kind, conflates=False):
         """The session's first process with the most such lines, and the place of the first."""
@@ -151,6 +158,8 @@ def keyed_forgeries(judge):
             ("event", "conflation", True), ("left", "conflation", True):
         screen, at = pick(kind, conflates)
         screen.got[:] = [item for item in screen.got if item[1]["type"] != kind]
+        if kind != "snapshot":
+            remove_snapshots(judge, screen)
         # An empty snapshot fits the point before the first event, and then that event is missing.
         yield f"{kind} lines are removed, against {rule}", rule + " keyed_event" * (kind == "snapshot"), screen.life
         screen.got.insert(at, screen.got[at])
