@@ -83,6 +83,7 @@ ShardRun::ShardRun(const Options& options, const Workload& workload, ShardGroup&
              .key = options.key,
              .leaves = options.leaves,
              .live_audit = group.count() == 1 && workload.length > kLongestWithoutLiveAudit,
+             .quiet = options.quiet,
              .ack_logs = std::vector<AckLog>(workload.publishers.size()),
              .end = workload.length},
       outcome_{prefix, options.recipe.seed, describe(options.recipe), group.count()},

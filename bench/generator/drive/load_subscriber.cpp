@@ -33,6 +33,9 @@ LoadSubscriber::LoadSubscriber(Shared& shared, const DeliveryRecorder::SessionSe
             if (status.connected) {
               shared_.tally.reconnections += opened_;
               mark_opened();
+            } else if (opened_ && !std::exchange(shared_.has_lost_a_broker, true) &&
+                       shared_.state.phase < Phase::closing && !shared_.state.quiet) {
+              fmt::print(stderr, "{} lost {}: {}\n", name(), status.address, status.reason);
             }
           },
       .on_ended = [this](const Ending& ending) { on_ended(ending); },

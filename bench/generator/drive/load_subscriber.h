@@ -19,6 +19,7 @@ class alignas(64) LoadSubscriber {
     PlannedChange change;
     Buffer selector;
     std::size_t unanswered = 0, unopened = 0, live = 0;
+    bool has_lost_a_broker = false;
   };
 
   /// A change that is ready to be sent, but for its selector's text.

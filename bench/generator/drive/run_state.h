@@ -32,6 +32,7 @@ struct RunState {
   std::string key;
   bool leaves = false;
   bool live_audit = false;
+  bool quiet = false;
 
   std::vector<std::unique_ptr<SessionHistory>> histories;  ///< By subscriber. Null if it is not audited.
   std::vector<AckLog> ack_logs;                            ///< By publisher.

@@ -126,11 +126,11 @@ void ConnectionTable::announce_new_neighbours() {
 }
 
 void ConnectionTable::send_heartbeats(const std::function<bool(ConnectionId)>& was_recently_written) {
+  // Two long turns in a row would make clients leave, and an overloaded broker would then have to replay their events.
+  const Duration since_last = context_.clock.now - std::exchange(heartbeats_sent_at_, context_.clock.now);
+  const bool is_late = since_last > context_.settings[setting::heartbeat] * 5 / 4;
   for (auto& [connection, client] : clients_) {
-    if (client.skips_heartbeat) {
-      client.skips_heartbeat = false;
-      continue;
-    }
+    if (std::exchange(client.skips_heartbeat, false) && !is_late) continue;
     if (!client.is_admitted || client.is_proxied || was_recently_written(connection)) continue;
     client.skips_heartbeat = has_heartbeats_to_spare(context_.settings);
     if (Buffer& out = network_.output(connection); out.empty()) wire::write(out, wire::Heartbeat{});

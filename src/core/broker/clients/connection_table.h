@@ -97,6 +97,7 @@ class ConnectionTable {
   ClientProxy proxy_;
   std::vector<std::string> neighbours_;    ///< Those that clients were last told of.
   std::uint64_t neighbours_revision_ = 0;  ///< The revision of the membership that they were last compared with.
+  Instant heartbeats_sent_at_;
 };
 
 }  // namespace weir

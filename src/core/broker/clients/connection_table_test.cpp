@@ -55,6 +55,15 @@ TEST_F(ConnectionTableTest, LeavesOutEveryOtherHeartbeatIfTheTimeOutAllowsThat) 
   }
 }
 
+TEST_F(ConnectionTableTest, LeavesOutNoHeartbeatWhileItsTurnsAreLong) {
+  const ConnectionId connection = connect(acme);
+  for (int turn = 0; turn < 3; ++turn) {
+    context.clock.now += 2 * context.settings[setting::heartbeat];
+    send_heartbeats();
+    EXPECT_EQ(sent(connection), "heartbeat");
+  }
+}
+
 TEST_F(ConnectionTableTest, WelcomesClientsAgainOnlyWhenTheNeighboursChange) {
   const ConnectionId connection = connect(acme), proxied = connect_through_proxy(acme);
   ++context.cluster.membership_revision;

@@ -206,7 +206,10 @@ std::size_t Dispatcher::deliver_replayed(const flow::EventList& events, std::siz
                          .is_shared = replay_limits_.is_shared,
                          .must_match_one = costs.work.total() <= replay_limits_.work + kMostWorkBeyondLimit,
                          .most_work_of_a_tenant = charges_.most_work_of_a_replay(),
-                         .sources = replay_limits_.sources};
+                         .sources = replay_limits_.sources,
+                         .skips_others = context_.tenants.accounts.has_several_in_use ||
+                                         sweeper_.is_clearing_for_a_shed_tenant() ||
+                                         live_sizer_.events_within(MatchingWork::kMostOrdinaryWork) < 2};
   for (end = std::min(end, events.size()); first < end; replay.must_match_one = false) {
     const Work work = left_of(replay_limits_.work, costs.work.total());
     // The work of slices after one that stops early is wasted, so a round takes only what should fit with ease.

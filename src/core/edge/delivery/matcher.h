@@ -19,6 +19,7 @@ class Matcher final : private CheckObserver {
     bool must_match_one = false;     ///< The first event is matched whatever the limit, so that it makes progress.
     Work most_work_of_a_tenant = 0;  ///< Beyond this, even that event is abandoned.
     BorrowedIndexes::Sources sources = BorrowedIndexes::kAll;  ///< The indexes that have its sessions' filters.
+    bool skips_others = true;  ///< It does not run other sessions' filters. Asking costs more than an ordinary check.
   };
   struct Job {
     MatchingCosts* costs = nullptr;  ///< Matching adds to it.
@@ -45,7 +46,7 @@ class Matcher final : private CheckObserver {
     costly_.clear();
     must_match_one_ = job.replay && job.replay->must_match_one;
     // Nearly every session wants live events, so there it is not worth asking.
-    wants_only_some = job.replay || job.has_costly_sessions_behind;
+    wants_only_some = (job.replay && job.replay->skips_others) || job.has_costly_sessions_behind;
     events_begun_ = 0;
   }
   /// Matches the first few of these events. Returns how many, which is zero if there was no time for one. In a replay,
