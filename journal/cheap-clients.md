@@ -99,3 +99,4 @@ Of Tidewater's 3.5 cores, 1.5 are the kernel's, for 86,000 sends and 140,000 rea
 - **TCP acknowledgements** are 36% of all segments on the machine. Nothing was tried against them.
 - **Varints without branches** in the `Inbox` made its micro-benchmark a fifth slower, since each length then waits for the one before.
 - **Issuing a batch's prefetches together** took the `Inbox` from 0.100 and 0.109 of a core to 0.094 and 0.092, on a fifth of `payments`, with an event that comes with its shape no longer copied. Both were kept.
+- **Hashing a stamped event in pieces of 128 bytes,** to avoid the fixed cost that XXH3 has beyond 240, took the same 30 to 39 ns for 300 to 400 bytes.

@@ -40,3 +40,38 @@ A random load's selector took 1.2 µs to compile with warm caches, and a quarter
 steps read and written in line. Run side by side on one core, that is 15 to 20% less, with the same output.
 
 Looking ahead for signs that a selector is not plain, to spare lexing it twice, cost as much as it saved.
+
+## Loads that are not drawn
+
+The shapes `spreads`, `screens` and `options`, and the scenarios with one large client, were written for this search. Six brokers on the busy machine, 4 s, one run each, in ms:
+
+| Load | p99 | Publish p99 |
+|---|--:|--:|
+| `screens` | 84 | 24 |
+| `payments` with a large firm; a large session; firms that remake their filters | 58; 43; 58 | 25; 26; 40 |
+| `options` with a large publisher | 113 | 102 |
+
+Only the last has a limit of its own: its stream's primary was the busiest thread of all. With a hot symbol, `spreads` and `options` were run only at a quarter of the rate, and cost no more than others.
+
+## On the quiet machine
+
+The busy machine had flattered these loads. With [the planner by forms](index-by-forms.md), seed 805251 had a p99 of 213 ms there. These are at `25857005`, for 6 s, once each, and the last four seeds were fresh:
+
+| Seed | p99, ms | Brokers' and generator's cores | Why |
+|---|--:|---|---|
+| 805251 | 2,294 | 21.4, 3.2 | Searching trees of seven weak thresholds |
+| 503979 | 11,010 | 18.1, 3.1 | Nested ORs. A change takes the index 10 µs or more, during which that edge cannot match |
+| 760001 | 14,156 | 18.6, 5.9 | An overload that fed itself, as below |
+| 760002 | 2,425 | 17.9, 6.6 | Deliveries of 4.3 GB a second, from three publishers. The index is a fifth of the brokers' time |
+| 760003 | 238 | 19.2, 4.9 | |
+| 760004 | 7,733 | 18.9, 3.4 | 13 lookups and 110 visits for an event |
+
+## An overload that feeds itself
+
+Seed 760001 has no modifies, so every match of a changing filter makes its session hold its events. Once the edge is behind, changes stay open longer and more sessions hold. Held events are copied on the loop into fresh memory,
+and turns grew to between 200 and 450 ms. A broker left out every other heartbeat, so two such turns made its clients take it for silent. They came back, and were replayed at a third of the live rate.
+
+*Wrong guess:* that sessions had overflowed, or that a turn's budget for matching had run out. No such notice was logged. The generator now says why it lost a broker.
+
+A broker whose turn is late now leaves out no heartbeat. A third of the replay's time went on asking whose each candidate was, before its check. That keeps one tenant from paying for another's filters, so it is skipped while
+there is only one tenant and its events are cheap to match. Neither change was measured by itself. With the machine five times oversubscribed, clients still left one broker.
