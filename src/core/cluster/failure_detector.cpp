@@ -37,9 +37,11 @@ bool FailureDetector::is_silent(BrokerId peer) const {
          context_.clock.now - links_.direct[raw(peer)].heard_at >= timeout_of(links_.direct[raw(peer)]);
 }
 
+/// A broker that mostly waits for a processor expects the same of its peers, since a failover would only add work.
 Duration FailureDetector::timeout_of(const PathState& state) const {
-  return state.traffic.was_steady() ? timeout_after_steady_traffic(context_.settings)
-                                    : context_.settings[setting::heartbeat_timeout];
+  const Duration usual = state.traffic.was_steady() ? timeout_after_steady_traffic(context_.settings)
+                                                    : context_.settings[setting::heartbeat_timeout];
+  return std::chrono::duration_cast<Duration>(usual * std::max(1.0, context_.clock.slowdown / 2));
 }
 
 bool FailureDetector::is_about_to_time_out(BrokerId peer) const {
