@@ -475,7 +475,6 @@ std::optional<Error> serve(const Config& config) {
   std::signal(SIGHUP, [](int) { has_had_sighup = true; });
   // Otherwise a native client that acts for a STOMP client without a credential would use the process's own.
   for (const char* variable : {"WEIR_CREDENTIAL", "WEIR_CA"}) unsetenv(variable);
-  os::use_huge_pages_for_code();
   heap::limit_spare(memory_for_spare(config.tuning));
   const auto tls = prepare_security(config);
   if (!tls) return tls.error();

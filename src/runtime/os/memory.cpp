@@ -1,13 +1,9 @@
 #include "runtime/os/memory.h"
 
-#include <link.h>
-#include <sys/mman.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
 #include <fstream>
-#include <memory>
-#include <span>
 
 #include "runtime/os/control_groups.h"
 #include "runtime/os/process.h"
@@ -33,23 +29,6 @@ std::uint64_t memory_in_use() {
   if (__sanitizer_get_current_allocated_bytes) return __sanitizer_get_current_allocated_bytes();
   const std::size_t allocated = allocated_bytes();
   return allocated ? allocated : resident_bytes();
-}
-
-void use_huge_pages_for_code() {
-  const auto advise = [](dl_phdr_info* program, std::size_t, void*) {
-    constexpr std::size_t kHugePageBytes = 2 << 20;
-    constexpr int kCollapse = 25;  // MADV_COLLAPSE, which this glibc does not name.
-    for (const auto& segment : std::span(program->dlpi_phdr, program->dlpi_phnum)) {
-      if (segment.p_type != PT_LOAD || !(segment.p_flags & PF_X)) continue;
-      void* start = reinterpret_cast<void*>(program->dlpi_addr + segment.p_vaddr);  // NOLINT(performance-no-int-to-ptr)
-      std::size_t bytes = segment.p_memsz;
-      if (!std::align(kHugePageBytes, kHugePageBytes, start, bytes)) continue;
-      for (const int advice : {MADV_HUGEPAGE, kCollapse})
-        madvise(start, bytes / kHugePageBytes * kHugePageBytes, advice);
-    }
-    return 1;  // The program comes first, and its libraries are small.
-  };
-  dl_iterate_phdr(advise, nullptr);
 }
 
 }  // namespace weir::os

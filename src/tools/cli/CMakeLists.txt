@@ -12,7 +12,6 @@ target_link_libraries(weir_program PRIVATE weir_client weir_jsonl weir_csv weir_
 target_link_libraries(weir_program PRIVATE Threads::Threads)
 if(NOT WEIR_SANITIZE)
   target_link_options(weir_program PRIVATE -static-libstdc++ -static-libgcc)
-  target_link_options(weir_program PRIVATE LINKER:-z,max-page-size=0x200000,-z,separate-code)  # For huge pages.
 endif()
 
 install(TARGETS weir_program COMPONENT program)

@@ -81,6 +81,24 @@ TEST_F(Failover, ABusySubscriberIsNotReplayedWhatItHasHadSinceItsLastCheckpoint)
   EXPECT_LT(count("events_replayed"), 7);
 }
 
+TEST_F(Failover, WhatAPositionSkippedIsOwedToTheNextProcessUntilItIsConfirmed) {
+  begin();
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber("desk", "b5");
+  acknowledged(sub.subscribe(1, topic_is("red")));
+  sub.app().set_confirming(false);
+  for (int sent = 0; sent < 3; ++sent, pass(100ms))
+    until_received(sub, pub.publish({.topic = "red", .payload_bytes = 100}));
+
+  kill_for_good(edge());
+  for (int sent = 0; sent < 20; ++sent, pass(100ms)) pub.publish({"blue"});
+  ASSERT_EQ(count("positions_used"), 1);
+  sub.app().kill();
+  Subscriber& next = successor(sub);
+  pass(2s);
+  EXPECT_EQ(next.received(), sub.received());
+}
+
 TEST_F(Failover, AWarmBackupTakesOverAndSoDoesTheBrokerThatGetsTheGroupBack) {
   plan.settings[setting::warm_backup_bytes] = 100 << 10;
   begin();

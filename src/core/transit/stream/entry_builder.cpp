@@ -11,7 +11,12 @@ namespace {
 /// where most brokers lead no stream, the relays gather entries, and only the packets as far as the relays count.
 std::size_t writes_for_an_entry(const Membership& membership) {
   constexpr std::size_t kToTheRelays = 9, kToTheEdges = 64;
-  return std::clamp(kToTheEdges * membership.shape.streams / membership.members.size(), kToTheRelays, kToTheEdges);
+  // With more streams each waits longer in proportion, so that relays and shared disks get no more entries in all.
+  constexpr std::size_t kFewStreams = 12;
+  const std::size_t streams = membership.shape.streams;
+  const std::size_t least =
+      std::clamp(kToTheRelays * streams * streams / (kFewStreams * kFewStreams), kToTheRelays, kToTheEdges);
+  return std::clamp(kToTheEdges * streams / membership.members.size(), least, kToTheEdges);
 }
 
 }  // namespace
