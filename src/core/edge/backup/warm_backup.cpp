@@ -63,10 +63,10 @@ void WarmBackup::start_job(Work most) {
   const CrashReport report{
       .cluster = membership.identity, .from = context_.cluster.self, .incarnation = situation_.incarnation};
   std::string address = membership.has(situation_.partner) ? membership[situation_.partner].peer_address : "";
-  job_ = context_.workers.start(
-      Workers::Priority::background, 1, [=, this, address = std::move(address)](std::size_t, Worker worker) {
-        reading_.consume(index_->read(reading_.view(), most, {markers_[worker.index], {report, address}}));
-      });
+  const auto priority = is_needed_at_once() ? Workers::Priority::live : Workers::Priority::background;
+  job_ = context_.workers.start(priority, 1, [=, this, address = std::move(address)](std::size_t, Worker worker) {
+    reading_.consume(index_->read(reading_.view(), most, {markers_[worker.index], {report, address}}));
+  });
 }
 
 void WarmBackup::continue_review(const SessionTable& table) {
