@@ -26,8 +26,8 @@ A stream's *spread* is 0 while it shares its lane's relay, and otherwise the num
 keeps three children. The layout names those relays, so children that get the same advice meet at the same broker. Doubling the spread leaves half of the children
 where they are.
 
-A stream's cost is the relay's measured time in matching it, and an estimate for the bytes that it sends. Above a quarter of a core, which leaves room for a
-threefold burst, the relay sheds its dearest streams until the rest fit. A stream goes back once it has been so cheap for 12 s that its whole lane would
+A stream's cost is the relay's measured time in matching it, and an estimate for the bytes that it sends. Above 0.6 of a core, the relay sheds its dearest stream, one at a time.
+At first the limit was a quarter, to leave room for a threefold burst, and several could go at once. A stream goes back once it has been so cheap for 12 s that its whole lane would
 fit twice over, so nothing moves under a steady load. A child that starts later asks the lane's relay. That relay sees a stream which few of its children
 want, and sends them after the others.
 
@@ -37,7 +37,7 @@ shortcuts breaks it. The simulator moves streams in about one seed in five.
 
 ## What is not known
 
-- It has not been run on real machines, and one machine cannot show a gain: there, more relays only add work.
+- No run has shown a gain. On one machine more relays only add work, and [on real ones](#on-27-machines) the runs with moves were worse.
 - The target is chosen by position, not by its load. A site with no more brokers than lanes never spreads.
 - A move takes about 6 s with a summary of 25,000 entries, so it follows a day's load and not a burst.
 - The cost leaves out what a relay pays for each child and each update, because moving a stream does not lessen that.
@@ -71,3 +71,22 @@ On one machine streams spread and pack as they should, but every new relay takes
 very skewed load, compared with never spreading (`relay_work=1s`)?** And is a relay the busiest broker then, or a primary, which cannot spread?
 
 One site answers that: 27 brokers, with a third of the filters and changes, and the whole feed. The loads are `adverts`, `listings` and random seed 198, in which one of three publishers sends 48%.
+
+## On 27 machines
+
+They ran as three sites of nine, with the whole load, so each edge had 74,000 filters and no broker was idle. The limit was still a quarter of a core. Each figure is the p99 of one run of 40 s, in ms.
+
+| Load | Never spreading | Spreading |
+|---|--:|--:|
+| `listings` | 188 | 6,947 |
+| Seed 198 | 172 | 803 |
+
+On `adverts` no stream spread, because updates were most of a relay's work. The logs of the other two show this:
+
+- **A move took 23 to 28 s.** For all that time each child sent its updates to one more relay, and the old relay had no relief. Relays' loops were 70 to 95% busy even without moves.
+- **Moves overlapped.** On both loads a site had two under way.
+- **Seed 198 recovered once its moves ended,** from 2,294 to about 120, which is no better than without them. Its busiest relay fell behind after its own edge had begun to flood.
+- **`listings` broke down in a site that had not begun a move.** Its relays paused four seconds before their first, and then two edges flooded. So moves may only have worsened it.
+
+The limit is now 0.6 of a core. Events are then most of the relay's work, and it could hardly ride a burst anyway. That value was reasoned, not measured, and the runs on one machine were not repeated with it.
+The question above is still open for a site with idle brokers. Moves must become quicker first, and a relay should be able to shed children, which would [divide its updates](routing-table.md#not-solved).

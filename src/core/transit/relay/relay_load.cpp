@@ -29,12 +29,11 @@ std::vector<RelayLoad::Move> RelayLoad::decide(Instant now, const std::vector<Ca
 void RelayLoad::shed(Instant now, Duration most, std::vector<Move>& moves) {
   Duration total{};
   for (const Stream& stream : streams_) total += stream.work;
-  if (!std::exchange(was_overloaded_, total > most)) return;
-  while (total > most) {
-    const auto dearest = std::ranges::max_element(streams_, {}, &Stream::work);
-    total -= std::exchange(dearest->work, {});
-    move(now, {static_cast<flow::Stream>(dearest - streams_.begin()), true}, moves);
-  }
+  const bool stays_overloaded = std::exchange(was_overloaded_, total > most) && total > most;
+  const bool is_moving = std::ranges::any_of(streams_, [now](const Stream& stream) { return now < stream.held_until; });
+  if (!stays_overloaded || is_moving) return;
+  const auto dearest = std::ranges::max_element(streams_, {}, &Stream::work);
+  move(now, {static_cast<flow::Stream>(dearest - streams_.begin()), true}, moves);
 }
 
 void RelayLoad::move(Instant now, Move move, std::vector<Move>& moves) {

@@ -12,8 +12,8 @@ namespace weir {
 /// needed. See flow::MoveStream.
 ///
 /// A move takes seconds and adds work meanwhile, so it cannot help with a burst. A relay that has too much work in two
-/// samples in a row sheds its dearest streams. A stream that is away from its lane's relay is sent back once it is so
-/// cheap that the whole lane would fit there twice over. So under a steady load nothing moves.
+/// samples in a row sheds its dearest stream, one at a time. A stream that is away from its lane's relay is sent back
+/// once it is so cheap that the whole lane would fit there twice over. So under a steady load nothing moves.
 class RelayLoad {
  public:
   struct Limits {

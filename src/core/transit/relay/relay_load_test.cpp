@@ -27,9 +27,10 @@ class RelayLoadTest : public testing::Test {
   std::vector<RelayLoad::Carried> carried{4, {.children = 20, .is_of_our_lane = true}};
 };
 
-TEST_F(RelayLoadTest, ShedsOnlyItsDearestStreamsAndGivesThemTimeToLeave) {
+TEST_F(RelayLoadTest, ShedsItsDearestStreamAndGivesItTimeToLeaveBeforeTheNext) {
   EXPECT_THAT(run(100, {60, 60, 60, 50}), IsEmpty());
-  EXPECT_THAT(run(10, {150, 20, 300, 100}), ElementsAre(Move{2, true}, Move{0, true}));
+  EXPECT_THAT(run(10, {150, 20, 300, 100}), ElementsAre(Move{2, true}));
+  EXPECT_THAT(run(10, {150, 20, 0, 100}), ElementsAre(Move{0, true}));
 }
 
 TEST_F(RelayLoadTest, MovesNothingForABurst) {

@@ -4,8 +4,9 @@
 
 namespace weir::setting {
 
-/// A quarter of the time at the mean rate leaves room for a threefold burst.
-inline const Time relay_work("relay_work", 250ms, {0s, 1s}, "A relay that works for longer in a second sheds streams.",
+/// It counts only the work for events. At this level that outweighs the upkeep of summaries, which a new relay repeats.
+/// Shedding at a quarter of a core did no good on real machines (journal/relays-follow-the-load.md).
+inline const Time relay_work("relay_work", 600ms, {0s, 1s}, "A relay that works for longer in a second sheds streams.",
                              Audience::tests);
 
 inline const Size replay_cache_bytes(
