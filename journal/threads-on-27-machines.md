@@ -44,7 +44,8 @@ An edge makes 12,500 writes a second, twice as many as at 47954efc. The relays f
 | Random, seed 198 | **803** | 1,835 | Streams spread, and it recovered after 13 s |
 | The same, `relay_work=1s` | 172 | 623 | No stream spread |
 
-**The wrong guess was that spreading could only help.** No machine was full. A relay's loop is limited by its children's summary updates, which every further relay repeats, and a move
+**The wrong guess was that spreading could only help.** These single runs show no gain, but do not prove that it caused the breakdowns: in one site that began four seconds before the first move.
+No machine was full. A relay's loop is limited by its children's summary updates, which every further relay repeats, and a move
 also copies every child's whole summary. [relays-follow-the-load.md](relays-follow-the-load.md) has the rule that followed.
 
 ## A publisher's last events waited half a minute
