@@ -35,7 +35,7 @@ void ChangeIntake::receive(ChannelKey channel_key, const wire::Change& request) 
 
 void ChangeIntake::take_due() {
   // While the edge floods, a change's fence travels during its wait. Otherwise it follows, and is as late as events.
-  pacer_.update(context_.clock.now, behind_, /*times=*/upstream_.flood_fence() ? 2 : 1);
+  pacer_.update(context_.clock.now, behind_, /*times=*/upstream_.flood_fence() ? 2.5 : 1.5);
   take(/*is_paced=*/true);
   if (has_requests()) context_.clock.wake_at(context_.clock.now + 2ms);
 }

@@ -30,7 +30,7 @@ class ChangePacer {
     const double rate = kTimesUsualRate * changes_ / time_;
     const double share = std::max(1 - Seconds(wait_) / kWaitOfAll, 0.0);
     credit_ = std::min(credit_ + share * rate * weight, 1 + rate * Seconds(kLongestGap).count());
-    const auto wanted = std::chrono::duration_cast<Duration>(times * (behind - behind_ / time_));
+    const auto wanted = std::chrono::duration_cast<Duration>(times * (behind - kSlack - behind_ / time_));
     // It falls slowly, or the changes that have waited would make a burst of their own.
     wait_ = std::clamp(std::max(wanted, wait_ - elapsed / 2), Duration{}, kLongestWait);
   }
@@ -46,6 +46,8 @@ class ChangePacer {
   using Seconds = std::chrono::duration<double>;
 
   static constexpr Duration kMemory = 1s, kLongestGap = 20ms, kLongestWait = 200ms;
+  /// A burst lengthens batches by about this much even where there are processors to spare.
+  static constexpr Duration kSlack = 5ms;
   /// As the wait nears this, fewer and fewer changes are spared it.
   static constexpr Duration kWaitOfAll = 100ms;
   static constexpr double kTimesUsualRate = 1.2;

@@ -41,7 +41,7 @@ TEST_F(ChangePacerTest, ABurstDoesNotWaitWhileEventsAreOnTime) {
 
 TEST_F(ChangePacerTest, ABurstWaitsInProportionToHowLateEventsAre) {
   play(2s, 100, 5ms);
-  const Duration longest = play(100ms, 300, 20ms);
+  const Duration longest = play(100ms, 300, 25ms);
   EXPECT_GE(longest, 24ms);
   EXPECT_LE(longest, 32ms);
   EXPECT_FALSE(waiting.empty());
