@@ -42,7 +42,15 @@ The full-size run has not been repeated. The causes of the other two misses have
 
 No ordinary tenant was left behind or unloaded, with bursts, in all of Tidewater as 400 tenants or in a quarter of `adverts` as 10.
 
+## The misses, traced
+
+- **400 tenants.** Their usage was added up in trees of names, which took over 2 ms of each loop ten times a second, and the reviews of sessions looked each tenant up. With arrays and [reviews in slices](cost-of-a-change.md), and other
+  work since, one quiet run had a p99 of 16.9 ms. Two seconds of a run with one tenant had 16 and 17.
+- **Stalled subscribers.** The scenario gives each a connection of its own, which makes 700 of 400, and an edge's rounds linger longer for more connections. That is the likely cause. A profile showed no cost of the stalling itself. It was not run again at full size.
+- **Filters under 10 µs an event.** At 500,000 events a second, 60 sums put an edge of four threads 500 ms behind. So the limit now falls, as far as 2 µs, to what would take half of the broker's threads at the present rate. On the three small brokers the others' p99 was then
+  106 ms in the first second and 9 to 17 afterwards, against 14 to 25 without the tenant. **Another such run stayed 2 to 3.7 s behind,** on a machine so busy that turns took 115 ms. Sessions had fallen behind there, and a replay still goes by 10 µs. That may be why.
+
 ## Not covered
 
-Matches and the walk through the index cannot be skipped, only checks. And filters just under 10 µs an event count as ordinary, though at 500,000 events a second they would take five cores. Both still
-make every session fall behind. An index of its own for such a tenant would cure that.
+Matches and the walk through the index cannot be skipped, only checks. And filters that take just under half of the threads count as ordinary. Both can still
+delay every session. An index of its own for such a tenant would cure that.

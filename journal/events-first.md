@@ -2,7 +2,7 @@
 
 **Status: stands.**
 
-**Decision.** Changes beyond the usual rate wait at their edge, as plain bytes, for twice the time by which events are later than usual. At an edge that floods, a change's fence travels while it waits.
+**Decision.** Changes beyond the usual rate wait at their edge, as plain bytes, for 2.5 times the time by which events are later than usual, less 5 ms of slack. At an edge that floods, a change's fence travels while it waits.
 
 ## The problem
 
@@ -21,8 +21,8 @@ an edge's matching. Yet a change may take two to four times as long as an event.
 The edge knows how late events are from its fences and rounds. It compares that with the mean of the last second. A credit of 1.2 times the usual rate lets steady changes pass however much
 that figure wavers. The credit fades as the delay nears 100 ms, since the fence holds those changes up anyway. The delay falls at half the speed of the clock, so that what has waited does not come all at once.
 
-A fence must follow the change's sending, and any widening of the summary. A summary that is TRUE needs no widening, so the first fence after the arrival serves. Half of the delay is then free. An edge that does not flood
-waits only half as long.
+A fence must follow the change's sending, and any widening of the summary. A summary that is TRUE needs no widening, so the first fence after the arrival serves. That part of the delay is then free. An edge that does not flood
+waits less by that much.
 
 ## What it gains
 
@@ -35,6 +35,9 @@ One cluster for each load, on 32 quiet virtual cores with TLS. The generator mad
 | Tidewater on nine | 90/125, 88/123, 86/131 | 68/147, 68/143, 55/143 | 62/164, 76/172, 61/147 |
 
 Events gain about a quarter, and changes lose between 4% and a quarter. On three brokers, whose target for changes is only twice that for events, that is no gain on balance. Between bursts Tidewater's changes had a p99 of 45 either way, and those of `listings` went from 60 to 75.
+
+Those runs waited twice the lateness, with no slack. Once rounds were quicker, much of that lateness was only the longer batching of a burst. Alternating in the same way on three brokers, that rule gave 45/100, 35/82 and 38/90,
+and the present one 32/84, 37/82 and 36/82. The target there is 25/50.
 
 ## Wrong guesses
 
