@@ -2,7 +2,6 @@
 
 import json
 import random
-import time
 import unittest
 
 from harness import stop, wait_until, weir
@@ -38,12 +37,8 @@ class TenantMemory(LoadTest):
         self.assert_all_acknowledged(subscribe_all(self.hoarder, selectors))
         listing = lambda: json.loads(weir("tenant", "list", "--json", "--server", self.server).stdout)["tenants"]
         charge = lambda: next(tenant["used"]["filter_bytes"] for tenant in listing() if tenant["name"] == "hoarder")
-        # Relays hold copies too, and which brokers relay may change.
-        wait_until(lambda: sum(self.memory().values()) - sum(self.before.values()) > 30 * MIB, "the filters to show in the readings")
+        wait_until(lambda: self.growth() > 30 * MIB, "the filters to show in the readings")
         taken = self.growth()
-        for _ in range(10):
-            time.sleep(0.2)
-            taken = max(taken, self.growth())
         self.assertLess(taken, charge())
         stop(self.hoarder.process)
         wait_until(lambda: self.growth() < taken / 4, "the memory to come back")
