@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <memory>
+#include <utility>
 #include <vector>
 
 namespace weir {
@@ -31,7 +32,7 @@ class SparseArray {
   }
 
   void vacate(Index index) {
-    (*this)[index] = T{};
+    std::exchange((*this)[index], T{});  // A string that is merely assigned to keeps its memory.
     --size_;
     if (const Index chunk = index / kChunk; --occupied_[chunk] == 0) {
       spare_ = std::move(owned_[chunk]);

@@ -5,6 +5,14 @@
 namespace weir {
 namespace {
 
+TEST(Slots, FreeTheMemoryOfAnErasedValue) {
+  Slots<std::string> slots;
+  slots.insert("stays");
+  const auto erased = slots.insert(std::string(1000, 'x'));
+  slots.erase(erased);
+  EXPECT_LT(slots[erased].capacity(), 1000);
+}
+
 TEST(SparseArray, KeepsMemoryOnlyNearOccupiedPlaces) {
   constexpr std::uint32_t kLast = 9999;
   SparseArray<int> array;
