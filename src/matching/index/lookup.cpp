@@ -36,6 +36,7 @@ void Lookup::match(std::span<const Bytes> events, Matches& matches, CheckObserve
   is_for_routing_ = matches.is_for_routing;
   for (count_ = events.size(); !walk(events.first(count_)); count_ = std::max<std::size_t>(count_ / 8, 1)) clear();
   run_checks();
+  if (observer && observer->wants_only_some) prefetch_wants();
   collect(matches);
   counts_.events += count_;
   counts_.lookups += cursors_.size();
@@ -352,6 +353,14 @@ void Lookup::run_checks() {
     finding.outcome = check.run(reader_, finding.event, searched);
   }
   finding.has_run = true;
+}
+
+void Lookup::prefetch_wants() {
+  constexpr std::size_t kMostTags = 2048;
+  tags_to_ask_.clear();
+  for (std::size_t i = 0; i < std::min(findings_.size(), kMostTags); ++i)
+    if (!findings_[i].has_run) tags_to_ask_.push(check_at(pool_, findings_[i].link).tag);
+  observer_->prefetch_wants({tags_to_ask_.begin(), tags_to_ask_.end()});
 }
 
 // Groups the matches by event with a counting sort. Some of them stand for findings. It replaces each of those with its

@@ -68,6 +68,7 @@ class Lookup {
 
   void run_checks();
   void run_check(const Check& check, Finding& finding);
+  void prefetch_wants();
   void collect(Matches& matches);
   /// These return accept, reject or stop.
   CheckObserver::Verdict settle(Finding& finding);
@@ -97,6 +98,7 @@ class Lookup {
   Search search_;
   Candidates candidates_;
   WorkList<Finding> findings_;
+  WorkList<std::uint32_t> tags_to_ask_;
   Repeats repeats_;
 };
 

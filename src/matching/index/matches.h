@@ -41,6 +41,8 @@ class CheckObserver {
   /// not match. Asking counts as much work as a match.
   virtual bool wants(std::uint32_t tag) const = 0;
   bool wants_only_some = false;
+  /// Says that wants() is about to be asked about these, so that their cache misses can overlap.
+  virtual void prefetch_wants(std::span<const std::uint32_t> /*tags*/) const {}
 
   /// The marker holds the tag of the filter that is being run.
   using Marker = StepMarker<std::uint32_t>;

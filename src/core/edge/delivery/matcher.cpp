@@ -76,6 +76,20 @@ bool Matcher::wants(std::uint32_t version) const {
   return false;
 }
 
+/// Each pass reads what the one before has prefetched.
+void Matcher::prefetch_wants(std::span<const std::uint32_t> versions) const {
+  const AddressTable& addresses = filters_.addresses();
+  for (const Version version : versions) prefetch(addresses.place_of(version));
+  for (const Version version : versions)
+    if (const Address address = addresses[version]; address.may_match()) prefetch(&addresses.route_of(address));
+  for (const Version version : versions)
+    if (const Address address = addresses[version]; address.may_match()) {
+      const Session& session = *addresses.route_of(address).session;
+      prefetch(&session.state);
+      if (job_.replay) prefetch(&session.progress().replayed);
+    }
+}
+
 /// Such a tenant goes on in a replay of its own, which it pays for, and the others go on without waiting for it.
 void Matcher::leave_behind_if_costly(Account* account, Work part) {
   if (part <= std::max(job_.most_work_of_a_tenant, events_begun_ * job_.most_ordinary_work)) return;

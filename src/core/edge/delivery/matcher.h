@@ -64,6 +64,7 @@ class Matcher final : private CheckObserver {
  private:
   bool on_check(std::uint32_t version, Work work, std::size_t event) override;
   bool wants(std::uint32_t version) const override;
+  void prefetch_wants(std::span<const std::uint32_t> versions) const override;
   void on_walk(std::uint32_t version, Work work) override;
   Verdict run_long_check(std::uint32_t version, const LongCheck& check, std::size_t event) override;
   /// Goes on with the check while the tenant has time for it. Returns whether it has finished.
