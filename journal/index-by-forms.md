@@ -44,6 +44,7 @@ Visits and checks are for each event at 333,000 filters. Times are of old and ne
 | Expressions were computed with a test for integers at every node | Columns of doubles, with the old evaluator wherever those might differ | `spreads`: 488 ns to 330 |
 | Made-up events could all fail a threshold, and the plan then relied on it | Before any event, each threshold is taken to pass a tenth | Seed 760004: 158 visits to 59 |
 | Moving filters took up to half of matching's time, in bursts too | Matching pays the square of the share saved, and the edge does the rest in spare time | Not measured by itself. Adapting 50 seeds took 16 s in all, where it took 31 |
+| A replay asked about each candidate's session, at three cache misses in a row | It prefetches them for the whole group | Seed 760001 on six brokers: 1.40 cores to 0.19. The run still did not finish, since sessions fell behind for another reason |
 | A change prefetched three lines for each row, sieves lay 17 KB apart, and words were made one at a time | Two lines to add and one to remove; sieves side by side; two words at once | Within the noise of this machine |
 
 ## Wrong guesses
@@ -87,6 +88,8 @@ and a change from 2,790 to 2,880. Tidewater took 93. Eight seeds were over 2 µs
 | No operation over 1 ms | At most 0.8 ms on the named shapes and 24 seeds, and 1.5 on one. Up to 7 ms with 2M filters | Missed |
 | From 20,000 to 2M filters at fixed matches, 4 times | 1.3 to 2.7 times on 31001 to 31010, on the busy machine. A seed may draw other forms at the other size | Met |
 | 600 bytes a filter on Tidewater | 288 | Met |
+
+On six brokers on the busy machine, in one run of 8 s before the last few changes, `adverts` had a p99 of 121 ms against a target of 25. Matching took 2.2 cores and changing the index 1.0, of the brokers' 13.
 
 ## What is left
 
