@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/slots.h"
+
 namespace weir {
 namespace {
 
