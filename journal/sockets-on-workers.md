@@ -50,3 +50,10 @@ With 30,000 connections, 10 threads starved the loops: the p99 was 590 and 786. 
 - **That the kernel puts woken threads on busy cores while others idle.** In a small test a woken thread started after 45 µs, pinned or not, and never on its waker's core. In a trace of nine brokers
   it happened only with over 23 of 32 cores busy, which on 16 real ones leaves little to gain.
 - **That a busy loop is a full one.** A loop of nine brokers is 80 to 90% busy when calm, because it takes as many turns as it has time for. Offloading by that share cost a core.
+- **That the client's table of highest numbers was worth avoiding.** Half of `Inbox::read`'s samples fall on its prefetches. Three variants ran in one process, each for a third of the connections:
+  as it is 0.15 cores, with the prefetches together 0.13, and with no table at all about 0.10. Nothing was changed.
+
+## The loop's own budgets
+
+About a dozen constants still bound the slices of long tasks on the loop, each in its own unit. They were left. None is a pacing rule, [no sliced task stands out in long turns](where-the-time-goes.md#wrong-guesses),
+and one table of them would need an estimate of time for each unit. That was reasoned, not built.

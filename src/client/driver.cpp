@@ -73,10 +73,12 @@ Instant Driver::turn(Instant now, int readable_fd) {
 void Driver::prefetch_for_turn(int step) const {
   core_.prefetch_for_turn(step);
   for (const auto& connection : connections_) {
-    if (step == 0)
+    if (step == 0) {
       prefetch(connection.get(), sizeof *connection);
-    else
+    } else {
       prefetch(connection->output.view().data());
+      if (const tls::Stream* tls = connection->socket.tls()) prefetch(tls, sizeof *tls);
+    }
   }
 }
 

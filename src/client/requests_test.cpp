@@ -19,6 +19,25 @@ TEST_F(Publishing, WaitsForOpenedAndThenSendsOneBatch) {
   EXPECT_EQ(told(), (Lines{"1 ok 101", "2 outside_advertisement 0", "3 ok 103"}));
 }
 
+TEST_F(Publishing, SendsFewerPacketsWhileAnswersAreSlow) {
+  auto& feed = publisher();
+  open_at_a();
+  std::uint64_t published = 0;
+  const auto packets_for_1000_events = [&](std::uint64_t unanswered) {
+    std::size_t packets = 0;
+    for (const std::uint64_t first = published; published < first + 1000;) {
+      harness.now += 250us;
+      feed.publish(event.bytes());
+      packets += !harness.heard("a").empty();
+      if (++published > first + unanswered) harness.say("a", wire::Answered{1, published - unanswered});
+    }
+    return packets;
+  };
+  EXPECT_EQ(packets_for_1000_events(4), 1000);
+  EXPECT_NEAR(packets_for_1000_events(40), 200, 75);
+  EXPECT_NEAR(packets_for_1000_events(200), 100, 17) << "they are never over 3 ms apart";
+}
+
 TEST_F(Publishing, SplitsLongRunsIntoFrames) {
   auto& feed = publisher();
   open_at_a();
