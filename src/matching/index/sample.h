@@ -70,6 +70,8 @@ class Sample {
   /// `events` are kSampledEvents real ones, or none. Values that no event has are made up, to lie where the filters do.
   /// Axes are taken from `current` while they still serve. The arguments must outlive the computation.
   Sliced draw(const Records& records, std::span<const std::string> events, const Plan& current, SplitMix& random);
+  /// Frees most of its memory, which would take too long at once. Nothing else may be called afterwards.
+  Sliced discard();
 
   const std::vector<Term>& terms() const { return terms_; }
   const std::vector<Dimension>& dimensions() const { return dimensions_; }
@@ -78,6 +80,7 @@ class Sample {
   /// Whether more than a few filters would get an axis that the current plan lacks.
   bool has_new_axes() const { return 10 * on_new_axes_ > filters_.size(); }
 
+  bool has_real_events() const { return has_real_events_; }
   std::size_t filters() const { return filters_.size(); }
   /// How many filters each sampled one stands for.
   double weight() const { return weight_; }
@@ -114,6 +117,7 @@ class Sample {
   std::deque<Trial> trials_;
   std::vector<Term> terms_;
   std::vector<Dimension> dimensions_;
+  bool has_real_events_ = false;
   double weight_ = 1;
   std::size_t on_new_axes_ = 0;
 };

@@ -5,8 +5,9 @@ namespace {
 
 /// If every worker is busy for this long, the loop takes the job back. So slow filters cannot hold up the sockets.
 constexpr Duration kLongestWaitForAWorker = 1ms;
-/// A job that went on for ever would be taken for hung.
-constexpr Duration kLongestJob = 20ms;
+/// After this many turns a job lets other work have its thread. Only a turn starts the next job, so a limit in time
+/// would starve the sockets whenever turns are long.
+constexpr int kMostTurnsOfAJob = 32;
 
 void move_reports(Reports& from, Reports& to) {
   move_all(from.list, to.list);
@@ -40,6 +41,7 @@ bool IoAgent::start_job(const Offload& offload) {
   if (!offload.workers || !has_work()) return false;
   if (sockets_.cost_of_work() + SocketSet::cost_of(mailbox_.commands) < offload.least_cost) return false;
   take_back_at_ = Instant::clock::now() + kLongestWaitForAWorker;
+  mailbox_.turns = 0;
   job_ = offload.workers->start(Workers::Priority::sockets, 1, [this](std::size_t, Worker) { run_job(); });
   return true;
 }
@@ -70,6 +72,7 @@ Reports& IoAgent::collect(bool is_descriptor_readable, const Offload& offload) {
   }
   collected_.counters = {};
   const std::lock_guard lock(mutex_);
+  mailbox_.turns += job_ != nullptr;
   move_reports(mailbox_.reports, collected_);
   return collected_;
 }
@@ -97,13 +100,13 @@ bool IoAgent::step(bool should_poll, bool should_read) {
 // ---- On a worker ----
 
 void IoAgent::run_job() {
-  const auto has_commands = [this] {
+  const auto should_go_on = [this] {
     const std::lock_guard lock(mutex_);
-    return !mailbox_.commands.empty();
+    return mailbox_.turns < kMostTurnsOfAJob && has_work();
   };
-  for (const Instant stop = Instant::clock::now() + kLongestJob;;) {
+  for (;;) {
     const bool must_notify = step(/*should_poll=*/true, /*should_read=*/true);
-    if (Instant::clock::now() >= stop || !(sockets_.has_work() || has_commands())) return;
+    if (!should_go_on()) return;
     if (must_notify) loop_.notify();
   }
 }

@@ -47,9 +47,10 @@ class IoAgent {
   struct Mailbox {
     std::vector<Command> commands;
     Reports reports;
+    int turns = 0;  ///< Since the job was started.
   };
 
-  /// There must be no job.
+  /// While there is a job, this needs the lock.
   bool has_work() const { return !mailbox_.commands.empty() || sockets_.has_work(); }
   /// Returns false if the work is left to the loop.
   bool start_job(const Offload& offload);

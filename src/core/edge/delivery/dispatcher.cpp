@@ -93,6 +93,7 @@ void Dispatcher::open_live_round(RoundSizer::Size expected) {
                                  .work_limit = left_of(limit, live_time_),
                                  .long_search_share = per_turn / LongSearchShares::kShares,
                                  .limited_tenants = charges_.limited_tenants(),
+                                 .most_ordinary_work = charges_.most_ordinary_work(),
                                  .most_work_of_a_tenant = std::max(per_turn / kPartsOfATurn / slices_of_a_thread,
                                                                    MatchingWork::kLeastEvidence),
                                  .has_costly_sessions_behind =
@@ -102,13 +103,13 @@ void Dispatcher::open_live_round(RoundSizer::Size expected) {
   round_.open(plan, 0, bytes_per_round());
 }
 
-void Dispatcher::match_early() {
+void Dispatcher::match_early(std::size_t least_slices) {
   WEIR_CHECK(!is_in_round());
   if (context_.workers.count() == 1 || has_discarded_ || filters_.is_updating_index()) return;
   const std::size_t events = gathered().events() - round_.next_event();
   const std::size_t slices = std::min(
       {live_sizer_.early_slices_of(events, context_.workers.least_part()), events, round_.room_for_early_slices()});
-  if (slices == 0) return;
+  if (slices < least_slices) return;
   if (!round_.is_open()) open_live_round(live_size_of(std::max(events, events_of_last_round_)));
   round_.add_slices(gathered(), slices);
 }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <atomic>
-#include <deque>
+#include <vector>
 
 #include "core/edge/sessions/session.h"
 #include "matching/index/index.h"
@@ -23,8 +23,10 @@ class IndexUpdater {
     Version version;
     Version similar;  ///< A version that resembles it, which makes adding quicker, or kNoVersion.
     SessionRef session;
+    const Account* account;
     Work estimated;
-    Work measured = 0;  ///< Set once it has been applied.
+    /// One tenant's additions are timed together, and the last has the time that the others' estimates leave.
+    Work measured = 0;
   };
   struct Removal {
     Version version;
@@ -64,10 +66,10 @@ class IndexUpdater {
   template <class OnAdded, class OnRemoved>
   Work collect(OnAdded&& on_added, OnRemoved&& on_removed);
 
-  /// The last ticket that has been given out, and the last whose filter is in the index. The slice that put it there
-  /// may still be running, but no matching begins before that has ended.
+  /// The last ticket that has been given out, and the last whose filter is in the index, or will be when the slice that
+  /// has begun ends. No later round's matching begins before that.
   Ticket last_queued() const { return last_queued_; }
-  Ticket last_added() const { return last_applied_.load(std::memory_order_relaxed); }
+  Ticket last_added() const { return std::max(last_promised_, last_applied_.load(std::memory_order_relaxed)); }
   /// The estimated work of the additions that wait.
   Work backlog() const { return backlog_; }
   bool can_adapt() const { return !is_running() && index_.is_adapting(); }
@@ -95,6 +97,7 @@ class IndexUpdater {
   };
 
   bool can_start(Limits limits) const;
+  void promise_additions(Work most);
   void apply(Limits limits, Worker worker);
   void apply_additions(Work most, Worker worker);
   void apply_removals(Limits limits, Worker worker);
@@ -108,7 +111,7 @@ class IndexUpdater {
   LoadMarkers& markers_;
   Queue<Addition> additions_;
   Queue<Removal> removals_;
-  Ticket last_queued_ = 0;
+  Ticket last_queued_ = 0, last_promised_ = 0;
   Work backlog_ = 0;
   Work unused_for_additions_ = 0;  ///< The highest limit that start() was given since the last slice began.
   std::size_t size_ = 0, spare_bytes_ = 0;
@@ -117,7 +120,7 @@ class IndexUpdater {
 
   // A slice has these to itself.
   Index index_;
-  std::deque<Index::Handle> handles_;     ///< By version.
+  std::vector<Index::Handle> handles_;    ///< By version.
   std::atomic<Ticket> last_applied_ = 0;  ///< The broker's thread reads it meanwhile.
   Work work_of_removals_ = 0;
   std::unique_ptr<Job> job_;
@@ -128,6 +131,8 @@ Work IndexUpdater::collect(OnAdded&& on_added, OnRemoved&& on_removed) {
   if (!is_uncollected_ || is_running()) return 0;
   is_uncollected_ = false;
   job_.reset();
+  for (std::size_t at = additions_.collected; at < additions_.next; ++at)
+    prefetch_to_write(&additions_.taken[at].session->references);
   for (; additions_.collected < additions_.next; ++additions_.collected) {
     Addition& addition = additions_.taken[additions_.collected];
     backlog_ -= addition.estimated;

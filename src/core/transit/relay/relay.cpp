@@ -12,11 +12,12 @@ namespace {
 constexpr std::size_t kMostSendingThreads = 4;
 
 RelayLoad::Limits load_limits(const Context& context) {
+  constexpr std::uint32_t kFewestSharingARelay = 3;  // Parts of streams that have spread may meet at one.
   const Shape& shape = context.cluster.membership.shape;
   return {.sample = 6 * context.settings[setting::heartbeat],
           .most_work = context.settings[setting::relay_work],
           .hold = 4 * context.settings[setting::failback_delay],
-          .streams_in_lane = (shape.streams + shape.lanes - 1) / shape.lanes};
+          .streams_in_lane = std::max((shape.streams + shape.lanes - 1) / shape.lanes, kFewestSharingARelay)};
 }
 }  // namespace
 
@@ -162,7 +163,7 @@ void Relay::on_shortage(flow::Stream stream, const Shortage& shortage) {
 }
 
 /// A relay that is short of processor time must still take short turns. Otherwise its children take it for dead, and
-/// their move to the other relays overloads those too (journal/policies-under-overload.md).
+/// their move to the other relays overloads those too (journal/even-lanes.md).
 std::size_t Relay::most_bytes_in_a_turn() const { return 3 * context_.settings[setting::chunk_bytes]; }
 
 void Relay::forward_pending() {
