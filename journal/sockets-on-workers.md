@@ -18,7 +18,7 @@ Times are in ms. Each row here is **one run of 5 or 6 s** on 32 quiet virtual co
 
 ## The design
 
-The choice is made for each batch, by its estimated cost: 14 µs a write, 6 a read, and 0.7 ns a byte. Under 250 µs the loop does it. Otherwise it is a job for the pool, which runs until its sockets
+The choice is made for each batch, by its estimated cost: 14 µs a write, 6 a read, and 0.7 ns a byte. Under 250 µs the loop does it, or under 1 ms for peers. Otherwise it is a job for the pool, which runs until its sockets
 have nothing left to do, and then gives them back. No thread polls, a burst moves the work in its first turn, and there is no average to tune.
 
 The pool is now the one scheduler of everything that leaves the loop: sockets, then live events, then background work. `/metrics` has each class's jobs, wait and time.
@@ -45,10 +45,35 @@ These have OpenSSL, and a threshold that then was 600 µs at about half the pres
 
 With 30,000 connections, 10 threads starved the loops: the p99 was 590 and 786. On a machine that was also compiling, the limit by slowdown took it from 410 to 258.
 
+## Thirteen switches at once
+
+Single runs cannot show a tenth. So a trial build had a threefold burst in every second, and turned each switch on in half of 32 seconds, in an orthogonal design. Three switches that did nothing show the noise:
+up to 3% on nine brokers, and 8% on `payments`. The figures are the effects on each second's latency, in percent.
+
+| Switch | Nine: p99, p50 | `payments`: p99, p50 | |
+|---|--:|--:|---|
+| Peers' I/O stays on the loop up to 1.5 ms | -19, -2 | -7, -2 | Adopted, at 1 ms |
+| Clients' likewise | -10, 0 | +4, +16 | |
+| Rounds do not wait twice as long in a burst | +2, -4 | +1, -3 | Adopted |
+| Nor do entries | -7, 0 | +1, -3 | |
+| Rounds 0.7 times as far apart | -3, -3 | +1, -5 | Adopted only where a broker has over 8 threads, which was not timed |
+| The last idle worker polls for 250 µs | +26, +12 | +9, +1 | |
+| Workers at nice 5 | +6, 0 | +6, -1 | |
+| Workers with slices of 0.4 ms | +10, +1 | -1, 0 | |
+| The loop wakes three workers, not one | -7, +3 | -2, 0 | |
+| No limit on the pool by slowdown | -4, 0 | +1, -1 | |
+| Publishers do not space their packets | -1, -2 | -5, 0 | |
+| Turns 1.7 times as far apart | +5, +6 | +3, +6 | |
+| Flushes 1.25 ms apart | -5, -2 | +2, +2 | |
+
+So scheduling has little left to give: whatever adds processor time in a burst loses. With every switch off, one run of 30,000 connections had a p99 of 246, and one nearly idle had a p50 of 1.4 and changes of 8.4.
+
 ## Wrong guesses
 
 - **That the kernel puts woken threads on busy cores while others idle.** In a small test a woken thread started after 45 µs, pinned or not, and never on its waker's core. In a trace of nine brokers
   it happened only with over 23 of 32 cores busy, which on 16 real ones leaves little to gain.
+- **That a job should end after 20 ms.** Only a turn starts the next, so with turns of 160 ms the sockets had an eighth of the time. On a machine short of cores, 30,000 clients twice fell into reconnecting
+  without end, with output 3 s late. That cause was inferred from the code. A job now lasts up to 32 turns. One run since then finished, on a still busier machine, with output 0.7 s late and a p99 of 7 s.
 - **That a busy loop is a full one.** A loop of nine brokers is 80 to 90% busy when calm, because it takes as many turns as it has time for. Offloading by that share cost a core.
 - **That the client's table of highest numbers was worth avoiding.** Half of `Inbox::read`'s samples fall on its prefetches. Three variants ran in one process, each for a third of the connections:
   as it is 0.15 cores, with the prefetches together 0.13, and with no table at all about 0.10. Nothing was changed.

@@ -69,6 +69,7 @@ Reports& IoAgent::collect(bool is_descriptor_readable, const Offload& offload) {
   if (!job_ && (is_descriptor_readable || has_work())) {
     if (is_descriptor_readable) sockets_.poll(reporting_);
     if (was_taken_back || !start_job(offload)) step(/*should_poll=*/false, /*should_read=*/true);
+    if (was_taken_back) start_job(offload);  // A step is short, and the rest must not wait for the next turn.
   }
   collected_.counters = {};
   const std::lock_guard lock(mutex_);
