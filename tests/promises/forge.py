@@ -3,7 +3,17 @@ import copy
 import itertools
 import json
 
-from judge import NEVER, Judge
+from judge import NEVER, Event, Judge, Process
+
+
+def reconnect_before(judge: Judge, event: Event) -> None:
+    """Parts the event's process in two, so that the second begins with that event."""
+    whole, old, new = event.process, copy.copy(event.process), copy.copy(event.process)
+    count = [attributes for _, attributes in whole.sent].index(event.attributes)
+    old.sent, old.got = whole.sent[:count], whole.answers()[:count]
+    new.sent, new.got = whole.sent[count:], [(time, line | {"receipt": line["receipt"] - count}) for time, line in whole.answers()[count:]]
+    new.number += .5
+    judge.processes = dict(sorted((judge.processes | {old.number: old, new.number: new}).items()))
 
 
 def forgeries(judge):
@@ -54,6 +64,11 @@ def forgeries(judge):
     yield "a delivery is repeated", "repeat", life
     sub.got.insert(twin, sub.got.pop(at))
     yield "two deliveries change places", "order", life
+    over_stomp = [place for place in events if event_at(sub, place).process.is_stomp][:2]
+    if len(over_stomp) == 2:
+        reconnect_before(judge, event_at(sub, over_stomp[1]))
+        sub.got.insert(over_stomp[1], sub.got.pop(over_stomp[0]))
+        yield "events of two STOMP connections change places", "order", life
     alter(sub, at, subscriptions=sub.got[at][1]["subscriptions"] + [77])
     yield "a delivery names a subscription too many", "exact", life
     for place in acks[:40]:
@@ -124,6 +139,13 @@ def forgeries(judge):
                 return
 
 
+def remove_snapshots(judge: Judge, process: Process) -> None:
+    """A session is judged only as far as its first breach, and a snapshot could show a missing line before its own rule does."""
+    plain = judge.processes[process.number] = copy.copy(process)
+    plain.sent = [(time, change | {"snapshot": False}) for time, change in process.sent]
+    plain.got = [item for item in process.got if not item[1]["type"].startswith("snapshot")]
+
+
 def keyed_forgeries(judge):
     def pick(kind, conflates=False):
         """The session's first process with the most such lines, and the place of the first."""
@@ -136,6 +158,8 @@ def keyed_forgeries(judge):
             ("event", "conflation", True), ("left", "conflation", True):
         screen, at = pick(kind, conflates)
         screen.got[:] = [item for item in screen.got if item[1]["type"] != kind]
+        if kind != "snapshot":
+            remove_snapshots(judge, screen)
         # An empty snapshot fits the point before the first event, and then that event is missing.
         yield f"{kind} lines are removed, against {rule}", rule + " keyed_event" * (kind == "snapshot"), screen.life
         screen.got.insert(at, screen.got[at])
