@@ -43,7 +43,9 @@ void TcpNetwork::use_workers(Workers* workers) {
 }
 
 Offload TcpNetwork::offload_of(const PortState& port) const {
-  return {workers_, options_.least_offloaded / static_cast<int>(agents_in_use(port))};
+  // An event crosses several links between brokers, and would wait for a worker twice on each.
+  const int factor = &port == &ports_[raw(Port::peer)] ? 4 : 1;
+  return {workers_, factor * options_.least_offloaded / static_cast<int>(agents_in_use(port))};
 }
 
 /// Each agent that is in use may wake a worker for its batch, so few connections use few agents.
