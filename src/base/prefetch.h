@@ -34,7 +34,4 @@ inline void prefetch_to_write(const void* address, std::size_t bytes = 1) {
 /// Starts to load one line.
 inline void prefetch_line(const void* address) { asm volatile("prefetcht0 (%0)" : : "r"(address)); }
 
-/// Loads one line only as far as the L2 cache, which can have three times as many loads outstanding as L1.
-inline void prefetch_line_far(const void* address) { asm volatile("prefetcht1 (%0)" : : "r"(address)); }
-
 }  // namespace weir

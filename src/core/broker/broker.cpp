@@ -103,6 +103,10 @@ struct Broker::Parts {
     constexpr int kMostPasses = 4;
     roles->work_in_transit();
     const bool is_housekeeping = std::exchange(context.clock.housekeeping, false);
+    if (is_housekeeping) {
+      loopback.release_spare();
+      peers.shrink_loopback();
+    }
     if (deliver_loopback()) roles->work_in_transit();  // A stream may have sent events to a relay here.
     network.send_to_peers();
     journal.work();
