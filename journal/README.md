@@ -34,6 +34,8 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [fencing-at-the-source.md](fencing-at-the-source.md) | Fencing a deposed edge without a lease | Stands |
 | [failover-at-peak-load.md](failover-at-peak-load.md) | Losing a broker at peak load | Stands |
 | [third-copy.md](third-copy.md) | A third copy, so that a failover needs no snapshot | Stands |
+| [positions.md](positions.md) | Not replaying what a client has had | Stands |
+| [one-fault-delays.md](one-fault-delays.md) | Seven delays that one fault can cause | Stands |
 | [steady-traffic.md](steady-traffic.md) | A shorter time-out after steady traffic | Stands |
 | [deferred-backup-index.md](deferred-backup-index.md) | What a warm backup costs when nothing fails | Stands |
 | [two-sites.md](two-sites.md) | Copies in two sites | Stands |
@@ -61,6 +63,7 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [gateways.md](gateways.md) | The STOMP gateway and the Python client | Partly replaced |
 | [stomp.md](stomp.md) | STOMP headers, and the gateway's memory | Stands |
 | [stomp-clients-and-dialects.md](stomp-clients-and-dialects.md) | Common STOMP clients, and other brokers' dialects | Stands |
+| [many-durable-subscriptions.md](many-durable-subscriptions.md) | A thousand durable subscriptions on one connection | Stands |
 | [success-is-never-inferred.md](success-is-never-inferred.md) | Reporting success only on proof | Stands |
 | [accepting-a-gap.md](accepting-a-gap.md) | Going on after lost events | Stands |
 | [standby-publishers.md](standby-publishers.md) | Sequence numbers and standby publishers | Stands |
@@ -83,12 +86,16 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [relays-or-mesh.md](relays-or-mesh.md) | Relays or a direct mesh | Stands |
 | [relays.md](relays.md) | How relays are chosen and replaced | Partly replaced |
 | [general-index.md](general-index.md) | One index for every shape of filter | Partly replaced |
-| [flat-index.md](flat-index.md) | Grids, flat buckets and compiled checks | Stands |
+| [flat-index.md](flat-index.md) | Grids, flat buckets and compiled checks | Partly replaced |
+| [index-by-forms.md](index-by-forms.md) | Planning by forms, wide boxes and cheaper checks | Stands |
 | [arithmetic.md](arithmetic.md) | Arithmetic in selectors | Stands |
 | [random-loads.md](random-loads.md) | Loads that are drawn from a seed | Stands |
+| [cliffs.md](cliffs.md) | Cliffs of unseen loads | Record |
 | [summary-precision.md](summary-precision.md) | How precise a summary should be | Stands |
 | [relays-follow-the-load.md](relays-follow-the-load.md) | Spreading and packing relays | Stands |
 | [policies-under-overload.md](policies-under-overload.md) | Policies that must hold still in an overload | Stands |
+| [even-lanes.md](even-lanes.md) | Lanes of equal weight, and why 80 brokers collapsed | Stands |
+| [routing-table.md](routing-table.md) | Routing on every shape | Stands |
 
 ## Speed
 
@@ -103,18 +110,24 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [heartbeats.md](heartbeats.md) | The cost of an idle broker | Stands |
 | [load-generator.md](load-generator.md) | The load generator | Stands |
 | [rounds.md](rounds.md) | Delivering in rounds, on a pool of workers | Stands |
-| [round-costs.md](round-costs.md) | What a round costs | Stands |
+| [round-costs.md](round-costs.md) | What a round costs | Partly replaced |
+| [cost-of-a-delivery.md](cost-of-a-delivery.md) | The cost of a delivery | Stands |
+| [matching-early.md](matching-early.md) | Matching while a round lingers | Stands |
 | [write-budget.md](write-budget.md) | A budget for writes to clients | Stands |
 | [io-threads.md](io-threads.md) | Sockets and TLS on other threads | Partly replaced |
+| [sockets-on-workers.md](sockets-on-workers.md) | Sockets as jobs in the workers' pool | Stands |
+| [tls-records.md](tls-records.md) | TLS records without OpenSSL's connection object | Not adopted |
 | [linger.md](linger.md) | One rule for batching | Partly replaced |
 | [changes-on-workers.md](changes-on-workers.md) | Changes of filter on workers | Partly replaced |
 | [cost-of-a-change.md](cost-of-a-change.md) | The cost of a change, on all threads | Stands |
 | [pace-of-changes.md](pace-of-changes.md) | The pace of changes | Stands |
 | [upkeep-out-of-bursts.md](upkeep-out-of-bursts.md) | Keeping upkeep out of bursts | Stands |
+| [events-first.md](events-first.md) | Events go first in a burst | Stands |
 | [where-the-time-goes.md](where-the-time-goes.md) | Timing each hop | Stands |
 | [bytes-in-transit.md](bytes-in-transit.md) | The bytes from a publisher to an edge | Stands |
 | [cheap-clients.md](cheap-clients.md) | Cheaper clients and a cheaper load generator | Partly replaced |
 | [a-thousand-brokers.md](a-thousand-brokers.md) | Starting 1,000 brokers | Stands |
+| [a-thousand-brokers-at-work.md](a-thousand-brokers-at-work.md) | What 1,000 brokers do besides their load | Stands |
 
 ## Security and operation
 
@@ -152,6 +165,7 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [half-failures-cost.md](half-failures-cost.md) | What the later defences cost | Record |
 | [rivals.md](rivals.md) | A comparison with ActiveMQ and NATS | Record |
 | [measurements-with-threads.md](measurements-with-threads.md) | The redesign, step by step, on a quiet machine | Record |
+| [threads-on-27-machines.md](threads-on-27-machines.md) | The redesign on 27 machines | Record |
 
 ## Finding bugs
 
