@@ -14,8 +14,8 @@ void PositionSender::after_round(std::span<ClientConnection* const> written) {
   wire::Position position;
   for (ClientConnection* connection : written) {
     const std::uint32_t bytes = connection->output().bytes_since_routine;
-    // If a routine checkpoint has reset the count since the last position, the difference is large.
-    if (!connection->takes_positions || bytes - connection->bytes_at_position() < spacing) continue;
+    // If a routine checkpoint has reset the count since the last position, it is zero or the difference is large.
+    if (!connection->takes_positions || (bytes > 0 && bytes - connection->bytes_at_position() < spacing)) continue;
     connection->bytes_at_position.edit() = bytes;
     if (token.empty()) position.token = token = PositionCipher(context_).encrypt(*offsets_.current());
     if (token.empty()) return;
