@@ -21,7 +21,11 @@ Each row is one run, on a machine that other work shared. Steps were measured in
 | Low watermarks every 4 s. A turn of heartbeats skips the roles. Half as many checks of etcd. Meanwhile entries became three times as frequent | | 14.1, 16.0 | 97,000 | 15,100 |
 
 The p99 of a calm second is then 35 to 45 ms, but a few seconds of each run have 80 to 190. In those the 99th percentile of a flush is 30 to 100 ms, and the kernel's workers for the
-disk's one queue fill a core. So 24 streams now make no more entries than 12.
+disk's one queue fill a core. So 24 streams now make no more entries than 12. That saved
+1,200 flushes a second, but did not end the slow seconds: two quiet runs had a p99 of 102 and 131, against 92 and 94 before, and a shared one 51.
+
+The slow seconds are the three in every twenty in which brokers write their saved marks to etcd. Every broker hears of newer writes from its peers, and flushes a record of each.
+The disk's writes then rise from 30,000 a second to 65,000.
 
 ## What did not help
 
@@ -43,4 +47,4 @@ member of etcd sent 11 MiB for each change with zlib, and 2 with xz. A real drai
 ## Wrong guesses
 
 - That halving the heartbeats would save much by itself. A quarter of the turns went, and a twentieth of the time.
-- That the slow seconds came from etcd. Its saved marks did come all at once, and are now spread out, but the slow seconds stayed.
+- That the saved marks should be spread out. The attempt had a bug and changed nothing, and was removed: spread out, they would keep every broker flushing all the time.

@@ -33,13 +33,13 @@ Nothing was wrong in any run. Each figure is one run, on a shared machine unless
 
 | | Result | Must | Aim |
 |---|---|---|---|
-| The busiest of 9 killed: longest delay | 190 ms (quiet), 292 (in a run whose bursts alone reached 286) | 250 | 100 |
+| The busiest of 9 killed: longest delay | 156, 186, 190 and **280** ms (quiet), 292 (in a run whose bursts alone reached 286) | 250 | 100 |
 | The same: longest change | 1.9 s | | |
 | Two of 9 drained and restarted at full load | 170 ms, **missed** | 100 | 25 |
 | 30,000 TLS clients: until their 2 million filters are acknowledged | 11.7 s | 30 | 10 |
 | A site cut off for 20 s at half load: until level | 4 s | 15 | 5 |
 | 1,000 brokers: start | 16 to 20 s | 30 | 15 |
-| 1,000 brokers: p99 | 92 ms (quiet), **missed** | 50 | 25 |
+| 1,000 brokers: p99 | 102 and 131 ms (quiet), **missed** | 50 | 25 |
 | 1,000 brokers: cores while idle | 4.6 | 5 | 2 |
 | 1,000 brokers: a stream's primary killed | 169 ms | 2,000 | 500 |
 

@@ -22,10 +22,8 @@ std::optional<MarkWriter::Offsets> marks_in(const Directory::Answer& answer, Dir
 
 std::string SavedMarks::key_of(BrokerId broker) { return std::string(kSavedMarkKeys) + std::to_string(raw(broker)); }
 
-constexpr Duration kBetweenBrokersMarks = 20ms;
-
 Duration SavedMarks::interval(const Membership& membership) {
-  return std::max<Duration>(5s, kBetweenBrokersMarks * membership.members.size());
+  return std::max<Duration>(5s, 20ms * membership.members.size());
 }
 
 void MarkWriter::work(std::uint64_t generation) {
@@ -72,10 +70,7 @@ void MarkWriter::on_answer(const Directory::Answer& answer) {
   }
   stored_ = *marks;
   revision_ = answer.value.revision;
-  if (!answer.swapped) return;
-  // Brokers that started together would otherwise go on writing together.
-  const Duration head_start = written_at_ == Instant{} ? kBetweenBrokersMarks * raw(context_.cluster.self) : Duration{};
-  written_at_ = context_.clock.now - head_start;
+  if (answer.swapped) written_at_ = context_.clock.now;
 }
 
 bool MarkReader::refresh(const Placement& placement, std::uint64_t partners_incarnation) {
