@@ -75,3 +75,15 @@ and turns grew to between 200 and 450 ms. A broker left out every other heartbea
 
 A broker whose turn is late now leaves out no heartbeat. A third of the replay's time went on asking whose each candidate was, before its check. That keeps one tenant from paying for another's filters, so it is skipped while
 there is only one tenant and its events are cheap to match. Neither change was measured by itself. With the machine five times oversubscribed, clients still left one broker.
+
+## Where it stands
+
+The quiet machine again, at `dec061cd`, which also has later work on the index, rounds and sockets. Each is one run of 6 s, and the last three seeds were fresh.
+
+| Seed | 805251 | 760001 | 760002 | 770001 | 770002 | 770003 |
+|---|--:|--:|--:|--:|--:|--:|
+| p50, ms | 31 | 319 | 197 | 31 | 9.7 | 16 |
+| p99, ms | 156 | 9,175 | 1,835 | 109 | 21.5 | 104 |
+
+Seed 770002 met all its targets. **Seed 760001 is not cured.** Its p99 is 29 times its median, so some sessions are probably still replayed, but that run's logs were not kept.
+It and 760002 deliver 3.6 and 4.3 GB a second, which is more than this machine carries with TLS.
