@@ -27,6 +27,10 @@ disk's one queue fill a core. So 24 streams now make no more entries than 12. Th
 The slow seconds are the three in every twenty in which brokers write their saved marks to etcd. Every broker hears of newer writes from its peers, and flushes a record of each.
 The disk's writes then rise from 30,000 a second to 65,000.
 
+`experiments/lazy-known-writes.patch` lets such a record wait up to a second for another flush, unless a poll needs it. In one run on a very busy machine the writes stayed at 30,000 a second,
+flushes fell from 13,900 to 10,200, and the p99 was 62. The stories and 1,000 seeds pass with it. It is not merged, since it has no test of its own and no quiet measurement.
+With it, the longer wait for entries should be tried again, as that raised a calm second's p99 by about 8 ms.
+
 ## What did not help
 
 | Option | Result |
