@@ -108,3 +108,32 @@ The last two rows were run because the first table suggested that the latest cha
 there is no slack.
 
 Seed 2527 of `weir_sim --keys` fails at this commit: a replay's start is refused while a host is being lost. A full disk was the first guess, but that seed's disks have no limit.
+
+## Every load at 444463e9
+
+One run of 8 s each, with fresh seeds, in ms. Nothing was wrong in any. A load in bold meets all its targets.
+
+| Load | Seed | p50 | p99 | Worst second | Longest | Change p99 | Cores | Withheld |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| **Idle** | 979464 | 1.5 | 3.1 | 3.6 | 4.9 | 7.9 | 1.7 | 0.0 |
+| 9 brokers | 701852 | 10.2 | 44 | 78 | 106 | 131 | 14.5 | 0.7 |
+| 3 brokers | 551216 | 10.2 | 31 | 39 | 59 | 74 | 8.0 | 0.1 |
+| 80 brokers | 277110 | 31 | 104 | 131 | 187 | 319 | 18.4 | 1.3 |
+| 30,000 connections | 539537 | 102 | 319 | 369 | 575 | 705 | 13.9 | 0.4 |
+| Twice the rates | 51067 | 11.3 | 21 | 25.1 | 54 | 46 | 14.2 | 0.3 |
+| **Killed** | 870994 | 9.5 | 30 | 61 | 159 | 156 | 13.5 | 0.5 |
+| **Frozen** | 714487 | 8.7 | 352 | 541 | 684 | 524 | 13.0 | 0.1 |
+| **Site lost** | 790341 | 7.0 | 754 | 1,049 | 1,378 | 1,081 | 9.3 | 0.0 |
+| 1,000 brokers, up in 15 s | 314549 | 24 | 74 | 84 | 96 | 123 | 14.1 | 0.2 |
+| gauges | 201956 | 8.4 | 26 | 32 | 57 | 59 | 10.5 | 0.0 |
+| payments | 804077 | 9.0 | 32 | 37 | 66 | 76 | 11.0 | 0.0 |
+| telemetry | 761809 | 10.5 | 82 | 94 | 137 | 209 | 14.2 | 0.0 |
+| **rides** | 499303 | 8.4 | 21 | 25 | 55 | 46 | 9.9 | 0.0 |
+| logs | 969104 | 9.2 | 34 | 40 | 59 | 92 | 11.6 | 0.0 |
+| listings | 246506 | 10.0 | 70 | 86 | 120 | 172 | 13.7 | 0.0 |
+| adverts | 166855 | 11.3 | 98 | 117 | 149 | 229 | 16.0 | 0.0 |
+| Random | 753856 | 51 | 270 | 279 | 317 | 311 | 19.5 | 0.0 |
+| **Random** | 494823 | 7.9 | 13 | 18 | 31 | 35 | 10.8 | 0.0 |
+| **Random** | 347360 | 10.5 | 21 | 25 | 49 | 44 | 13.9 | 0.0 |
+| Random | 97499 | 32 | 131 | 156 | 195 | 270 | 17.7 | 0.0 |
+| Random | 347005 | 672 | 3,736 | 4,325 | 4,781 | 4,850 | 17.9 | 0.0 |

@@ -90,6 +90,8 @@ sessions and most of the summaries. With no allowance for it, a copy costs 870 b
 
 ## Wrong guesses
 
+- **That a test of a tenant's memory failed for a threshold that had become too high.** The threshold was changed and then restored, since the step that kept failing was a later one. A heap profile showed that vacated
+  slots kept their strings' memory, and that the buffers between a broker's own roles never shrank.
 - **That only giving back had to be hidden from the count of memory in use.** The reserve is allocated while it is faulted in, so one reading in many was 24 MiB or more too high.
 - **That it was enough to touch the journal's pages ahead.** It removed three quarters of the time spent in faults, and not the stalls.
 - **That `oversize_threshold:0` did what it says.** Our first arena went on giving back at once any 8 MiB that came free
