@@ -111,13 +111,19 @@ Sliced Planner::run(const Records& records, std::span<const std::string> events,
   double old_cost = 0;
   for (Sliced part = list_bids(problem, old_cost); !part.is_done();) co_yield part.advance();
   for (Sliced part = problem.solve(); !part.is_done();) co_yield part.advance();
-  write_plan(problem);
+  // An OR that was left out when its filter was stored may not be now. Nothing says what such terms cost as they are.
+  for (const Sample::Term& term : sample_.terms())
+    if (const double cost = problem.cost_of(number_of(&term)); !term.table)
+      old_cost += cost - std::exchange(current_costs_[number_of(&term)], cost);
+  for (Sliced part = write_plan(problem); !part.is_done();) co_yield part.advance();
+  for (; !candidates_.empty(); candidates_.pop_back()) co_yield 100 * (1 + candidates_.back().quotes.size());
 
   constexpr double kCostOfAnyEvent = 100, kLeastShareSaved = 0.08;
   expected_work_ = kCostOfAnyEvent + problem.cost();
   saving_ = std::max(1 - expected_work_ / (kCostOfAnyEvent + old_cost), sample_.has_new_axes() ? 0.25 : 0);
   plan_->generation = current.generation + sample_.has_new_axes();
   if (saving_ < kLeastShareSaved) plan_.reset();
+  for (Sliced part = sample_.discard(); !part.is_done();) co_yield part.advance();
 }
 
 void Planner::find_forms() {
@@ -269,7 +275,7 @@ Sliced Planner::list_bids(FacilityLocation& problem, double& old_cost) {
 }
 
 // A table without cuts is never offered, or terms of forms that nobody has planned for would all go there.
-void Planner::write_plan(const FacilityLocation& solution) {
+Sliced Planner::write_plan(const FacilityLocation& solution) {
   std::vector<double> saved_by_review(candidates_.size());
   for (std::size_t term = 0; term < current_candidates_.size(); ++term)
     saved_by_review[current_candidates_[term]] +=
@@ -280,6 +286,7 @@ void Planner::write_plan(const FacilityLocation& solution) {
     candidate.usual_price.offer =
         plan_->add_offer(candidate.cuts, candidate.usual_price, /*keeps_its_terms=*/saved_by_review[number] < 0);
     for (const Quote& quote : candidate.quotes) plan_->add_price(quote.form->key, price_of(candidate, quote));
+    co_yield 200 * candidate.quotes.size();
   }
 }
 
