@@ -2,8 +2,18 @@
 
 #include <gtest/gtest.h>
 
+#include "base/slots.h"
+
 namespace weir {
 namespace {
+
+TEST(Slots, FreeTheMemoryOfAnErasedValue) {
+  Slots<std::string> slots;
+  slots.insert("stays");
+  const auto erased = slots.insert(std::string(1000, 'x'));
+  slots.erase(erased);
+  EXPECT_LT(slots[erased].capacity(), 1000);
+}
 
 TEST(SparseArray, KeepsMemoryOnlyNearOccupiedPlaces) {
   constexpr std::uint32_t kLast = 9999;

@@ -52,7 +52,7 @@ class TcpNetwork final : public Network {
     WriteBudget::Options client_writes;
     /// Among how many agents each port's sockets may be divided, and so how many workers can serve it at once.
     std::size_t peer_agents = 1, client_agents = 1;
-    /// A port's batch goes to workers if it would take the loop this long.
+    /// A batch goes to workers if it would take the loop this long, or for peers four times as long.
     Duration least_offloaded{};
     std::size_t most_unread_bytes = 64 << 20;  ///< A client that has more waiting for it is not read.
     TlsContexts tls;

@@ -236,13 +236,14 @@ void Pool::work(Thread& self, std::size_t index) {
     std::size_t& running = running_[raw(priority)];
     if (priority == Priority::live && running == 0) in_live_since_ = began;
     ++running;
-    ++self.progress;
+    const bool is_watched = priority != Priority::sockets;  // Sockets that are stuck fall silent by themselves.
+    self.progress += is_watched;
     wake_and_unlock(lock, job->priority, kMostWokenByAWorker);
     job->task(part, {index, &clock});
     const Instant ended = Instant::clock::now();
     lock.lock();
     usage.ran += ended - began;
-    ++self.progress;
+    self.progress += is_watched;
     --running;
     if (priority == Priority::live && running == 0) time_in_live_jobs_ += ended - in_live_since_;
     const bool is_awaited = job->is_awaited;
