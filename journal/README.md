@@ -179,4 +179,5 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [half-failures-check.md](half-failures-check.md) | Checks under partial failures | Record |
 | [checking-the-rules-clients.md](checking-the-rules-clients.md) | An independent check of the rules for clients | Record |
 | [checking-threads-and-failover.md](checking-threads-and-failover.md) | An independent check of the redesign | Record |
+| [checking-the-index-and-positions.md](checking-the-index-and-positions.md) | An independent check of the index and of positions | Record |
 | [checking-keys-and-widening.md](checking-keys-and-widening.md) | An independent check of keys, replay and widening | Record |

@@ -137,3 +137,9 @@ One run of 8 s each, with fresh seeds, in ms. Nothing was wrong in any. A load i
 | **Random** | 347360 | 10.5 | 21 | 25 | 49 | 44 | 13.9 | 0.0 |
 | Random | 97499 | 32 | 131 | 156 | 195 | 270 | 17.7 | 0.0 |
 | Random | 347005 | 672 | 3,736 | 4,325 | 4,781 | 4,850 | 17.9 | 0.0 |
+
+## Fresh seeds at 444463e9
+
+Of seeds 38143000 to 38162999, one failed. In 38153637 a session closed cleanly, and its next process got two events again. While a change is open, a session is still sent the events on which both
+filters agree. This one then fell behind, and was rightly marked as being ahead of its offsets until a barrier. But it kept the barrier that the change had already passed, so the mark was cleared at once.
+Two of the three places that set the mark also dropped the barrier. Now one function does both.

@@ -32,6 +32,10 @@ TEST(Simulation, KeepsEveryPromiseWhileSitesAreLost) {
   EXPECT_GT(run_batch(options, fail).counts.at("round.site_lost.two_sites").times, 40);
 }
 
+TEST(Simulation, RepeatsNothingToASessionThatFellBehindWithAChangeOpenAndThenClosed) {
+  EXPECT_EQ(run_batch(seeds(38153637, 38153637), fail).seeds, 1);
+}
+
 TEST(Simulation, RepeatsItselfToTheByte) {
   BatchOptions options = seeds(201, 220);
   options.twice = true;

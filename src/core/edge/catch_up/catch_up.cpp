@@ -30,6 +30,12 @@ bool may_gap_grow(const Session::Progress& progress, const Offsets& until) {
   return false;
 }
 
+/// An earlier barrier may lie before what the client has been sent since.
+void note_ahead_of_sent(Session::Progress& progress) {
+  progress.is_ahead_of_sent = true;
+  progress.barrier = {};
+}
+
 }  // namespace
 
 CatchUp::CatchUp(FlowTable& flows, const Upstream& upstream, SessionRegistry& sessions, Dispatcher& dispatcher,
@@ -173,12 +179,7 @@ void CatchUp::fall_behind(Session& session, OffsetVector sent) {
   dispatcher_.writer().discard_held(session);
   Session::Progress& progress = session.progress.edit();
   progress.sent = std::move(sent);
-  progress.is_ahead_of_sent |= session.batch_size() > 0;
-  if (progress.is_within_batch) {
-    progress.is_within_batch = false;
-    progress.is_ahead_of_sent = true;
-    progress.barrier = {};
-  }
+  if (std::exchange(progress.is_within_batch, false) || session.batch_size() > 0) note_ahead_of_sent(progress);
   leave_replay_group(session);
   if (session.state != State::behind) admission_.add(session);
   session.set_state(State::behind);
@@ -186,8 +187,7 @@ void CatchUp::fall_behind(Session& session, OffsetVector sent) {
 
 void CatchUp::fall_behind_partly_sent(Session& session, OffsetVector sent) {
   fall_behind(session, std::move(sent));
-  session.progress.edit().is_ahead_of_sent = true;
-  session.progress.edit().barrier = {};
+  note_ahead_of_sent(session.progress.edit());
 }
 
 /// The session missed some events of the last live delivery. If it was holding events, those are discarded too.
