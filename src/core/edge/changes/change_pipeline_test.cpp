@@ -71,6 +71,30 @@ TEST_F(ChangePipelineTest, ASessionThatIsCatchingUpChangesItsFilterWithoutLeavin
   EXPECT_THAT(clients.read(kClient), ElementsAre("answered 2", "event 102 to 1:7"));
 }
 
+/// It may have been sent events beyond the change's offsets, which its next process would then get again.
+TEST_F(ChangePipelineTest, ASessionThatFallsBehindWithABatchOpenDoesNotCloseAtThatBatchsBarrier) {
+  subscribe(7, "x = 1");
+  catch_up.after_live_delivery(true);
+  catch_up.fall_behind(*session, offsets.current());
+  catch_up.start_replays();
+  request(Op::modify, 7, "x <= 2");
+  work();
+  context.clock.now += 2s;
+  pass_fences();
+  work();
+  ASSERT_EQ(session->batch_size(), 1);
+
+  deliver(1);
+  catch_up.fall_behind(*session, session->progress().sent);
+  save();
+  work();
+  changes.close_gracefully(*session);
+  work();
+  save();
+  EXPECT_THAT(clients.read(kClient), ElementsAre("answered 2"));
+  EXPECT_TRUE(session->is_active());
+}
+
 TEST_F(ChangePipelineTest, AChangeWaitsForItsFenceThenForTheClientThenForTheLog) {
   subscribe(7, "x = 1");
   request(Op::modify, 7, "x = 2");
