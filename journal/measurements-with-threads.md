@@ -138,6 +138,19 @@ One run of 8 s each, with fresh seeds, in ms. Nothing was wrong in any. A load i
 | Random | 97499 | 32 | 131 | 156 | 195 | 270 | 17.7 | 0.0 |
 | Random | 347005 | 672 | 3,736 | 4,325 | 4,781 | 4,850 | 17.9 | 0.0 |
 
+Three alternating runs of each, in the order run. The host withheld at most 0.7 processors.
+
+| Figure | d5a52d1c | 444463e9 |
+|---|---|---|
+| Idle, p50; change p99 | 1.3, 1.2, 1.2; 6.8, 5.9, 6.3 | 1.4, 1.4, 1.2; 7.7, 7.4, 7.4 |
+| 9 brokers, p50 | 10.8, 9.5, 9.2 | 9.5, 8.4, 8.1 |
+| 9 brokers, worst second; change p99 | 64, 42, 52; 98, 70, 74 | 49, 34, 28; 86, 68, 52 |
+| 9 brokers, cores | 15.2, 14.7, 14.6 | 14.6, 13.2, 13.1 |
+| 3 brokers, worst second; change p99 | 48, 54, 49; 82, 80, 82 | 29, 35, 38; 60, 65, 78 |
+| Killed, longest; change p99 | 202, 182, 220; 106, 84, 96 | 134, 264, 153; 113, 180, 156 |
+
+So a change has become slower in an idle cluster and around a failover. Neither was traced.
+
 ## Fresh seeds at 444463e9
 
 Of seeds 38143000 to 38162999, one failed. In 38153637 a session closed cleanly, and its next process got two events again. While a change is open, a session is still sent the events on which both

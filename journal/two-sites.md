@@ -59,6 +59,7 @@ differs by a quarter and 2 ms. The same margin makes 16 and 18 ms equal, so C's 
   | 9 | 1.5 s | 46-50 ms | 803 ms | 22-33 ms |
   | 30 | 3.4 s | 86-117 ms | 885 ms | 31-42 ms |
 
+- At full load [on 27 machines](threads-on-27-machines.md#copies-in-two-sites), it added about 5 ms to the median. The machines were too noisy to show what it adds to p99.
 - `weir_sim --sites` passed 2,499 of its first 2,500 seeds. In the other, a drain had left two sites in service, and no set of witnesses survives the loss of either.
   The round now requires three, and `weir status` says what a loss would cost with two.
 
