@@ -158,8 +158,8 @@ void RecipientEncoder::add(const wire::SplitPublication& event, std::span<Match>
       tallies_[match.connection].most_bytes += list.unusual[word].bytes + (match.address.is_held() ? 2 * frame : 0);
     }
     WorkList<Item>& items = list.by_shard[match.connection & last_shard].items;
-    prefetch_to_write(items.end() + kItemsAhead);
     items.push({match.connection, place, word});
+    prefetch_to_write(items.end() + kItemsAhead);
   }
   if (matches.size_bytes() > kMostBytesKeptBetweenRounds) unsorted_ = {};
 }
