@@ -36,9 +36,17 @@ No run is left out. *Boundaries* is 12,000 or 18,000 such filters, with `threads
 | | 496295 | Default: `nine` and `six` | 51 | 0 | |
 | | 878804 | `keys` and `copies-in-two-sites` | 56 | 0 | |
 | | 419898 | Boundaries, `six` | 9 | 0 | |
+| a0479a47 | 740441 | Default: `nine` and `two-sites` | 44 | 0 | |
+| | 286034 | Default: `nine` and `shared-hosts` | 49 | 0 | |
+| | 183375 | Default: `nine` and `six` | 44 | 1 | `crash`: the check killed a waiting `weir tenant set` at its limit of 40 s. Nothing else |
 
 The five runs of 444463e9 played every scenario, with 1,398 faults and 4.0 million recorded deliveries. The first four ran side by side, on six cores each.
 That the second run of all failed only for want of processors is inferred from the two after it. No earlier commit was tried under that overload.
+
+The three runs of a0479a47 ran side by side, with 879 faults, 2.5 million recorded deliveries and no wrong answer. None played `site_is_lost`, `site_is_isolated`, `disks_really_fill` or `successive_primaries`.
+In 183375 a widening began 0.2 s before `both_copies_lost` destroyed two streams. A widening needs every stream's offsets, and the command has no time limit. The scenario recovered eight logs in turn, at 4.5 s each,
+and the last was a stream, which came back 0.8 s before the kill. The same command then succeeded in 0.4 s. The run was not repeated and the check is unchanged, so this can recur: its limit counts time for which a stream is lost.
+The command's note misleads, too. It said "nothing was done; give it again if it is still wanted", though it sends the order again by itself. That is still so.
 
 ## Other trials
 
