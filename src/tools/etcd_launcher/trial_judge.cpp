@@ -1,5 +1,6 @@
 #include "tools/etcd_launcher/trial_judge.h"
 
+#include <algorithm>
 #include <filesystem>
 #include <limits>
 
