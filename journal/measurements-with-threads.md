@@ -156,3 +156,6 @@ So a change has become slower in an idle cluster and around a failover. Neither 
 Of seeds 38143000 to 38162999, one failed. In 38153637 a session closed cleanly, and its next process got two events again. While a change is open, a session is still sent the events on which both
 filters agree. This one then fell behind, and was rightly marked as being ahead of its offsets until a barrier. But it kept the barrier that the change had already passed, so the mark was cleared at once.
 Two of the three places that set the mark also dropped the barrier. Now one function does both.
+
+With that fix, seeds 61948000 to 61967999 passed, and so did the first 2,000 of them with `--sites`. With `--keys` one of those failed. In 61948969 a round had filled the disks, so `keep` gave way as documented, and a later replay
+still asked for a time before that. The refusal was right, and the workload was wrong. After such a round it now asks only for later times.
