@@ -158,4 +158,4 @@ filters agree. This one then fell behind, and was rightly marked as being ahead 
 Two of the three places that set the mark also dropped the barrier. Now one function does both.
 
 With that fix, seeds 61948000 to 61967999 passed, and so did the first 2,000 of them with `--sites`. With `--keys` one of those failed. In 61948969 a round had filled the disks, so `keep` gave way as documented, and a later replay
-still asked for a time before that. The refusal was right, and the workload was wrong. After such a round it now asks only for later times.
+still asked for a time before that. The refusal was right, and the checker was wrong. The first repair stopped asking for such times, which would have hidden an incomplete replay. Such a replay must now be either refused at its start or complete.

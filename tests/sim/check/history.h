@@ -118,6 +118,7 @@ struct History {
   std::deque<SessionLife> sessions;
   bool disk_was_full = false;
   bool clock_was_wrong = false;
+  LogicalTime kept_since = 0;             ///< Disks were filled until then, so `keep` does not hold for earlier events.
   std::set<std::string> lost_publishers;  ///< The test has destroyed their stream, so they may end with `data_lost`.
   /// For each time that a broker was short of memory: when that began, and when the broker had seen it end.
   std::vector<std::pair<LogicalTime, LogicalTime>> memory_shortages;

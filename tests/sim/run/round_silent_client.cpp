@@ -100,7 +100,7 @@ class SilentRound {
       if (event->refused()) break;
       pass((settings_[setting::watermark_interval] + 2 * settings_[setting::heartbeat]) / kEventsInATick);
     }
-    workload_.forget_replay_starts();  // `keep` does not hold once a disk has run short of room.
+    cluster_.history().kept_since = cluster_.history().now();
     if (client_.has_expired()) return Violation{"room", "a session was ended, though it has no time limit"};
     return std::nullopt;
   }

@@ -50,8 +50,6 @@ class Workload {
   void overload_one();
   /// Asks to remove every subscription that may exist. Returns false once none can.
   bool unsubscribe_all();
-  /// No later replay begins before this moment.
-  void forget_replay_starts() { starts_.clear(); }
 
  private:
   Random& random(std::string_view choice) { return cluster_.world().random(fmt::format("workload.{}", choice)); }
