@@ -20,6 +20,11 @@ GoogleTest again, and three headers of settings and counters were read by nearly
 
 The sanitizers' builds cost 68 (address) and 28 (thread) minutes of processor time, and the fuzzers 12.
 
+With no cache, `make` took 15.2 minutes of processor time at 444463e9, one of them in the kernel, and 57 s on the quiet machine. The aim was 15.
+
+All of CI took 1,463 s at 299ecdbc with a partly warm cache. It waited 460 s for one test program under AddressSanitizer, which now runs in nine parts. The fuzzers now run beside the sanitizers' builds.
+At equal priority that starved them: one managed 18 runs in its ten seconds. So those builds give way.
+
 ## Wrong guesses
 
 - **Stories at -O1.** One story file compiles in 5.6 s instead of 7.0, and then runs slower. It was not worth a second set of flags.
