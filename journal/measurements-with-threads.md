@@ -151,6 +151,8 @@ Three alternating runs of each, in the order run. The host withheld at most 0.7 
 
 So a change has become slower in an idle cluster and around a failover. Neither was traced.
 
+Ten minutes on 9 brokers (seed 731905) made 6.3 billion deliveries, with nothing wrong, no takeover and no reconnection. The p99 was 25.6 ms. That of the median second was 16, and that of the worst 66.
+
 ## Fresh seeds at 444463e9
 
 Of seeds 38143000 to 38162999, one failed. In 38153637 a session closed cleanly, and its next process got two events again. While a change is open, a session is still sent the events on which both
