@@ -129,3 +129,8 @@ A firm could also use up a broker's memory with unanswered changes, or with sess
   It has been [narrowed again](final-check.md#the-second-round) since.
 - **Making the others active before a drain: sound.** It changes the setting and no check: the drain must still finish,
   with two copies of every log. Nothing promises that a drain finishes with nowhere to go.
+
+## A temporary session's successor
+
+One run at fd2ba9be failed the rule `exact`. A scenario had happened to stop the subscriber with a temporary session, and started another in its place. That rightly got a new session, but the checker expected
+the old one's filters. The workload now records such a successor as a new session, which must have none of them.

@@ -1,5 +1,6 @@
 """All the clients of a run: two tenants, which under security use the very same names."""
 
+import dataclasses
 import signal
 import subprocess
 import time
@@ -33,8 +34,9 @@ class Workload:
         return self.everyone[-1]
 
     def again(self, client):
-        """Starts another process under the same name."""
-        return self.add(type(client), client.name)
+        """Starts another process under the same name. A temporary session ends with its process, so the next is a new one."""
+        name = client.name
+        return self.add(type(client), dataclasses.replace(name, life=name.life + 1) if name.name.startswith("~") else name)
 
     def live(self, kind=object):
         return [client for client in self.everyone if isinstance(client, kind) and client.process.poll() is None]
