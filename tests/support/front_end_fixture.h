@@ -77,6 +77,7 @@ struct FakeLogs : NameResolver::Logs, NameLimits::Counts, LoadMonitor::Load {
   bool is_taking_over(LogId log) const override { return log == taking_over && !leads(log); }
   bool is_down(BrokerId broker) const override { return broker == down; }
   bool knows(LogId log, std::string_view name) const override { return names.at(log).contains(name); }
+  NameHolder holder_of(LogId, std::string_view) const override { return holder; }
   std::optional<std::uint64_t> taken_from(LogId stream, std::string_view name, std::uint64_t) const override {
     return knows(stream, name) ? std::optional(taken_from_each_publisher) : std::nullopt;
   }
@@ -131,6 +132,7 @@ struct FakeLogs : NameResolver::Logs, NameLimits::Counts, LoadMonitor::Load {
   std::vector<Opened> opened;
   /// By default it does nothing, like a group whose log can save nothing more.
   std::function<void(const std::string&, std::uint64_t)> release = [](const std::string&, std::uint64_t) {};
+  NameHolder holder;  ///< Of every session.
   bool are_accepting = true;
   std::size_t publishers_of_each_tenant = 0;
   std::uint64_t taken_from_each_publisher = 0;

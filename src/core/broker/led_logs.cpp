@@ -26,6 +26,10 @@ bool LedLogs::knows(LogId log, std::string_view name) const {
   return edge_.groups().at(log).session_table().find(name);
 }
 
+NameHolder LedLogs::holder_of(LogId group, std::string_view name) const {
+  return edge_.groups().at(group).session_table().find(name)->holder();
+}
+
 std::optional<std::uint64_t> LedLogs::taken_from(LogId stream, std::string_view name, std::uint64_t instance) const {
   return streams_.at(stream).stream_writer.taken_from(name, instance);
 }

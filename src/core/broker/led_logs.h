@@ -26,6 +26,7 @@ class LedLogs final : public NameResolver::Logs, public NameLimits::Counts, publ
     return detector_.is_down(broker) || detector_.is_about_to_time_out(broker);
   }
   bool knows(LogId log, std::string_view name) const override;
+  NameHolder holder_of(LogId group, std::string_view name) const override;
   std::optional<std::uint64_t> taken_from(LogId stream, std::string_view name, std::uint64_t instance) const override;
   LogId find(wire::Role role, std::string_view name) const override;
   std::vector<LogId> session_groups() const override;

@@ -7,7 +7,7 @@
 
 namespace weir {
 
-/// The directory's record of the sessions that were last deleted by requests with a rank. A session's own rank is
+/// The directory's record of the gateways' sessions that were last deleted. A session's own rank is
 /// deleted with it, so only this can stop a late request of a lower rank from creating the session again.
 ///
 /// A tenant's names are spread over a fixed number of keys, each of which keeps its latest deletions. So the directory

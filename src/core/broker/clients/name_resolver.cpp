@@ -106,8 +106,7 @@ void NameResolver::route(ChannelKey key, const wire::Open& open, bool is_rank_ch
   }
   if (!limits_.allow_advertising(connections_.account_of(key.connection), open)) return redirect(key, log);
   const bool is_known = log != kNoLog && (open.resuming || logs_.knows(log, open.name));
-  if (open.role == wire::Role::subscriber && open.rank != wire::kNoRank && !is_rank_checked &&
-      (open.erase || !is_known))
+  if (!is_rank_checked && needs_rank_checked(open, log, is_known))
     return check_rank({key, open, std::string(open.name)});
   if (is_known) {
     if (!limits_.allow_reopening(connections_.account_of(key.connection), open)) return redirect(key, log);

@@ -9,6 +9,7 @@
 #include "core/cluster/placements.h"
 #include "core/tenant/directory_limiter.h"
 #include "protocol/channel_key.h"
+#include "protocol/name_holder.h"
 
 namespace weir {
 
@@ -44,6 +45,8 @@ class NameResolver {
     virtual bool is_down(BrokerId broker) const = 0;
     /// This broker must lead the log.
     virtual bool knows(LogId log, std::string_view name) const = 0;
+    /// Who has the session. This broker must lead the group, and that must know the name.
+    virtual NameHolder holder_of(LogId group, std::string_view name) const = 0;
     /// How many events the stream has taken from that instance, if it is the last to have opened the publisher's name.
     /// This broker must lead the stream.
     virtual std::optional<std::uint64_t> taken_from(LogId stream, std::string_view name,
@@ -93,6 +96,7 @@ class NameResolver {
     std::string sequence = std::string(fields.sequence);
     std::string key_attributes = std::string(fields.key), from_publisher = std::string(fields.from_publisher);
     std::string position = std::string(fields.position.substr(0, wire::kMaxPositionBytes));
+    wire::Rank rank = fields.rank;    ///< A deletion that came without one is given one.
     Error over_limit;                 ///< Why no new binding was offered for it, if a limit prevented that.
     Epoch epoch = 0;                  ///< That of the log to which it binds the name, when it asked for the write.
     bool is_listing_complete = true;  ///< When the directory was asked, it had the names of all logs.
@@ -118,9 +122,10 @@ class NameResolver {
   void release_those_awaiting_loads();
   /// Has the request wait for an operation. `then` is called with its answer, unless the client has gone.
   void submit(Request request, DirectoryLimiter::Operation operation, Then then);
+  bool needs_rank_checked(const wire::Open& open, LogId log, bool is_known) const;
   /// Reads the DeletedRanks for the request's name, or does the swap in `operation`.
   void check_rank(Request request, DirectoryLimiter::Operation operation = {});
-  void on_deleted_ranks(const Request& request, const std::string& key, const Directory::Answer& answer);
+  void on_deleted_ranks(Request request, const std::string& key, const Directory::Answer& answer);
   bool has_been_renamed(const Account& account, const wire::Open& open, std::string_view name) const;
   bool is_temporary(const wire::Open& open) const;
   bool is_listing_complete(wire::Role role) const;

@@ -51,16 +51,27 @@ void NameResolver::submit(Request request, DirectoryLimiter::Operation operation
   directory_.submit(account, std::move(operation));
 }
 
+/// A gateway may go on asking for a client that has gone, so every deletion of its sessions is listed, whoever makes
+/// it.
+bool NameResolver::needs_rank_checked(const wire::Open& open, LogId log, bool is_known) const {
+  if (open.role != wire::Role::subscriber) return false;
+  if (open.rank != wire::kNoRank) return open.erase || !is_known;
+  if (!open.erase || log == kNoLog || !logs_.knows(log, open.name)) return false;
+  const NameHolder holder = logs_.holder_of(log, open.name);
+  return holder.rank != wire::kNoRank && holder.judge(open) == NameHolder::Verdict::obey;
+}
+
 void NameResolver::check_rank(Request request, DirectoryLimiter::Operation operation) {
   const std::string key =
-      DeletedRanks::key_of(tenant_of(connections_.account_of(request.key.connection)), request.name);
+      DeletedRanks::key_of(tenant_of(context_.tenants.accounts.owner_of(request.name)), request.name);
   operation.key = key;
   submit(std::move(request), std::move(operation),
          [this, key](const Request& asked, const Directory::Answer& answer) { on_deleted_ranks(asked, key, answer); });
 }
 
-/// A deletion goes on only once its rank is listed, so that no lower rank can create the session after it.
-void NameResolver::on_deleted_ranks(const Request& request, const std::string& key, const Directory::Answer& answer) {
+/// A deletion goes on only once its rank is listed, so that no lower rank can create the session after it. One that
+/// has no rank writes the list twice, since the revision of the first write outranks every earlier connection.
+void NameResolver::on_deleted_ranks(Request request, const std::string& key, const Directory::Answer& answer) {
   if (!answer.reached) return redirect(request.key, kNoLog);
   DeletedRanks listed;
   if (!answer.value.bytes.empty()) {
@@ -70,14 +81,16 @@ void NameResolver::on_deleted_ranks(const Request& request, const std::string& k
   }
   const wire::Open open = request.open();
   const wire::Rank deleted_by = listed.rank_of(open.name);
-  if (open.rank < deleted_by)
-    return refuse(request.key, {Code::fenced, "a later connection of this client-id has deleted the session"});
+  if (open.rank != wire::kNoRank && open.rank < deleted_by)
+    return refuse(request.key, {Code::fenced, "the session was deleted after this connection was made: connect again"});
   // Only an Open that quotes its invitation creates a session. A rebuild of etcd drops every deletion before it.
   const bool creates = !open.erase && invitations_.find(open.name, open.claim);
   if (creates && open.rank < std::max(listed.highest_dropped, directory_.rebuilt_at()))
     return refuse(request.key, {Code::fenced, "this connection is too old to create a session: connect again"});
-  if (!open.erase || open.rank == deleted_by) return route(request.key, open, /*is_rank_checked=*/true);
-  listed.note(open.name, open.rank);
+  if (request.rank == wire::kNoRank && answer.swapped) request.rank = answer.value.revision;
+  const bool is_listed = request.rank != wire::kNoRank && request.rank <= deleted_by;
+  if (!open.erase || is_listed) return route(request.key, open, /*is_rank_checked=*/true);
+  listed.note(open.name, std::max(request.rank, deleted_by));
   check_rank(request, {.expected = answer.value.revision, .bytes = encode_directory_value(listed)});
 }
 

@@ -348,6 +348,33 @@ TEST_F(NameResolverTest, ALowerRankCannotCreateWhatAHigherOneHasDeleted) {
   EXPECT_EQ(acme.pending_bytes, 0u);
 }
 
+TEST_F(NameResolverTest, ADeletionWithoutARankOutranksEveryEarlierConnection) {
+  logs.names[kOwnGroup] = {"acme/s"};
+  logs.holder = {.instance = 7, .rank = 10};
+  directory.revision = 20;
+  open(client, {.name = "s", .erase = true, .claim = logs.holder.claim()});
+  EXPECT_TRUE(logs.opened.empty());
+  directory.answer();
+  ASSERT_EQ(logs.opened.size(), 1u);
+  logs.names[kOwnGroup] = {};
+
+  open(client, {.name = "s", .rank = 20});
+  directory.answer();
+  EXPECT_EQ(sent(client), "refused: fenced");
+  open(client, {.name = "s", .rank = directory.revision + 1});
+  answer_and_accept();
+  EXPECT_EQ(logs.opened.size(), 2u);
+  EXPECT_EQ(acme.pending_bytes, 0u);
+}
+
+TEST_F(NameResolverTest, ALateDeletionWithoutARankOutranksNobody) {
+  logs.names[kOwnGroup] = {"acme/s"};
+  logs.holder = {.instance = 7, .rank = 10};
+  open(client, {.name = "s", .erase = true, .claim = wire::kUnclaimed});
+  directory.answer();
+  EXPECT_FALSE(directory.values.contains(DeletedRanks::key_of("acme", "acme/s")));
+}
+
 /// The rank 20 has deleted the session "s".
 class ForgottenDeletion : public NameResolverTest {
  protected:
