@@ -423,6 +423,17 @@ class Operating(Case):
         self.expect(type="ack")
         self.expect_exit(0)
 
+    def test_a_command_that_tries_again_says_that_its_order_may_yet_take_effect(self):
+        self.start("drain", "b", "--undo", "--json", stderr=subprocess.PIPE)
+        for number in 1, 2:  # The first conflict is not worth a note.
+            self.broker.reply(self.membership | {"revision": 7})
+            self.broker.reply({"error": {"code": "conflict", "message": "too late"}}, number)
+        self.assertIn(b"may yet take effect: too late", self.weir.stderr.readline())
+        self.broker.reply(self.membership | {"revision": 7})
+        self.broker.reply({}, number=2)
+        self.expect(type="ack")
+        self.expect_exit(0)
+
     def test_an_interrupted_command_says_that_the_outcome_is_unknown(self):
         self.leave_a_drain_in_doubt()
         self.weir.terminate()

@@ -1,5 +1,8 @@
 #pragma once
 
+// A refusal speaks for one copy of an order. Another copy may have acted, and the sender may give the order again, so
+// these errors give only their reason and never say that the order had no effect.
+
 #include <boost/json/object.hpp>
 #include <utility>
 
@@ -18,7 +21,7 @@ inline Error check_revision(const boost::json::object& order, Directory::Revisio
   const auto revision = seen->to_number<Directory::Revision>(malformed);
   if (malformed) return {Code::invalid_request, "a revision is a whole number"};
   if (revision == present) return {};
-  return {Code::conflict, std::string(subject).append(" has changed since the command read it, so nothing was done")};
+  return {Code::conflict, std::string(subject).append(" has changed since the command read it")};
 }
 
 /// A reading of the clock of one broker's process, which only that process can interpret.
@@ -41,8 +44,7 @@ inline Error check_moment(const boost::json::object& order, const Moment& presen
   };
   const std::uint64_t age_ms = present.time.time_since_epoch() / 1ms - field("ms");
   if (field("incarnation") == present.incarnation && std::cmp_less(age_ms, kOrderLifetime / 1ms)) return {};
-  return {Code::conflict,
-          "the order took too long to arrive, so nothing was done; give it again if it is still wanted"};
+  return {Code::conflict, "the order took too long to arrive"};
 }
 
 }  // namespace weir

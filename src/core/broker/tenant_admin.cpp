@@ -125,8 +125,7 @@ Error revoke(Tenant& tenant, const json::object& request) {
 
 /// The sender has revoked the tenant's credentials, and then deleted its sessions.
 Error mark_deleted(Tenant& tenant) {
-  if (!tenant.hashes.empty())
-    return {Code::conflict, "the tenant has just been given a credential, so it is not deleted"};
+  if (!tenant.hashes.empty()) return {Code::conflict, "the tenant has just been given a credential"};
   if (!tenant.is_deleted) ++tenant.deletions;
   tenant.is_deleted = true;
   return {};

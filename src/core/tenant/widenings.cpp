@@ -16,8 +16,7 @@ Error note_new_entitlement(Tenant& tenant, const std::string& before, const std:
     tenant.widenings.clear();
     return {};
   }
-  if (offsets.empty())
-    return {Code::unavailable, "nothing was changed, because a wider entitlement needs an answer from every stream"};
+  if (offsets.empty()) return {Code::unavailable, "a wider entitlement needs an answer from every stream"};
   ++tenant.widenings_in_a_row;
   if (tenant.widenings.size() == kMostWideningsKept) tenant.widenings.erase(tenant.widenings.begin());
   tenant.widenings.push_back({before, offsets});

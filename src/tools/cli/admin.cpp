@@ -182,7 +182,7 @@ Result<std::string> recover_all(const RecoverFlags& flags) {
     under_way.pop_front();
     print_note(outcome ? *outcome : fmt::format("{}: {}", log, outcome.error().message));
     if (outcome) return recovered.push_back(log);
-    failure = {outcome.error().code, fmt::format("{} was not recovered: {}", log, outcome.error().message)};
+    failure = {outcome.error().code, fmt::format("recovering {}: {}", log, outcome.error().message)};
   };
   for (const auto& [log, broker, empty] : admin::plan_recoveries(health)) {
     if (empty && !flags.empty) {

@@ -26,6 +26,8 @@ void explain_interruption() {
   for (const int number : {SIGINT, SIGTERM}) ::sigaction(number, &action, nullptr);
 }
 
-void print_doubt(const Error& reason) { print_note("waiting for the outcome of the order: " + reason.message); }
+void print_doubt(const Error& reason) {
+  print_note("waiting for the outcome of the order, which may yet take effect: " + reason.message);
+}
 
 }  // namespace weir::cli

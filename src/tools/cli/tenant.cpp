@@ -128,7 +128,7 @@ Result<std::string> issue_temporary_credential(const ClientOptions& caller) {
   }
   if (reply) return credential;
   return Error{reply.error().code,
-               fmt::format("nothing was changed, since the tenant {} could not be given a credential: {}",
+               fmt::format("the change was not sent, since the tenant {} could not be given a credential: {}",
                            kTemporaryTenant, reply.error().message)};
 }
 
@@ -233,7 +233,7 @@ Error delete_sessions(const TenantFlags& flags, admin::SessionList list) {
       lock.unlock();
       const Error error = client.delete_session(name, kTimeout);
       lock.lock();
-      if (error.code != Code::ok) failure = {error.code, name + " is not deleted: " + error.message};
+      if (error.code != Code::ok) failure = {error.code, name + " may not be deleted: " + error.message};
     }
   };
   std::vector<std::jthread> threads(kAtOnce);

@@ -369,7 +369,8 @@ TEST_F(LateOrder, ToStartALogAfreshExpiresWhileTheBrokersMachineIsSuspended) {
   pass(10s);
   relay().process().resume_from_suspension(10s);
   pass(2s);
-  EXPECT_THAT(cluster->ask(relay(), late), testing::HasSubstr("took too long"));
+  EXPECT_THAT(cluster->ask(relay(), late), testing::AllOf(testing::HasSubstr("took too long"),
+                                                          testing::Not(testing::HasSubstr("nothing was done"))));
   pass(10s);
   EXPECT_FALSE(cluster->report().find(kStream, "primary"));
 }
