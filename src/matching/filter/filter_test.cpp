@@ -97,6 +97,8 @@ TEST(Filter, PointsAtTheMistake) {
             "  name = 'é' AND AND\n"
             "                 ^");
   EXPECT_THAT(error_of(repeated(100, "x = {}", " OR ") + " OR x # 1").message, HasSubstr("unexpected character"));
+  for (const char* as_in_c : {"x == 1", "x = 1 && y = 2", "x = 1 || y = 2", "!x"})
+    EXPECT_THAT(error_of(as_in_c).message, HasSubstr("write =, AND, OR and NOT"));
 }
 
 TEST(Filter, RefusesWhatIsNotASelector) {

@@ -278,7 +278,7 @@ void Lexer::read_symbol() {
       case ',': return Token::comma;
       case '(': return Token::open;
       case ')': return Token::close;
-      case '=': return Token::equal;
+      case '=': return then('=') ? Token::end : Token::equal;
       case '<': return then('>') ? Token::unequal : then('=') ? Token::at_most : Token::less;
       case '>': return then('=') ? Token::at_least : Token::greater;
       case '!': return then('=') ? Token::unequal : Token::end;
@@ -291,7 +291,9 @@ void Lexer::read_symbol() {
         // clang-format on
     }
   }();
-  if (token_ == Token::end) fail(start_, "unexpected character");
+  if (token_ != Token::end) return;
+  const bool is_from_c = std::string_view("=&|!").find(first) != std::string_view::npos;
+  fail(start_, is_from_c ? "unexpected character: write =, AND, OR and NOT, as in SQL" : "unexpected character");
 }
 
 }  // namespace weir
