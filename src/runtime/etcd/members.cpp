@@ -62,8 +62,10 @@ bool Members::lags(std::size_t index, std::uint64_t applied, std::uint64_t due) 
 void Members::on_checked(bool works) {
   if (works) {
     if (failures_in_a_row_ == 0) return;
-    failures_in_a_row_ = 0;
+    const bool had_all_failed = std::exchange(failures_in_a_row_, 0) >= size();
     move_to(current_);
+    // Members start together. A move voids the operations in flight, so it is best made before there are any.
+    if (had_all_failed && current_ != 0) try_nearest();
     return;
   }
   ++failures_in_a_row_;
