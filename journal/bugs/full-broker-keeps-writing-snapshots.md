@@ -18,3 +18,6 @@ The length of the wait is now forgotten only after sixteen intervals without a s
 **Found by** a reviewer of the fixes for crowded disks.
 
 **Later.** [They were ended](../one-fault-delays.md).
+
+**Once more.** A change of timing left one broker of that story with a little room after its snapshots. Half a minute later it was full again with no new entry, presumably from the disk's test records. Its waits had been forgotten,
+so it went through all of them again. They now also end 24 s after they began, unless some log has had a new entry.

@@ -165,9 +165,24 @@ bool ReplicaStorage::is_backing_off() {
   const bool is_full = services_.journal.is_nearly_full();
   // A broker that is just full has room for a moment after some snapshots, and that must not begin the waits afresh.
   if (!is_full && waited > 2 * kMostIntervalsOfBackoff * context.settings[setting::watermark_interval]) backoff_ = {};
-  const bool has_no_news = entries_at_final_snapshot_ == services_.journal.entries_written();
+  const bool has_no_news =
+      entries_at_retries_ == services_.journal.entries_written() && context.clock.now >= retries_end_;
   return is_full && (waited < backoff_ || has_no_news) &&
          local_log_->bytes_since_snapshot() < local_log_->snapshot_bytes() / 8;
+}
+
+/// The retries end with the longest wait, or else when they have had the time for that. They may pause because they
+/// have freed a few bytes, and must not resume when the disk's test records have taken those.
+void ReplicaStorage::back_off() {
+  const Context& context = services_.context;
+  const Duration shortest = context.settings[setting::heartbeat];
+  const Duration longest = kMostIntervalsOfBackoff * context.settings[setting::watermark_interval] + shortest;
+  const std::uint64_t entries = services_.journal.entries_written();
+  if (backoff_ == longest || (services_.journal.is_nearly_full() && entries != entries_at_retries_)) {
+    entries_at_retries_ = entries;
+    retries_end_ = context.clock.now + (backoff_ == longest ? Duration{} : 3 * longest);
+  }
+  backoff_ = std::clamp<Duration>(2 * backoff_, shortest, longest);
 }
 
 /// Room is kept for a snapshot as large as the last, but every entry of a session group may have added to its state. So
@@ -238,12 +253,7 @@ void ReplicaStorage::compact() {
   local_log_->end_draft(local_log_->head());
   entry_bytes_in_snapshot_ = draft_->entry_bytes;
   snapshot_ended_at_ = context.clock.now;
-  if (services_.journal.is_session_group(id_)) {
-    const Duration shortest = context.settings[setting::heartbeat];
-    const Duration longest = kMostIntervalsOfBackoff * context.settings[setting::watermark_interval] + shortest;
-    if (backoff_ == longest) entries_at_final_snapshot_ = services_.journal.entries_written();
-    backoff_ = std::clamp<Duration>(2 * backoff_, shortest, longest);
-  }
+  if (services_.journal.is_session_group(id_)) back_off();
   draft_.reset();
 }
 

@@ -73,6 +73,7 @@ class ReplicaStorage {
   void clear_state();
   bool wants_snapshot();
   bool is_backing_off();
+  void back_off();
   bool has_many_entries_for_its_room() const;
   void begin_draft_if_it_fits();
   bool is_draft_urgent() const;
@@ -103,8 +104,9 @@ class ReplicaStorage {
   std::uint64_t entry_bytes_in_snapshot_ = 0;  ///< The `entry_bytes` of the last draft that ended.
   Instant snapshot_ended_at_;
   Duration backoff_{};  ///< How long after that a snapshot of much the same state is put off, while the broker is full.
-  /// Journal::entries_written() when the last snapshot ended, if that had been put off for the longest time.
-  std::optional<std::uint64_t> entries_at_final_snapshot_;
+  /// While Journal::entries_written() stays at this, a full broker repeats its snapshot only until `retries_end_`.
+  std::optional<std::uint64_t> entries_at_retries_;
+  Instant retries_end_;
   Offset flushed_;
   std::optional<Journal::Mark> complete_at_;
   std::deque<std::pair<Offset, Journal::Mark>> unflushed_;
