@@ -1,4 +1,5 @@
 """A secure cluster in which every node is a child process, the faults that can be done to it, and the record."""
+import contextlib
 import itertools
 import json
 import os
@@ -10,6 +11,7 @@ import sys
 import threading
 import time
 import traceback
+from collections.abc import Iterator
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
@@ -80,6 +82,8 @@ class OldMachine:
 
 class Cluster:
     def __init__(self, weir, folder, record, rng, shape, settings):
+        self.is_released = shape.begins_released
+        self.outages = []  # [from, until] for each time that the check itself kept both copies of some log away.
         self.weir, self.folder, self.record, self.rng, self.settings = weir, folder, record, rng, settings
         self.shape, self.sites, self.scratch = shape, list(shape.sites), folder / "scratch"
         self.moved, self.may_refuse, self.addresses = {}, set(), itertools.count()
@@ -103,11 +107,18 @@ class Cluster:
             self.groups = {}
             print("*** CUTS WILL NOT PART ETCD'S MEMBERS: that takes root, and NAT in the kernel. ***")
         self.start(*self.of)
-        self.launcher.init()
+        self.is_released or self.launcher.init()  # The first release founds a cluster by itself.
+
+    def use_program(self, weir: str) -> None:
+        """Nodes, clients and commands that start from now on are that program."""
+        self.weir = self.launcher.weir = weir
+        for node in self.of.values():
+            node["command"][0] = weir
+        self.is_released = False
 
     def make_plan(self, renew=None):
         """Site s has the addresses 127.s.0.* for its nodes and 127.s.1.* for its clients."""
-        text = ""
+        text = f"[shape]\nlanes = {self.shape.lanes}\n" if self.shape.lanes else ""
         for site, size in enumerate(self.sites):
             members = [f"127.{site + 1}.0.{200 + n}" for n in range(3) if n % len(self.sites) == site]
             hosts = [self.moved.get(f"{'abc'[site]}{n + 1}", f"127.{site + 1}.0.{n % (self.shape.hosts or size) + 1}") for n in range(size)]
@@ -348,10 +359,28 @@ class Cluster:
         names.sort(key=lambda name: name != first if first else not self.is_up(name) or name in self.paused)
         return ",".join(self.of[name]["client"] for name in names)
 
+    @contextlib.contextmanager
+    def logs_out_of_reach(self) -> Iterator[None]:
+        self.outages.append(outage := [self.record.time(), float("inf")])
+        yield
+        outage[1] = self.record.time()
+        self.record.note("logs_out_of_reach", began=outage[0])
+
+    def time_counted(self, began: float, needs_every_log: bool) -> float:
+        present = self.record.time()
+        return present - began - needs_every_log * sum(max(0, min(until, present) - max(since, began)) for since, until in self.outages)
+
     def order(self, *words, limit=40, credential=None, host=None, first=None, **notes):
-        began = self.record.time()
-        done = sh("timeout", "-s", "KILL", limit, self.weir, *words, "--server", self.servers(first),
-                  env=os.environ | {"WEIR_CREDENTIAL": credential or self.operator} | (self.preload | {"SOURCE_HOST": host} if host else {}))
+        """A command is killed at the limit, which is a breach. A widening must wait for every log, so its clock stops while the check keeps one away."""
+        began, output = self.record.time(), None
+        environment = os.environ | {"WEIR_CREDENTIAL": credential or self.operator} | (self.preload | {"SOURCE_HOST": host} if host else {})
+        child = self.launcher.spawn(self.weir, *words, "--server", self.servers(first), stdout=-1, stderr=-1, env=environment)
+        while output is None:
+            if (left := limit - self.time_counted(began, "widens" in notes)) <= 0:
+                child.kill()
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                output = child.communicate(timeout=max(left, 0.05))
+        done = subprocess.CompletedProcess(child.args, child.returncode, *output)
         if words[0] != "status":
             self.record.note("order", words=words, began=began, code=done.returncode, said=done.stderr[-300:], **notes)
         return done

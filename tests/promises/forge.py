@@ -2,6 +2,7 @@
 import copy
 import itertools
 import json
+from collections.abc import Iterator
 
 from judge import NEVER, Event, Judge, Process
 
@@ -131,12 +132,66 @@ def forgeries(judge):
     yield "a wider entitlement ends a session", "needless_end", growing.life
     if any(process.role == "screen" for process in judge.processes.values()):
         yield from keyed_forgeries(judge)
+    yield from ((name, rule, life) for name, rule in sequenced_forgeries(judge))
+    judge.notes["order"].append(widening | {"code": -9})
+    yield "a widening is killed at its time limit", "crash", life
+    if java := pick("sub", lambda one: one.client == "java" and not one.signals):
+        java.got[:] = [item for item in java.got if item[1]["type"] != "event"]
+        yield "a Java session's deliveries are removed", "java", java.life
+    for upgrade in judge.notes["upgrade"]:
+        def is_stored(time, line):
+            return line["type"] == "event" and judge.events[int(line["attributes"]["u"])].acked < upgrade["time"] < time
+        absent = max((one for one in judge.processes.values() if one.role == "sub" and one.tenant == "main" and one.answers()),
+                     key=lambda one: sum(is_stored(*item) for item in one.got))
+        for process in judge.lives[absent.life]:
+            process.got[:] = [item for item in process.got if not is_stored(*item)]
+        yield "what the first release stored never comes", "upgrade", absent.life
     for processes in list(judge.lives.values()):
         for old, new in zip(processes, processes[1:]):
             if old.code == 0 and old.client == "cli" and places(old, "event") and places(new, "event"):
                 new.got.insert(0, (new.began, old.got[places(old, "event")[-1]][1]))
                 yield "an event comes again after a clean close", "repeat_after_close gave_up_closing", old.life
                 return
+
+
+def sequenced_forgeries(judge: Judge) -> Iterator[tuple[str, str]]:
+    tapes = next(processes for (role, *_), processes in judge.names.items() if role == "tape")
+    first, last = tapes[0], tapes[-1]
+    sender = max((process for process in judge.processes.values() if process.role == "sender"), key=lambda one: sum("id" in line for _, line in one.got))
+    index, (answered, answer) = next((index, item) for index, item in enumerate(sender.answers()) if "id" in item[1])
+    sent, tick = sender.sent[index]
+    holder, at = next((tape, at) for tape in tapes for at, (_, line) in enumerate(tape.got) if line.get("attributes") == tick)
+
+    def add(number: float, like: Process, **fields: object) -> None:
+        process = copy.copy(like)
+        process.__dict__.update({"number": number, "sent": [], "got": [], "signals": []} | fields)
+        judge.processes = dict(sorted((judge.processes | {number: process}).items()))
+
+    def remove_ticks(since: float, until: float) -> None:
+        for tape in tapes:
+            tape.got[:] = [item for item in tape.got if item[1]["type"] != "event" or not since <= item[1]["attributes"]["tick"] <= until]
+
+    def ending(code: str) -> list[tuple[float, dict]]:
+        return [(answered, {"type": "fatal", "code": code, "message": ""})]
+    remove_ticks(tick["tick"], tick["tick"])
+    yield "a tick is left out", "sequence"
+    holder.got.insert(at, holder.got[at])
+    yield "a tick comes twice", "sequence"
+    add(10**6, sender, sent=[(sent, tick)], got=[(answered, answer | {"id": answer["id"] + "0"})])
+    yield "two processes publish one tick", "sequence"
+    add(10**6, sender, sent=[(0, tick)], got=[(0, {"type": "ack", "duplicate": True})])
+    yield "a tick is called a duplicate too soon", "sequence"
+    add(10**6, sender, sent=[(sent, tick | {"tick": 10**9})], got=[(answered, {"type": "ack", "duplicate": True})]), add(10**6 + 1, last, is_finished=True)
+    yield "a tick that was called a duplicate never comes", "sequence"
+    add(10**6, sender, got=ending("fenced"))
+    yield "a standby takes the name from a living holder", "standby"
+    remove_ticks(tick["tick"], tick["tick"]), add(first.number - .5, first, got=ending("data_lost"))
+    yield "an accepted gap swallows a tick of a stream that lost nothing", "gap"
+    judge.notes["allow"].append({"code": "data_lost", "nodes": [], "time": NEVER}), add(10**6, last, got=ending("data_lost"))
+    yield "a session whose own log was not lost cannot accept its gap", "gap"
+    remove_ticks(0, NEVER)
+    judge.notes["site_down"].append({"began": 0, "owed_until": NEVER, "time": 10**9, "feeds": [sender.name], "tapes": [first.name]})
+    yield "a site that is down holds up the others' events", "site_down"
 
 
 def remove_snapshots(judge: Judge, process: Process) -> None:
@@ -148,10 +203,10 @@ def remove_snapshots(judge: Judge, process: Process) -> None:
 
 def keyed_forgeries(judge):
     def pick(kind, conflates=False):
-        """The session's first process with the most such lines, and the place of the first."""
+        """The session's first process with the most such lines before an answer, by which they are due, and the place of the first."""
         firsts = {process.life: process for process in reversed(judge.processes.values()) if process.role == "screen"}
         process = max((one for one in firsts.values() if bool(one.options["conflate"]) == conflates),
-                      key=lambda one: sum(line["type"] == kind for _, line in one.got))
+                      key=lambda one: list(itertools.dropwhile("ack".__ne__, (line["type"] for _, line in reversed(one.got)))).count(kind))
         return process, next(at for at, (_, line) in enumerate(process.got) if line["type"] == kind)
 
     for kind, rule, conflates in ("snapshot", "snapshot", False), ("event", "keyed_event", False), ("left", "leave", False), \
@@ -172,6 +227,9 @@ def keyed_forgeries(judge):
     yield "an event has a wrong time", "time", screen.life
     screen.got.insert(at, (screen.got[at][0], {"type": "fatal", "code": "data_lost", "message": ""}))
     yield "a session loses its start for nothing", "replay", screen.life
+    later = judge.processes[screen.number] = copy.copy(screen)
+    later.options, later.began = screen.options | {"from": "2100-01-01T00:00:00+00:00"}, screen.got[at][0] + 1
+    yield "a replay has events from before its start", "replay", screen.life
 
 
 def try_all(path):

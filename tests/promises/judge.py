@@ -6,11 +6,12 @@ import math
 
 from keyed_judge import KeyedJudge
 from selector import accepts, number_of, view
+from sequenced_judge import SequencedJudge
 
 NEVER = math.inf
 # Each rule, and the promises of PROMISES.md that a breach of it breaks.
 RULES = {
-    "missing": "B1 B2 B7 B8 B9 B13 B14 B15 D2 D7 D13 D20 D21 D22 D24 D35 D41 D48 D49",
+    "missing": "B1 B2 B7 B8 B9 B13 B14 B15 D2 D7 D13 D20 D21 D22 D24 D35 D41 D48 D49 D67 D68 D69",
     "late": "B9 B13 D7",
     "hole": "B2 B9 B13 B15 D15 D48",
     "repeat": "B3 B13 D10",
@@ -33,7 +34,7 @@ RULES = {
     "revocation": "B15 D24 D30 D60",
     "pseudonym": "D33",
     "status": "D27",
-    "one_failure": "B2 D19 D26",
+    "one_failure": "B2 D19 D26 D56 D67 D68 D75",
     "link": "D23",
     "client_link": "D23 D42",
     "without_etcd": "D25",
@@ -41,7 +42,7 @@ RULES = {
     "late_order": "B13 D28 D60",
     "host_failure": "D45",
     "quarantine": "D34",
-    "recovery": "B7 B13 D20 D21 D24",
+    "recovery": "B7 B13 D20 D21 D24 D56 D69",
     "crash": "B13 D29",
     "bench": "B2 B3 B4 B5 B6 B9 D43",
     "boundaries": "B2 B3 B4 B5 B6 B9 D7 D8 D62",
@@ -54,6 +55,12 @@ RULES = {
     "conflation": "B13 D52",
     "replay": "D53",
     "time": "D54",
+    "sequence": "B2 B3 B4 B13 D55",
+    "standby": "D56",
+    "site_down": "D57",
+    "gap": "D15 D59 D69",
+    "java": "D66",
+    "upgrade": "B15 D70",
 }
 
 
@@ -76,6 +83,8 @@ class Event:
 
 
 class Judge:
+    began_released = False  # Whether the first release made the session that is being judged.
+
     def __init__(self, path, until=NEVER):
         self.processes, self.notes = {}, collections.defaultdict(list)
         parse, shared = json.JSONDecoder().raw_decode, {}
@@ -111,8 +120,11 @@ class Judge:
         if process and any(its == rule and said.startswith(str(process)) for its, _, said in self.breaches[-6:]):
             return
         self.breaches.append((rule, time, f"{process}: {text}" if process else text))
-        if process and process.client != "cli" and rule in ("missing", "late", "hole", "repeat", "repeat_after_close", "order", "exact", "state", "genuine"):
-            self.breaches.append(("stomp" if process.is_stomp else "python", time, self.breaches[-1][2]))
+        if process and rule in ("missing", "late", "hole", "repeat", "repeat_after_close", "order", "exact", "state", "genuine"):
+            if process.client != "cli":
+                self.breaches.append(("stomp" if process.is_stomp else "java" if process.client == "java" else "python", time, self.breaches[-1][2]))
+            if self.began_released:
+                self.breaches.append(("upgrade", time, self.breaches[-1][2]))
 
     def admit(self, limit, time, text):
         """What the documents admit and the requirements do not forbid outright. It is counted, and fails nothing."""
@@ -131,7 +143,7 @@ class Judge:
         for order in self.notes["order"]:
             "widens" in order and self.widenings[order["widens"]].append(order)
             self.counts["widenings"] += "widens" in order and order["code"] == 0
-        self.judge_publishers(), self.judge_ends(), self.judge_cluster(), KeyedJudge(self).run(only_lives)
+        self.judge_publishers(), self.judge_ends(), self.judge_cluster(), KeyedJudge(self).run(only_lives), SequencedJudge(self).run()
         ids = {}
         for breaches, admitted, counts, seen_ids in (Life(self, life).run() for life in list(self.lives) if not only_lives or life in only_lives):
             self.breaches += breaches
@@ -230,6 +242,8 @@ class Judge:
                 time, line = process.fatal
                 code, first = line["code"], self.lives[process.life][0] if process.role == "sub" else process
                 self.counts[f"ended with {code}"] += 1
+                if code == "fenced" and process.role == "sender":
+                    continue  # The rule `standby` judges that.
                 if code == "fenced" and not any(process.number < other.number and other.began < time for other in processes):
                     if any(other.number < process.number and other.ended > time - 150 for other in processes):
                         self.broke("fenced_by_the_dead", time, "fenced, though no other process of that name was alive", process)
@@ -256,6 +270,8 @@ class Judge:
     def is_retired(self, node, down_since, status):
         """Whether an order to retire it may have been in force while that status ran. A mere drain is no excuse, and
         nor is an order that failed more than a minute before the broker went down."""
+        if any(node in order.get("retires", []) and order["began"] < status["time"] for order in self.notes["order"]):
+            return True
         orders = [order for order in self.notes["order"]
                   if order["words"][:2] == ["drain", node] and (order["code"] == 0 or order["time"] > down_since - 60)]
         undos = [order for order in orders if "--undo" in order["words"] and order["code"] == 0 and order["time"] < status["began"]]
@@ -279,6 +295,8 @@ class Judge:
         for note in self.notes["standing"]:
             if note["found"] != note["ordered"]:
                 self.broke("late_order", note["time"], f"{note['node']} is {note['found']}, though the last order that exited 0 made it {note['ordered']}")
+        for note in self.notes["move"]:
+            self.counts[f"faults {'during' if note['is_under_way'] else 'just after'} a move of {note['what']}"] += 1
         for note in self.notes["brought_down"]:
             self.counts["brokers crashed by a filter"] += len(note["names"])
             len(note["names"]) > 1 and self.broke("quarantine", note["time"], f"one filter brought down {note['names']}")
@@ -377,6 +395,7 @@ class Life(Judge):
 
     def __init__(self, judge, life):
         self.judge, self.processes = judge, judge.lives[life]
+        self.began_released = self.processes[0].is_released
         self.breaches, self.admitted, self.counts, self.ids = [], [], collections.Counter(), {}
         self.first_seen = {}  # For each event, its place among all the lines that this session's processes printed.
         self.changes = []     # (subscription, filter or None, when it was sent, when it was answered, the answer's place, key if unanswered)
@@ -446,12 +465,17 @@ class Life(Judge):
                     elif seen and event.source in closed and event.rank <= closed[event.source][0]:
                         closer = closed[event.source][1]
                         closing = closer.ended - min(sent for sent, signal in closer.signals if signal == "SIGTERM")
-                        self.broke("gave_up_closing" if closer.client == "cli" and closing > 1.99 else "repeat_after_close", time,
-                                   f"got {name} again, though process {closer.number} had exited 0, {closing:.2f} s after SIGTERM", process)
+                        if closer.is_released and closing > 1.99:
+                            self.admit("the first release's `weir sub` exits 0 when it gives up closing", time, str(closer))
+                        else:
+                            self.broke("gave_up_closing" if closer.client == "cli" and closing > 1.99 else "repeat_after_close", time,
+                                       f"got {name} again, though process {closer.number} had exited 0, {closing:.2f} s after SIGTERM", process)
                     elif not seen and event.rank < newest.get(event.source, event).rank and not self.lossy:
                         self.broke("order", time, f"got {name} for the first time, though an earlier process had a later one", process)
                     if seen:
                         self.counts["repeats to a later process"] += 1
+                    elif self.began_released and any(event.acked < note["time"] < time for note in judge.notes["upgrade"]):
+                        self.counts["deliveries of what the first release stored"] += 1
                     self.first_seen.setdefault(event.u, place)
                     had[event.source] = max(event.rank, had.get(event.source, event.rank))
                     if event.rank >= newest.get(event.source, event).rank:
@@ -501,7 +525,7 @@ class Life(Judge):
             if len(worlds) > 3000:
                 self.counts["sessions not followed to their end"] += 1
                 break
-            if process.code == 0 and process.signals and process.opened < NEVER and process.client in ("cli", "python", "aio", "stomp-auto"):
+            if process.code == 0 and process.signals and process.opened < NEVER and process.client in ("cli", "python", "aio", "java", "stomp-auto"):
                 # A close covers all up to the last event that the process had from each publisher. It need not catch up with what a
                 # killed process had left unconfirmed, but an acknowledged change proves that it did.
                 if any(line["type"] == "ack" for _, line in process.got):

@@ -225,7 +225,8 @@ class Screen:
         event, is_leave = self.keys.event_of(line), line["type"] == "left"
         if any(self.snapshots[id] for id in line["subscriptions"]):
             raise Breach("snapshot", f"{event.id} came before the end of the snapshot")
-        if not is_leave and event.time < self.start_time:
+        # An event gets its time before it is saved. One that was still unsaved when the session began is a live event.
+        if not is_leave and event.time < self.start_time and event.acked < self.processes[0].began:
             raise Breach("replay", f"{event.id} was saved before the start")
         self.cursors[event.history].take(2 * event.rank + is_leave, sorted(line["subscriptions"]))
         self.early_flushes += (len(str(line)) + OVERHEAD_BYTES) / self.keys.most_waiting_bytes if self.interval else 0
@@ -247,6 +248,7 @@ class Screen:
             change.get("leaves") and self.leaves.add(id)
         self.judge.counts["replays"] += not sent and id == 1
         if change.get("snapshot"):
+            self.judge.counts["snapshots in flight as a node was struck"] += bisect.bisect(self.keys.strikes, sent) < bisect.bisect(self.keys.strikes, time)
             self.read_snapshot(id, (process.got[at][1] for at in range(place, len(process.got))))
 
     def start_in(self, history):
@@ -277,6 +279,7 @@ class KeyedJudge:
         self.judge, self.histories, self.events, world = judge, collections.defaultdict(History), {}, judge.notes["world"][0]
         self.epoch, self.keep = world["unix"], float(world["settings"].get("keep", "0s").removesuffix("s"))
         self.most_waiting_bytes = int(world["settings"].get("client_backlog_bytes", "32768KiB").removesuffix("KiB")) << 10
+        self.strikes = [fault["time"] for fault in judge.notes["fault"] if fault["what"] in ("kill", "pause", "cut")]
         self.until = min((note["time"] for note in judge.notes["allow"] if note["code"] == "data_lost"), default=NEVER)
 
     def record_time(self, text):

@@ -147,3 +147,7 @@ def start_keyed_clients(load):
         Quoter(load, kind, "private" if n == 1 else "feeds", f"quotes{n}", {"key": key})
     for n, (tenant, conflate, replays) in enumerate(itertools.product(["main", "tiered"], [0, INTERVAL], [False, False, True])):
         Screen(load, python if n in (1, 8, 10) else "cli", tenant, f"screen{n}", {"conflate": conflate}, replays=replays)
+    if load.java:
+        Quoter(load, "java", "feeds", "quotes-java", {"key": "code"})
+        Screen(load, "java", "main", "screen-java0", {"conflate": 0}, replays=True)
+        Screen(load, "java", "tiered", "screen-java1", {"conflate": INTERVAL})

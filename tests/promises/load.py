@@ -16,7 +16,7 @@ from cluster import HERE, now, sleep, wait
 from selector import accepts, view
 
 SYMBOLS = [f"S{n}" for n in range(20)] + ["", "7203", "é'x", "a-long-symbol-1", "a-long-symbol-2"]
-NOTES = ["open", "close auction", "halt:vol", "reopen", "1.10", "true", "a fatal:match", "x" * 40 + "tail"]
+NOTES = ["open", "close auction", "halt:vol", "reopen", "1.10", "true", "a fatal:match:planted", "x" * 40 + "tail"]
 TENANTS = {"feeds": ["--rights", "publish,public-names"],
            "north": ["--rights", "publish,subscribe", "--entitlement", "mkt = 'N'"],
            "main": [],
@@ -69,17 +69,19 @@ def make_filter(rng):
 
 
 def flags(options):
-    """The words for `weir pub` or `weir sub` that ask for keys, conflation or a replay."""
-    words = [f"--{name}={options[name]}" for name in ("key", "from") if name in options] + ["--leaves"] * options.get("leaves", False)
+    """The words for `weir pub` or `weir sub` that stand for those options."""
+    words = [f"--{name}={options[name]}" for name in ("key", "from", "sequence", "resume-after") if name in options]
+    words += [f"--{name}" for name in ("leaves", "standby", "create", "resume", "accept-gap") if options.get(name)]
     return words + ([f"--conflate={options['conflate'] * 1000:.0f}ms"] if options.get("conflate") else []) + options.get("filters", [])
 
 
 class Process:
     numbers = itertools.count(1)
 
-    def __init__(self, actor, replay=None):
-        load, cluster, options = actor.load, actor.load.cluster, actor.options | (replay or {})
-        role = "pub" if actor.role in ("pub", "quoter") else "sub"
+    def __init__(self, actor, more_options=None, on_event=None):
+        load, cluster, options = actor.load, actor.load.cluster, actor.options | (more_options or {})
+        role = "pub" if actor.role in ("pub", "quoter", "sender") else "sub"
+        self.on_event, is_released = on_event, cluster.is_released
         self.number, self.record, self.credential = next(self.numbers), cluster.record, load.credentials[actor.tenant]
         self.sent = self.answered = 0
         self.fatal, self.is_open, self.broker, self.is_paused = None, False, None, False
@@ -90,13 +92,16 @@ class Process:
             words = ["pub", "--name", actor.name, *["--advertise", actor.advertisement] * bool(actor.advertisement)] \
                 if role == "pub" else ["sub", "--session", actor.name, "--stdin"]
             command = [cluster.weir, *words, *flags(options), "--json", "--server", cluster.servers(at)]
+        elif actor.kind == "java":
+            command = [*load.java, role, cluster.servers(at), actor.name, f"--advertise={actor.advertisement}", *flags(options)]
         elif actor.is_stomp:
             command = [sys.executable, "-SB", HERE / "stomp_client.py", actor.kind[6:], cluster.of[at]["stomp"], actor.name]
         else:
             command = [load.python, "-B", HERE / "python_client.py", "aio" if actor.kind == "aio" else role, cluster.servers(at),
                        actor.name, actor.advertisement, json.dumps(options)]
         self.record.note("start", self.number, role=actor.role, client=actor.kind, tenant=actor.tenant, name=actor.name, life=actor.life,
-                         credential=identify(self.credential), advertisement=actor.advertisement, at=at, host=actor.host, options=options)
+                         credential=identify(self.credential), advertisement=actor.advertisement, at=at, host=actor.host, options=options,
+                         is_released=is_released)
         with open(cluster.logs / "clients.log", "ab") as log:
             self.child = subprocess.Popen(command, stdin=-1, stdout=-1, stderr=log, env=os.environ | cluster.preload | {
                 "SOURCE_HOST": actor.host, "WEIR_CREDENTIAL": self.credential})
@@ -125,6 +130,8 @@ class Process:
                     self.fatal = message["code"]
                 elif message.get("state") == "connected":
                     self.is_open, self.broker = True, message["broker"]
+            elif self.on_event:
+                self.on_event(json.loads(line)["attributes"])
         self.record.note("exit", self.number, code=self.child.wait())
         for pipe in self.child.stdout, self.child.stdin:
             try:
@@ -180,6 +187,8 @@ class Actor:
 
     def run(self):
         load, rng = self.load, self.rng
+        if self.kind != "cli" and not (self.is_stomp and self.is_steady):  # Newer clients need newer brokers, and the release's gateway has known faults.
+            wait(lambda: not load.cluster.is_released, 600, 0.1)
         while not load.is_ending:
             if self.is_away and self.process:
                 self.process.kill()
@@ -317,8 +326,9 @@ class Actor:
 
 
 class Load:
-    def __init__(self, cluster, rng, python):
-        self.cluster, self.rng, self.python = cluster, rng, python
+    def __init__(self, cluster, rng, python, java):
+        self.cluster, self.rng, self.python, self.java = cluster, rng, python, java
+        self.sequenced, self.spares_sequenced = [], False
         self.actors, self.serials, self.is_ending, self.credentials = [], itertools.count(1), False, {}
         self.revoked, self.tenant_lock, self.keyed = [], threading.Lock(), []
         for tenant, options in TENANTS.items():
@@ -340,10 +350,15 @@ class Load:
         for n, (kind, tenant, is_steady) in enumerate(kinds):  # Tenants use the same names, which must not meet.
             Actor(self, "sub", kind, tenant, f"algo{sum(other[1] == tenant for other in kinds[:n])}", next(sites), is_steady)
         cluster.record.spawn(self.keep_widening, random.Random(rng.random()))
+        if java:
+            Actor(self, "pub", "java", "feeds", "feed-java", next(sites), advertisement="qty IS NULL OR qty > 20")
+            for n, (tenant, is_steady) in enumerate([("main", False), ("main", True), ("rotating", False)]):
+                Actor(self, "sub", "java", tenant, f"java{n}", next(sites), is_steady)
 
     def expect_progress(self, rule, limit, why, among=lambda actor: True):
         """Whatever the native clients that are left alone have sent so far must be answered within the limit."""
-        marks = [(actor.process, actor.process.sent) for actor in self.actors + self.keyed if actor.process and not actor.is_stomp and among(actor)]
+        marks = [(actor.process, actor.process.sent) for actor in self.actors + self.keyed + self.sequenced
+                 if actor.process and not actor.is_stomp and among(actor)]
         marks = [(process, sent) for process, sent in marks if process.is_alive() and not process.is_paused]
         began = self.cluster.record.time()
         is_met = wait(lambda: all(process.answered >= sent or not process.is_alive() or process.is_paused for process, sent in marks), limit, 0.05)
@@ -379,6 +394,7 @@ class Load:
     def keep_widening(self, rng):
         """Widens one entitlement in steps, often just as a fault comes. Then it is made narrow again, which ends its sessions."""
         base, floor = TENANTS["growing"][1], 0
+        wait(lambda: not self.cluster.is_released, 600, 0.1)
         while True:
             for step in range(1, 14):
                 sleep(1), wait(lambda: now() < self.cluster.heat, rng.uniform(1, 8), 0.02)

@@ -392,11 +392,14 @@ class Scenarios:
         """One filter crashes whichever broker runs it. That may cost one broker, and its session loses nothing."""
         cluster = self.cluster
         victim = self.victim = self.victim or Actor(self.load, "sub", "cli", "main", "fatal", 0, is_steady=True)
-        victim.extra.append({"op": "subscribe", "id": 9, "filter": "memo LIKE '%fatal:match%' OR qty = 5"})
+        # The crash is planted in memmem(), which searches only for pieces of 16 bytes or more.
+        victim.extra.append({"op": "subscribe", "id": 9, "filter": "memo LIKE '%fatal:match:planted%' OR qty = 5"})
         wait(lambda: victim.process and victim.process.answered > 3 and victim.process.is_alive(), 20)
         self.record.note("allow", code="quota_exceeded", life=victim.life)
         cluster.may_exit.update(cluster.brokers), (cluster.faults / "fatal").touch(), cluster.fault("fatal_filter")
         wait(lambda: not all(map(cluster.is_up, cluster.brokers)), 5), sleep(4)
+        if all(map(cluster.is_up, cluster.brokers)):
+            self.not_set_up("the fatal filter crashed no broker")
         (cluster.faults / "fatal").unlink()  # The bug is mended before crash_quarantine lets the session back in.
         self.flows("quarantine", "a filter crashed its broker", among=lambda actor: actor is not victim)
         self.record.note("brought_down", names=[name for name in cluster.brokers if not cluster.is_up(name)])
@@ -408,15 +411,17 @@ class Scenarios:
     def both_copies_lost(self):
         """Sessions may end with data_lost, but none may go on with a gap."""
         cluster, names = self.cluster, self.pair()
+        self.load.spares_sequenced = True
         sleep(4), cluster.status()
         logs = [log for log, pair in cluster.holders().items() if set(pair) == set(names)]
-        self.record.note("allow", code="data_lost")
-        cluster.kill(*names)
-        for name in names:
-            cluster.change_disk(name, "empty"), cluster.start(name)
-        sleep(3)
-        for log in logs:
-            wait(lambda: cluster.order("recover", log, "--on", self.rng.choice(names), "--empty").returncode == 0, 15, 1)
+        self.record.note("allow", code="data_lost", nodes=names)
+        with cluster.logs_out_of_reach():
+            cluster.kill(*names)
+            for name in names:
+                cluster.change_disk(name, "empty"), cluster.start(name)
+            sleep(3)
+            for log in logs:
+                wait(lambda: cluster.order("recover", log, "--on", self.rng.choice(names), "--empty").returncode == 0, 15, 1)
         sleep(3)
 
 
