@@ -3,11 +3,9 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include <iostream>
-
 namespace weir {
 
-/// Runs the checks, and says whether they failed. Neither outcome fails the test.
+/// Runs the checks, and fails the test unless one of them fails.
 template <class Checks>
 void run_expecting_failure(const Checks& checks) {
   testing::TestPartResultArray failures;
@@ -15,12 +13,10 @@ void run_expecting_failure(const Checks& checks) {
     const testing::ScopedFakeTestPartResultReporter interceptor(&failures);
     checks();
   }
-  std::cout << (failures.size() > 0
-                    ? "This failed, as expected: it is a known issue.\n"
-                    : "This known issue did not show. If it is fixed, make its check an ordinary one.\n");
+  EXPECT_GT(failures.size(), 0) << "This known issue did not show. If it is fixed, make its check an ordinary one.";
 }
 
 }  // namespace weir
 
-/// Marks a check that shows an issue in docs/known-issues.md.
+/// Marks a check that shows one of the README's known issues.
 #define EXPECTED_TO_FAIL(check) ::weir::run_expecting_failure([&] { check; })
