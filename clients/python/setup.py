@@ -1,6 +1,7 @@
 """Has the repository's own CMake files build the extension, so that it is the very library that C++ programs use."""
 
 import os
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -9,6 +10,7 @@ from setuptools import Extension, setup
 from setuptools.command.build_ext import build_ext
 
 REPOSITORY = Path(__file__).resolve().parents[2]
+[VERSION] = re.findall(r"project\(weir VERSION (\S+)", (REPOSITORY / "CMakeLists.txt").read_text())
 
 
 class BuildWithCMake(build_ext):
@@ -23,4 +25,4 @@ class BuildWithCMake(build_ext):
         self.copy_file(str(folder / "_native.so"), str(target))
 
 
-setup(ext_modules=[Extension("weir._native", sources=[])], cmdclass={"build_ext": BuildWithCMake})
+setup(version=VERSION, ext_modules=[Extension("weir._native", sources=[])], cmdclass={"build_ext": BuildWithCMake})
