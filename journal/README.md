@@ -181,3 +181,22 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [checking-threads-and-failover.md](checking-threads-and-failover.md) | An independent check of the redesign | Record |
 | [checking-the-index-and-positions.md](checking-the-index-and-positions.md) | An independent check of the index and of positions | Record |
 | [checking-keys-and-widening.md](checking-keys-and-widening.md) | An independent check of keys, replay and widening | Record |
+| [closing-check.md](closing-check.md) | An independent check of the unreleased speed work | Record |
+| [fresh-clone.md](fresh-clone.md) | A newcomer's first hour | Record |
+
+## Speed work that is not in the product
+
+| Entry | Subject | Status |
+|---|---|---|
+| [unreleased-speed-work.md](unreleased-speed-work.md) | What it was, and its measurements | Not in the product |
+| [batch-references.md](batch-references.md) | A backup takes batches from its own copy | Not in the product |
+| [delay-of-a-change.md](delay-of-a-change.md) | The delay of a change | Not in the product |
+| [falling-behind.md](falling-behind.md) | Being behind must not make work dearer | Not in the product |
+| [fewer-wakings.md](fewer-wakings.md) | Longer slices on fewer threads | Not in the product |
+| [holding.md](holding.md) | Holding events on the workers | Not in the product |
+| [moves-that-repay.md](moves-that-repay.md) | Moving filters only when that repays | Not in the product |
+| [prepared-additions.md](prepared-additions.md) | Preparing additions beside matching | Not in the product |
+| [straight-to-the-backup.md](straight-to-the-backup.md) | Clients go straight to the backup | Not in the product |
+| [threads-on-80-machines.md](threads-on-80-machines.md) | The redesign on 80 machines | Not in the product |
+| [waits-in-a-large-site.md](waits-in-a-large-site.md) | Packets and waits in a large site | Not in the product |
+| [waits-in-series.md](waits-in-series.md) | What each wait buys | Not in the product |
