@@ -1,12 +1,13 @@
 """Certificates are renewed while the cluster runs, and a bad one costs only its own broker."""
 
+import contextlib
 import json
 import signal
 import ssl
 import subprocess
 import unittest
 
-from harness import WEIR, connect, wait_until, weir
+from harness import WEIR, connect, stop, wait_until, weir
 from secure_harness import SecureTest
 
 HOSTS = ["127.5.0.1", "127.5.0.2", "127.5.0.3"]
@@ -47,6 +48,12 @@ class Certificates(SecureTest):
         with context.wrap_socket(connect(address), server_hostname=HOSTS[0]) as wire:
             return wire.getpeercert(binary_form=True)
 
+    def await_shown_by_etcd(self, certificate):
+        def is_shown():
+            with contextlib.suppress(OSError):  # It may not listen yet, or read its two files across the renewal.
+                return self.shown_at(self.etcd[0]["client"]) == certificate
+        wait_until(is_shown, "etcd to show its renewed certificate")
+
     def stored(self, name):
         return ssl.PEM_cert_to_DER_cert((self.files / f"{name}.pem").read_text())
 
@@ -66,10 +73,41 @@ class Certificates(SecureTest):
         self.assertNotEqual(self.stored("a1"), old)
         for port in ("client", "http", "stomp"):
             self.assertEqual(self.shown_at(self.brokers["a1"][port]), self.stored("a1"))
-        self.assertEqual(self.shown_at(self.etcd[0]["client"]), self.stored("etcd-1"))
+        self.await_shown_by_etcd(self.stored("etcd-1"))
         self.publish("a1", [{"n": 1}])
         self.assertEqual(subscriber.events(1), [{"n": 1}])
         self.assertNotIn(" ended ", (self.folder / "processes.log").read_text())
+
+    def test_etcd_takes_up_renewed_certificates_however_the_files_were_saved(self):
+        file = self.files / "etcd-1.pem"
+        file.write_bytes(file.read_bytes().replace(b"\n", b"\r\n"))
+        self.start()
+        for as_saved in (bytes.rstrip, lambda text: "\ufeff".encode() + text):
+            self.make_plan()
+            renewed = self.stored("etcd-1")
+            file.write_bytes(as_saved(file.read_bytes()))
+            self.await_shown_by_etcd(renewed)
+
+    def test_a_member_that_waits_with_an_expired_certificate_takes_up_its_renewal(self):
+        self.start()
+        stop(self.nodes[0])
+        self.sign_again(self.files / "etcd-1.pem", -1)
+        log = self.folder / "processes.log"
+        before = log.read_text().count("etcd-1 waits")
+        self.spawn(WEIR, "node", "--plan", self.plan, "--host", HOSTS[0])
+        wait_until(lambda: log.read_text().count("etcd-1 waits") > before, "the member to wait")
+        self.make_plan()
+        self.await_shown_by_etcd(self.stored("etcd-1"))
+
+    def test_the_end_of_the_signing_authority_is_watched_beside_a_later_one(self):
+        private = self.plan / "private"
+        short = openssl("x509", "-in", private / "ca.pem", "-key", private / "ca.key", "-days", 3)
+        successor = openssl("req", "-x509", "-newkey", "rsa:2048", "-nodes", "-keyout", self.folder / "next.key", "-subj", "/CN=next", "-days", 900)
+        for file in self.plan.glob("**/tls/ca.pem"):
+            file.write_bytes(short + successor)
+        self.start()
+        status = json.loads(weir("status", "--json", "--server", self.brokers["a1"]["client"]).stdout)
+        self.assertLessEqual(status["brokers"][0]["report"]["certificates"]["seconds_left"], 3 * 86400)
 
     def test_a_key_that_does_not_fit_is_refused_at_a_check_and_at_a_reload(self):
         self.start()

@@ -98,6 +98,10 @@ class EtcdMembers(StatusTest):
         os.kill(watchdog, signal.SIGCONT)
         self.await_health()
 
+    def test_the_alarm_of_a_member_that_has_been_replaced_is_withdrawn(self):
+        self.ask_etcd(self.etcd[0], "/v3/maintenance/alarm", {"action": "ACTIVATE", "memberID": "12345", "alarm": "NOSPACE"})
+        wait_until(lambda: "errors" not in self.ask_etcd(self.etcd[0], "/v3/maintenance/status", {}), "the alarm to go")
+
     def test_a_look_goes_through_the_log_of_etcd_but_adds_no_revision(self):
         def progress():
             status = self.ask_etcd(self.etcd[0], "/v3/maintenance/status", {})

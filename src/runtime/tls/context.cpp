@@ -131,6 +131,19 @@ std::optional<std::chrono::seconds> peer_validity_left(const ssl_st* connection)
   return validity_left_of(SSL_get0_peer_certificate(connection));
 }
 
+/// While authorities are being changed the file has several, and an authority may be renewed with the same key. Any of
+/// them counts if there is no certificate.
+static const X509* longest_lasting_signer(X509* certificate, STACK_OF(X509) * authorities) {
+  const X509* latest = nullptr;
+  for (int index = 0; index < sk_X509_num(authorities); ++index) {
+    const X509* authority = sk_X509_value(authorities, index);
+    if (certificate && X509_verify(certificate, X509_get0_pubkey(authority)) != 1) continue;
+    if (!latest || ASN1_TIME_compare(X509_get0_notAfter(authority), X509_get0_notAfter(latest)) > 0) latest = authority;
+  }
+  ERR_clear_error();
+  return latest;
+}
+
 std::chrono::seconds Context::validity_left() const {
   std::chrono::seconds least = std::chrono::seconds::max();
   const auto consider = [&least](const X509* certificate) {
@@ -141,14 +154,10 @@ std::chrono::seconds Context::validity_left() const {
   STACK_OF(X509)* chain = nullptr;
   SSL_CTX_get0_chain_certs(native.get(), &chain);
   for (int index = 0; index < sk_X509_num(chain); ++index) consider(sk_X509_value(chain, index));
-  // While authorities are being changed the file has several, and the one that lasts longest is the one that counts.
   STACK_OF(X509)* const authorities = X509_STORE_get1_all_certs(SSL_CTX_get_cert_store(native.get()));
-  const X509* latest = nullptr;
-  for (int index = 0; index < sk_X509_num(authorities); ++index) {
-    const X509* authority = sk_X509_value(authorities, index);
-    if (!latest || ASN1_TIME_compare(X509_get0_notAfter(authority), X509_get0_notAfter(latest)) > 0) latest = authority;
-  }
-  consider(latest);
+  X509* const top =
+      sk_X509_num(chain) > 0 ? sk_X509_value(chain, sk_X509_num(chain) - 1) : SSL_CTX_get0_certificate(native.get());
+  consider(longest_lasting_signer(top, authorities));
   sk_X509_pop_free(authorities, X509_free);
   return least;
 }

@@ -37,8 +37,8 @@ class Context {
   /// Reads the files again, for the later connections of this and all its copies. If that fails, nothing changes.
   [[nodiscard]] std::optional<Error> reload() const;
 
-  /// How long is left until the first of our own chain's certificates and those of the authority expires. It may be
-  /// negative.
+  /// How long is left until the first of our own chain's certificates and the authority that signed it expires. It may
+  /// be negative.
   std::chrono::seconds validity_left() const;
 
   /// Creates OpenSSL's state for one connection, which the caller must free. A client names the `host` that it expects.

@@ -252,6 +252,15 @@ bool EtcdApi::defragment() {
   return ask({config_.self.client, "/v3/maintenance/defragment", "{}", 10min}).status == 200;
 }
 
+std::vector<std::uint64_t> EtcdApi::members_with_space_alarms() {
+  const json::value body =
+      parse(ask({config_.self.client, "/v3/maintenance/alarm", R"({"alarm": "NOSPACE"})", kMaxTimeout}).body);
+  std::vector<std::uint64_t> members;
+  if (const json::value alarms = at(body, "/alarms"); alarms.is_array())
+    for (const json::value& alarm : alarms.get_array()) members.push_back(number(at(alarm, "/memberID")));
+  return members;
+}
+
 void EtcdApi::withdraw_space_alarm(std::uint64_t member) {
   ask({config_.self.client, "/v3/maintenance/alarm",
        fmt::format(R"({{"action": "DEACTIVATE", "alarm": "NOSPACE", "memberID": "{}"}})", member), kMaxTimeout});

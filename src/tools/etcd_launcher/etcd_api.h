@@ -63,6 +63,7 @@ class EtcdApi {
   std::optional<Space> own_space();
   /// Gives back the space that this member does not use. It applies nothing meanwhile. Returns whether it succeeded.
   bool defragment();
+  std::vector<std::uint64_t> members_with_space_alarms();
   void withdraw_space_alarm(std::uint64_t member);
 
   // Each of these returns the reason if etcd refuses, and nothing if it succeeds.

@@ -1,7 +1,6 @@
 #include "tools/etcd_launcher/etcd_process.h"
 
 #include <fmt/format.h>
-#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/un.h>
@@ -9,27 +8,11 @@
 #include <unistd.h>
 
 #include <csignal>
-#include <map>
 
-#include "runtime/os/files.h"
 #include "runtime/os/process.h"
 
 namespace weir::launcher {
 namespace {
-
-/// etcd cannot read a PEM file that begins with a byte order mark. So it is given the plain text, in a file in memory
-/// that it inherits. A file that is plain already is named, so that etcd sees when it is renewed. One that cannot be
-/// copied is left for etcd to report.
-std::string plain_copy_of(const std::filesystem::path& file) {
-  static std::map<std::filesystem::path, os::Descriptor> copies;
-  const auto text = os::read_text_file(file);
-  if (const auto bytes = os::read_file(file); text && bytes && *bytes == *text) return file;
-  os::Descriptor& copy = copies[file];
-  if (!copy) copy = os::Descriptor(memfd_create(file.filename().c_str(), 0));
-  if (!text || ftruncate(*copy, 0) != 0 || pwrite(*copy, text->data(), text->size(), 0) != std::ssize(*text))
-    return file;
-  return fmt::format("/proc/self/fd/{}", *copy);
-}
 
 std::vector<std::string> command_for(const Config& config, const Bootstrap& bootstrap, const os::Address& for_clients) {
   const os::Address peer = config.self.peer();
@@ -45,8 +28,7 @@ std::vector<std::string> command_for(const Config& config, const Bootstrap& boot
                                    fmt::format("--initial-cluster-state={}", bootstrap.is_new ? "new" : "existing")};
   if (const auto& files = config.security) {
     // Members and brokers alike must show a certificate from the cluster's authority.
-    const std::string certificate = plain_copy_of(files->certificate), key = plain_copy_of(files->key),
-                      authority = plain_copy_of(files->authority);
+    const std::string certificate = files->certificate, key = files->key, authority = files->authority;
     for (const std::string side : {"--", "--peer-"}) {
       command.insert(command.end(), {side + "cert-file=" + certificate, side + "key-file=" + key,
                                      side + "trusted-ca-file=" + authority, side + "client-cert-auth=true"});

@@ -274,10 +274,6 @@ class Launcher {
   Instant unrecorded_since_ = kNever;
 };
 
-Result<tls::Context> tls_for(const Config& config, tls::Context::Side side) {
-  return config.security ? tls::Context::load(side, *config.security) : tls::Context();
-}
-
 std::optional<Error> check_exposure(const Config& config) {
   if (config.security || config.insecure) return std::nullopt;
   const auto endpoint = os::Endpoint::resolve({config.listen_host, config.self.client.port});
@@ -289,16 +285,13 @@ std::optional<Error> check_exposure(const Config& config) {
                    "add a [security] table (weir plan makes one), or give --insecure"};
 }
 
-Result<Bootstrap> prepare(const Config& config) {
+Result<Bootstrap> prepare(const Config& config, Certificates& certificates) {
   const auto lock = claim_member_once_free(config);
   if (!lock) return lock.error();
   chmod(config.data.c_str(), S_IRWXU);                         // etcd gives its folder this mode.
   if (config.others.empty()) return Bootstrap::found(config);  // There is nobody to ask, or to copy from.
-  const auto as_client = tls_for(config, tls::Context::Side::client);
-  const auto as_server = tls_for(config, tls::Context::Side::mutual_server);
-  if (!as_client) return as_client.error();
-  if (!as_server) return as_server.error();
-  return Launcher(config, *as_client, *as_server).prepare();
+  const std::jthread renewer([&certificates](const std::stop_token& stop) { certificates.keep_renewing(stop); });
+  return Launcher(config, certificates.as_client(), certificates.as_server()).prepare();
 }
 
 }  // namespace
@@ -311,14 +304,13 @@ Error launch(Config config) {
   config.listen_host = os::listen_host_for(config.listen_host, config.self.client);
   // etcd would call the other members through a web proxy.
   for (const char* variable : {"http_proxy", "https_proxy", "HTTP_PROXY", "HTTPS_PROXY"}) unsetenv(variable);
-  std::signal(SIGHUP, SIG_IGN);  // etcd reads its certificate for each connection, and so needs no signal.
-  const Result<Bootstrap> bootstrap = prepare(config);
+  std::signal(SIGHUP, SIG_IGN);  // Renewed certificates are noticed without a signal.
+  auto certificates = Certificates::load(config.security);
+  if (!certificates) return certificates.error();
+  config.security = certificates->for_etcd();
+  const Result<Bootstrap> bootstrap = prepare(config, *certificates);
   if (!bootstrap) return bootstrap.error();
-  if (!config.others.empty()) {
-    const auto tls = tls_for(config, tls::Context::Side::client);
-    if (!tls) return tls.error();
-    start_watchdog(config, *tls, bootstrap->is_new);
-  }
+  start_watchdog(config, *certificates, bootstrap->is_new);
   return become_etcd(config, *bootstrap);
 }
 

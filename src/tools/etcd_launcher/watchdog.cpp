@@ -107,17 +107,27 @@ std::uint64_t quota_of(const Config& config) {
   return quota;
 }
 
+/// Any member's alarm stops all writes, and one that is dead or has been replaced cannot withdraw its own.
+void withdraw_space_alarms(EtcdApi& api, const Config& config, std::uint64_t own_id) {
+  const auto members = api.members_at(config.self);
+  if (!members) return;
+  for (const std::uint64_t raiser : api.members_with_space_alarms()) {
+    const auto listed = std::ranges::find(*members, raiser, &ListedMember::id);
+    if (raiser == own_id || listed == members->end() || !api.answers_at(listed->peer_url))
+      api.withdraw_space_alarm(raiser);
+  }
+}
+
 /// This has a thread of its own, since defragmenting may take long.
 [[noreturn]] void maintain(const Config& config, const tls::Context& tls, std::atomic<bool>& is_defragmenting) {
   constexpr std::uint64_t kDefaultQuota = 2ull << 30;
   const std::uint64_t quota = quota_of(config) ? quota_of(config) : kDefaultQuota;
   for (EtcdApi api(config, tls);;) {
     std::this_thread::sleep_for(3 * kWatchdogInterval);
-    std::ignore = tls.reload();  // The certificate may have been renewed. If it cannot be read, etcd will say so.
     const std::optional<Space> space = api.own_space();
     if (!space || !space->has_alarm) continue;
     if (space->bytes < quota / 10 * 9) {
-      api.withdraw_space_alarm(space->member);
+      withdraw_space_alarms(api, config, space->member);
     } else if (space->bytes_in_use < space->bytes / 10 * 9) {
       is_defragmenting = true;
       if (api.defragment()) os::log("etcd_defragmented", config.self.name + ", because etcd had run out of space");
@@ -142,7 +152,7 @@ void relaunch(pid_t member, const Config& config) {
 
 }  // namespace
 
-void start_watchdog(const Config& config, const tls::Context& tls, bool is_founding) {
+void start_watchdog(const Config& config, Certificates& certificates, bool is_founding) {
   // An earlier watchdog that has relaunched this process is still its child.
   while (waitpid(-1, nullptr, WNOHANG) > 0) continue;
   const pid_t member = getpid();
@@ -151,6 +161,8 @@ void start_watchdog(const Config& config, const tls::Context& tls, bool is_found
   if (child > 0) prctl(PR_SET_PTRACER, child);  // Some kernels let a child trace its parent only by this permission.
   if (child != 0) return;
   prctl(PR_SET_PDEATHSIG, SIGKILL);
+  const tls::Context& tls = certificates.as_client();
+  std::thread([&certificates] { certificates.keep_renewing({}); }).detach();
   EtcdApi api(config, tls);
   std::thread(answer_starting_members, std::cref(config), std::cref(tls)).detach();
   if (config.moves > 0) std::thread(record_homes, std::cref(config), std::cref(tls)).detach();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "tools/etcd_launcher/certificates.h"
 #include "tools/etcd_launcher/config.h"
 
 namespace weir::launcher {
@@ -12,9 +13,9 @@ namespace weir::launcher {
 ///
 /// The child also speaks for this member when another one starts and wants to compare logs (comparison.h). And once any
 /// member has been moved, it writes where they all run into an etcd that lacks those records. It also gives back
-/// the space of deleted keys if etcd has run out.
+/// the space of deleted keys if etcd has run out, and renews the certificates.
 ///
 /// Call it just before become_etcd(), with no other thread running. The child ends with this process.
-void start_watchdog(const Config& config, const tls::Context& tls, bool is_founding);
+void start_watchdog(const Config& config, Certificates& certificates, bool is_founding);
 
 }  // namespace weir::launcher
