@@ -71,9 +71,11 @@ class Store {
   /// gone back.
   virtual void list(std::string after, std::string end, std::function<void(const Page&)> done) = 0;
 
-  /// Reports every key under `prefix`, now and after each write, for ever. It may lag, repeat itself and skip values
+  /// Reports every key under `prefix`, now and after each write. It may lag, repeat itself and skip values
   /// that were overwritten. Deletions are not reported. After the store has gone back, it reports every key again.
   virtual void watch(std::string prefix, std::function<void(const std::string& key, const Value&)> changed) = 0;
+  /// Ends the watches of exactly that prefix. Reports that are on their way may still come.
+  virtual void unwatch(std::string prefix) = 0;
 
   /// So many brokers share the store that each should leave this long between requests that it adds of its own accord.
   virtual void set_pace(Duration) {}

@@ -13,6 +13,8 @@ void Watches::add(std::string prefix, Directory::Changed changed) {
 
 void Watches::start() {
   if (watched_generation_ == generation()) return;
+  if (watched_generation_)
+    for (const Watch& watch : watches_) store_.unwatch(prefix_of(*watched_generation_) + watch.prefix);
   watched_generation_ = generation();
   for (const Watch& watch : watches_) start_watch(watch);
 }

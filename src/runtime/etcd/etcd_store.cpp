@@ -56,6 +56,10 @@ void EtcdStore::watch(std::string prefix, std::function<void(const std::string& 
   http_.run([this, prefix = options_.prefix + prefix, report = std::move(report)] { watch_.add(prefix, report); });
 }
 
+void EtcdStore::unwatch(std::string prefix) {
+  http_.run([this, prefix = options_.prefix + prefix] { watch_.remove(prefix); });
+}
+
 void EtcdStore::inspect(Inspection::Done done) {
   auto report = [this, shared = std::make_shared<Inspection::Done>(std::move(done))](auto members) {
     options_.post([shared, members = std::move(members)] { (*shared)(members); });

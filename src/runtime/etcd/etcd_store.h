@@ -30,6 +30,7 @@ class EtcdStore final : public Store {
   void swap(std::string key, Revision expected, std::string bytes, Writes required, Done done) override;
   void list(std::string after, std::string end, std::function<void(const Page&)> done) override;
   void watch(std::string prefix, std::function<void(const std::string& key, const Value&)> changed) override;
+  void unwatch(std::string prefix) override;
   void set_pace(Duration pace) override { members_.pace = pace; }
 
   /// Serves as an InspectDirectory.

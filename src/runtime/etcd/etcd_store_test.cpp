@@ -9,6 +9,7 @@
 
 #include <condition_variable>
 #include <csignal>
+#include <fstream>
 #include <future>
 
 #include "runtime/http/server.h"
@@ -194,6 +195,44 @@ TEST_F(EtcdStoreTest, WatchesThatEtcdHasConfirmedAreNotRestarted) {
   const std::uint64_t before = get("started").interruptions;
   std::this_thread::sleep_for(Watch::kConfirmationTimeout + 1s);
   EXPECT_EQ(get("started").interruptions, before);
+}
+
+TEST_F(EtcdStoreTest, WatchesThatHaveEndedLeaveRoomForOthers) {
+  start(1);
+  for (int generation = 0; generation < 200; ++generation) {
+    watch(fmt::format("generation-{}/", generation));
+    store->unwatch(fmt::format("generation-{}/", generation));
+  }
+  watch("log/");
+  write("log/1", "written");
+  EXPECT_TRUE(run_until([&] { return seen.contains("log/1"); }));
+}
+
+TEST_F(EtcdStoreTest, AWriteThatEtcdsWatchDropsInSilenceIsReportedAllTheSame) {
+  members = {{fmt::format("127.{}.{}.9", 100 + getpid() / 256 % 100, getpid() % 256), 23790}};
+  // This member confirms a watch and sends nothing more, although its later readings have a new key.
+  const std::filesystem::path script = folder.path() / "member.py";
+  std::ofstream(script) << R"(
+import http.server, json, sys, threading
+keys = []
+class Member(http.server.BaseHTTPRequestHandler):
+    def do_POST(self):
+        self.rfile.read(int(self.headers["Content-Length"]))
+        self.wfile.write(b"HTTP/1.1 200 OK\r\nConnection: close\r\n")
+        if self.path == "/v3/watch":
+            keys.append({"key": "L3Rlc3QvbG9nLzE=", "value": "eA==", "mod_revision": "2"})
+            line = b'{"result": {"created": true}}\n'
+            self.wfile.write(b"Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n" % (len(line), line))
+            threading.Event().wait()
+        body = json.dumps({"header": {"revision": str(1 + len(keys))}, "leader": "7",
+                           "responses": [{"response_range": {"kvs": keys}}]}).encode()
+        self.wfile.write(b"Content-Length: %d\r\n\r\n%s" % (len(body), body))
+http.server.ThreadingHTTPServer((sys.argv[1], 23790), Member).serve_forever()
+)";
+  spawn(fmt::format("exec python3 '{}' {}", script.string(), members[0].host));
+  connect();
+  watch("log/");
+  EXPECT_TRUE(run_until([&] { return seen.contains("log/1"); }));
 }
 
 TEST_F(EtcdStoreTest, CarriesOnWhileEachMemberInTurnIsFrozenAndThenOneIsKilled) {

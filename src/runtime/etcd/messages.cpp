@@ -204,10 +204,11 @@ double quota_in(std::string_view page) {
 
 std::string range_request(const std::string& prefix) { return fmt::format("{{{}}}", keys_under(prefix)); }
 
-std::string ranges_request(const std::vector<std::string>& prefixes) {
+std::string ranges_request(const std::vector<std::string>& prefixes, Store::Revision changed_after) {
   std::vector<std::string> requests;
   for (const std::string& prefix : prefixes)
-    requests.push_back(fmt::format(R"({{"request_range":{}}})", range_request(prefix)));
+    requests.push_back(
+        fmt::format(R"({{"request_range":{{{},"min_mod_revision":"{}"}}}})", keys_under(prefix), changed_after + 1));
   return fmt::format(R"({{"success":[{}]}})", fmt::join(requests, ","));
 }
 

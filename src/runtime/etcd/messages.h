@@ -67,7 +67,7 @@ std::string failing_swap_request(const std::string& key);
 
 /// Asks for all keys under `prefix`.
 std::string range_request(const std::string& prefix);
-std::string ranges_request(const std::vector<std::string>& prefixes);
+std::string ranges_request(const std::vector<std::string>& prefixes, Store::Revision changed_after = 0);
 std::optional<Changes> read_ranges(std::string_view response);
 
 std::string page_request(const std::string& after, const std::string& end);

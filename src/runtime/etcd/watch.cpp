@@ -10,10 +10,19 @@ void Watch::add(std::string prefix, std::function<void(Changes)> report) {
   start();
 }
 
+void Watch::remove(const std::string& prefix) {
+  for (auto index = std::ssize(prefixes_); index-- > 0;) {
+    if (prefixes_[index] != prefix) continue;
+    prefixes_.erase(prefixes_.begin() + index);
+    reports_.erase(reports_.begin() + index);
+  }
+  start();
+}
+
 void Watch::start() {
-  if (prefixes_.empty()) return;
   ++starts_;
   cancel_();
+  if (prefixes_.empty()) return;
   seen_ = 0;
   member_ = members_.current();
   cancel_ = http_.send({members_[member_], "/v3/kv/txn", ranges_request(prefixes_), 10s},
@@ -27,6 +36,7 @@ void Watch::start() {
 }
 
 void Watch::follow() {
+  read_again_later(seen_);
   unconfirmed_ = prefixes_.size();
   http_.after(kConfirmationTimeout, [this, start_number = starts_] {
     if (start_number == starts_ && unconfirmed_ > 0) retry();
@@ -39,6 +49,21 @@ void Watch::follow() {
                               if (!take(read_watch_line(line))) retry();
                             }},
                        [this](int, std::string_view) { retry(); });
+}
+
+void Watch::read_again_later(Store::Revision complete_through) {
+  http_.after(kRereadInterval, [=, this, start_number = starts_] {
+    if (start_number != starts_) return;
+    http_.send({members_[member_], "/v3/kv/txn", ranges_request(prefixes_, complete_through), 10s},
+               [=, this](int status, std::string_view body) {
+                 if (start_number != starts_) return;
+                 const std::optional<Changes> changes = status == 200 ? read_ranges(body) : std::nullopt;
+                 // A reading that the watch has overtaken might report a key's older value after its newer one.
+                 if (!changes || changes->through < seen_) return read_again_later(complete_through);
+                 read_again_later(changes->through);
+                 take(changes);
+               });
+  });
 }
 
 bool Watch::take(std::optional<Changes> changes) {

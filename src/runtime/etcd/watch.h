@@ -14,15 +14,20 @@ class Watch {
  public:
   /// It starts again unless etcd has by then confirmed that it watches every prefix.
   static constexpr Duration kConfirmationTimeout = 10s;
+  /// etcd 3.4 may drop a slow watcher's events at a compaction, and not say so. So this often, the keys that have
+  /// changed are read again.
+  static constexpr Duration kRereadInterval = 20s;
 
   Watch(http::Client& http, Members& members) : http_(http), members_(members) {}
 
   void add(std::string prefix, std::function<void(Changes)> report);
+  void remove(const std::string& prefix);
   /// Starts, or starts again, on the current member.
   void start();
 
  private:
   void follow();
+  void read_again_later(Store::Revision complete_through);
   bool take(std::optional<Changes> changes);
   void retry();
 

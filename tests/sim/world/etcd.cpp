@@ -65,6 +65,11 @@ void Etcd::Client::watch(std::string prefix, Changed changed) {
   etcd_.schedule(etcd_.watches_.emplace_back(Watch{&process_, std::move(prefix), std::move(changed)}));
 }
 
+void Etcd::Client::unwatch(std::string prefix) {
+  for (Watch& watch : etcd_.watches_)
+    if (watch.process == &process_ && watch.prefix == prefix) watch.changed = [](const std::string&, const Value&) {};
+}
+
 void Etcd::set_down(bool down) {
   if (std::exchange(down_, down) != down) ++interruptions_;
 }

@@ -78,6 +78,7 @@ class Etcd {
     void swap(std::string key, Revision expected, std::string bytes, Writes required, Done done) override;
     void list(std::string after, std::string end, std::function<void(const Page&)> done) override;
     void watch(std::string prefix, Changed changed) override;
+    void unwatch(std::string prefix) override;
 
    private:
     Etcd& etcd_;
