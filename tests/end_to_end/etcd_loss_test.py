@@ -6,7 +6,7 @@ import shutil
 import signal
 import unittest
 
-from harness import WeirTest, is_running, stop, wait_until, weir
+from harness import PATIENCE, WEIR, WeirTest, is_running, stop, wait_until, weir
 from secure_harness import SecureTest
 
 
@@ -149,6 +149,15 @@ class EtcdLoss(EtcdDisks, WeirTest):
         del self.brokers["a1"]
         self.assertEqual(self.generations(), {2})
         self.expect_names_to_be_known()
+
+    def test_the_command_does_not_report_failure_while_its_order_stands(self):
+        self.use_names()
+        self.kill("a1")
+        self.stop_etcd()
+        command = self.spawn(WEIR, "rebuild-etcd", "--server", self.brokers["b1"]["client"], "--without", "a1", "--timeout", 0)
+        wait_until(lambda: command.poll() is not None or "waiting: " in (self.folder / "processes.log").read_text(), "the order")
+        self.start(self.etcd)
+        self.assertEqual(command.wait(PATIENCE), 0)
 
 
 class ASiteIsLostWithEtcd(EtcdDisks, WeirTest):

@@ -5,7 +5,7 @@ import os
 import signal
 import unittest
 
-from harness import PATIENCE, WeirTest, weir
+from harness import PATIENCE, WeirTest, wait_until, weir
 
 
 class SiteTest(WeirTest):
@@ -15,6 +15,11 @@ class SiteTest(WeirTest):
             os.kill(node["pid"], signal.SIGSTOP)
         for name in lost:
             self.assertTrue(self.launcher.kill(name, limit=PATIENCE, step=0.05), f"{name} did not die")
+
+    def logs_of(self, server, *names):
+        """The logs in which those brokers have a role."""
+        return [log["log"] for broker in json.loads(weir("status", "--json", *server).stdout)["brokers"]
+                if broker["name"] in names and broker["up"] for log in broker["report"]["logs"] if log["role"] in ("primary", "backup")]
 
 
 class OneSite(SiteTest):
@@ -40,6 +45,30 @@ class OneSite(SiteTest):
         resumed = self.resume("b1", "desk", "--accept-gap")
         self.publish("c1", [{"n": 1}])
         self.assertEqual(resumed.events(1), [{"n": 1}])
+
+    def test_giving_one_site_up_leaves_the_logs_of_another_that_is_away(self):
+        self.up("--brokers", 6)
+        self.await_health()
+        server = ("--server", self.brokers["a1"]["client"])
+        away = ["b1", "b2", "c1", "c2"]
+        wait_until(lambda: not any(log.startswith("sessions-b") for log in self.logs_of(server, "a1", "a2", "c1", "c2")),
+                   "the groups to be at home")
+        for name in away:
+            os.kill(self.brokers[name]["pid"], signal.SIGSTOP)
+        for name in away:
+            self.kill(name)
+        self.assertEqual(weir("rebuild-etcd", *server, *(f"--without={name}" for name in away)).returncode, 0)
+        self.assertNotIn("sessions-b", weir("recover", "--site", "c", *server).stderr)
+        self.assertEqual([log for log in self.logs_of(server, "a1", "a2") if log.startswith("sessions-b")], [])
+
+    def test_a_dead_broker_that_holds_nothing_can_be_retired_while_a_site_is_down(self):
+        self.up("--brokers", 9)
+        self.await_health()
+        server = ("--server", self.brokers["c1"]["client"])
+        self.assertEqual(weir("drain", "b3", *server).returncode, 0)
+        self.kill("b3")
+        self.lose_first_site()
+        wait_until(lambda: weir("drain", "b3", "--retire", "--timeout", 5, *server).returncode == 0, "b3 to be retired")
 
 
 class TwoSites(SiteTest):

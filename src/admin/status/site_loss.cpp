@@ -5,7 +5,20 @@
 #include <map>
 #include <set>
 
+#include "admin/status/fields.h"
+
 namespace weir::admin {
+namespace {
+
+/// The site is given by its name or its number.
+const BrokerHealth* any_broker_of(const Health& health, std::string_view site) {
+  auto found = std::ranges::find(health.brokers, site, &BrokerHealth::site_name);
+  if (found == health.brokers.end())
+    found = std::ranges::find(health.brokers, site, [](const BrokerHealth& one) { return std::to_string(one.site); });
+  return found == health.brokers.end() ? nullptr : &*found;
+}
+
+}  // namespace
 
 std::string describe_copies(bool are_in_two_sites, std::size_t sites) {
   if (sites < 2) return "Copies are in one site, and there is no other. Losing it would lose everything.";
@@ -46,11 +59,8 @@ void judge_sites(Health& health) {
 }
 
 Result<std::vector<std::string>> brokers_to_give_up(const Health& health, std::string_view site) {
-  auto of_site = std::ranges::find(health.brokers, site, &BrokerHealth::site_name);
-  if (of_site == health.brokers.end())
-    of_site = std::ranges::find(health.brokers, site, [](const BrokerHealth& one) { return std::to_string(one.site); });
-  if (of_site == health.brokers.end())
-    return Error{Code::invalid_name, fmt::format("the cluster has no site {}", site)};
+  const BrokerHealth* of_site = any_broker_of(health, site);
+  if (!of_site) return Error{Code::invalid_name, fmt::format("the cluster has no site {}", site)};
   std::vector<std::string> names;
   for (const BrokerHealth& broker : health.brokers) {
     if (broker.retired) continue;
@@ -64,6 +74,26 @@ Result<std::vector<std::string>> brokers_to_give_up(const Health& health, std::s
     if (broker.site == of_site->site) names.push_back(broker.name);
   }
   return names;
+}
+
+Result<bool> is_lost_with_site(const Health& health, std::string_view site, const boost::json::value& placement) {
+  const std::uint64_t given_up = any_broker_of(health, site)->site;
+  const boost::json::array& holders = list(placement, "holders");
+  bool had_copy = false;
+  std::vector<std::string_view> absent;
+  for (const BrokerHealth& broker : health.brokers) {
+    const bool is_holder = std::ranges::count(holders, boost::json::value(broker.name)) > 0;
+    // A rebuild of etcd without both holders leaves no record of them, and then any broker may be one.
+    if (broker.site == given_up)
+      had_copy |=
+          holders.empty() ? text(placement, "home") == broker.name || text(placement, "home").empty() : is_holder;
+    else if (!broker.up && (is_holder || holders.empty()))
+      absent.push_back(broker.name);
+  }
+  if (!had_copy || absent.empty()) return had_copy;
+  return Error{Code::unavailable, fmt::format("it is left alone, since a copy may be outside the site, on {}; start "
+                                              "those, or give it up with weir recover --all --empty",
+                                              fmt::join(absent, ", "))};
 }
 
 void judge_copies(Health& health) {

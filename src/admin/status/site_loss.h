@@ -18,4 +18,9 @@ Result<std::vector<std::string>> brokers_to_give_up(const Health& health, std::s
 /// Warns if brokers disagree about `copies`, or if it cannot be as they ask.
 void judge_copies(Health& health);
 
+/// Whether giving up the site, which must exist, is a reason to recover a log that waits. `placement` is the reply to
+/// the request of that name. It is an error if the site had a copy, but an absent broker of another site may have one
+/// too.
+Result<bool> is_lost_with_site(const Health& health, std::string_view site, const boost::json::value& placement);
+
 }  // namespace weir::admin

@@ -124,9 +124,17 @@ void with_placement(const json::object& request, Roles& roles, Reply reply,
 }
 
 void placement(const json::object& request, Roles& roles, Reply reply) {
-  with_placement(request, roles, reply, [reply, &roles](LogId, const Placement& present) {
-    reply(json::serialize(json::object{
-        {"revision", present.revision}, {"order", present.recovery.order}, {"moment", moment_of(roles).to_json()}}));
+  with_placement(request, roles, reply, [reply, &roles](LogId log, const Placement& present) {
+    const ClusterView& cluster = roles.services.context.cluster;
+    json::array holders;
+    for (const BrokerId holder : {present.primary, present.backup})
+      if (holder != kNoBroker) holders.emplace_back(cluster.name_of(holder));
+    const bool has_home = !cluster.membership.is_stream(log);
+    reply(json::serialize(json::object{{"revision", present.revision},
+                                       {"order", present.recovery.order},
+                                       {"moment", moment_of(roles).to_json()},
+                                       {"holders", std::move(holders)},
+                                       {"home", has_home ? cluster.name_of(cluster.layout.home_of(log)) : ""}}));
   });
 }
 

@@ -31,6 +31,10 @@ Error no_such_broker(const admin::Health& health, std::string_view name) {
   return {Code::invalid_name, fmt::format("the cluster has no broker \"{}\"", name)};
 }
 
+admin::Reply read_placement(const ClientOptions& options, std::string_view log) {
+  return admin::ask(options, {{"op", "placement"}, {"log", log}}, kCommandTimeout);
+}
+
 // ---- weir drain ----
 
 struct DrainFlags : ClientFlags {
@@ -68,6 +72,20 @@ std::string obstacle(const admin::Health& health, std::string_view name) {
   return no_such_broker(health, name).message;
 }
 
+/// A dead broker that etcd names for none of the logs in trouble has no part in that trouble, and need not outwait it.
+bool is_dead_and_holds_nothing(const DrainFlags& flags, const admin::Health& health) {
+  const admin::BrokerHealth* broker = health.find(flags.broker);
+  if (!broker || broker->up || health.has_outdated_membership() || !health.move_toward(flags.broker).empty())
+    return false;
+  return std::ranges::all_of(health.problems, [&flags](const admin::Problem& problem) {
+    if (problem.about != admin::Problem::About::log || problem.subject.empty()) return true;
+    const admin::Reply placement = read_placement(flags.options(), problem.subject);
+    if (!placement) return false;
+    const json::array& holders = admin::list(*placement, "holders");
+    return !holders.empty() && std::ranges::count(holders, json::value(flags.broker)) == 0;
+  });
+}
+
 Error wait_until_spare(const DrainFlags& flags) {
   // A broker that can reach no other relay stays with this one. Nothing is lost if that stops, so the drain still ends.
   constexpr Duration kLongestWaitForRelay = 60s;
@@ -76,7 +94,7 @@ Error wait_until_spare(const DrainFlags& flags) {
   for (std::string told;; std::this_thread::sleep_for(kPollInterval)) {
     const admin::Health health = admin::check_cluster(flags.options(), admin::kCheckTimeout, flags.broker);
     const Instant now = std::chrono::steady_clock::now();
-    const bool can_spare = health.can_spare(flags.broker);
+    const bool can_spare = health.can_spare(flags.broker) || is_dead_and_holds_nothing(flags, health);
     if (can_spare && !health.is_relaying(flags.broker)) return {};
     if (can_spare) give_up_on_relay_at = std::min({give_up_on_relay_at, deadline, now + kLongestWaitForRelay});
     const std::string why = can_spare ? flags.broker + " is still a relay" : obstacle(health, flags.broker);
@@ -153,7 +171,7 @@ struct RecoverFlags : ClientFlags {
 Result<std::string> recover(const RecoverFlags& flags) {
   const ClientOptions options = flags.options();
   // This is read first, so that the order holds only if the log's holders have not changed since they were examined.
-  const auto placement = admin::ask(options, {{"op", "placement"}, {"log", flags.log}}, kCommandTimeout);
+  const auto placement = read_placement(options, flags.log);
   if (!placement) return placement.error();
   const admin::Health health = admin::check_cluster(options, kRecoveryCheckTimeout);
   const admin::BrokerHealth* broker = health.find(flags.broker);
@@ -166,6 +184,14 @@ Result<std::string> recover(const RecoverFlags& flags) {
       admin::order_recovery(options, broker->client, flags.log, flags.empty, *placement, kCommandTimeout, print_doubt);
   if (error.code != Code::ok) return error;
   return fmt::format("{} is taking over {}. weir status will tell when it has two copies.", flags.broker, flags.log);
+}
+
+/// Whether --all or --site covers this log, which waits.
+Result<bool> is_named_by(const RecoverFlags& flags, const admin::Health& health, std::string_view log) {
+  if (flags.site.empty()) return true;
+  const admin::Reply placement = read_placement(flags.options(), log);
+  if (!placement) return placement.error();
+  return admin::is_lost_with_site(health, flags.site, *placement);
 }
 
 /// Several orders are under way at once, since each waits a while for the holders that are gone.
@@ -185,6 +211,9 @@ Result<std::string> recover_all(const RecoverFlags& flags) {
     failure = {outcome.error().code, fmt::format("recovering {}: {}", log, outcome.error().message)};
   };
   for (const auto& [log, broker, empty] : admin::plan_recoveries(health)) {
+    const Result<bool> is_meant = is_named_by(flags, health, log);
+    if (!is_meant) failure = {is_meant.error().code, fmt::format("recovering {}: {}", log, is_meant.error().message)};
+    if (!is_meant || !*is_meant) continue;
     if (empty && !flags.empty) {
       lost.push_back(log);
       continue;
@@ -201,7 +230,7 @@ Result<std::string> recover_all(const RecoverFlags& flags) {
   if (!lost.empty())
     return Error{Code::data_lost, fmt::format("no whole copy of {} is in reach; bring a holder back, or add --empty",
                                               fmt::join(lost, ", "))};
-  if (recovered.empty()) return std::string("No log is waiting for a recovery.");
+  if (recovered.empty()) return fmt::format("No log{} is waiting for a recovery.", flags.site.empty() ? "" : " of it");
   return fmt::format("Recovering {}. weir status will tell when each has two copies.", fmt::join(recovered, ", "));
 }
 

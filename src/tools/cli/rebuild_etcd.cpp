@@ -51,8 +51,8 @@ Error check_brokers(const RebuildFlags& flags, const json::value& state) {
 
 using OnWaiting = std::function<void(const std::string& why)>;
 
-/// This and the next return the new generation.
-Result<std::uint64_t> order_through_a_broker(const RebuildFlags& flags, Instant deadline, const OnWaiting& on_waiting) {
+/// This and the next return the new generation. A rebuild cannot be called off, so this has no time limit.
+Result<std::uint64_t> order_through_a_broker(const RebuildFlags& flags, const OnWaiting& on_waiting) {
   const admin::Reply before = admin::ask(flags.options(), {{"op", "rebuild"}}, kAnswerTimeout);
   if (!before) return before.error();
   if (Error error = check_brokers(flags, *before); error.code != Code::ok) return error;
@@ -61,30 +61,31 @@ Result<std::uint64_t> order_through_a_broker(const RebuildFlags& flags, Instant 
   const std::uint64_t replaced = admin::number(*before, "generation");
   const json::value request{
       {"op", "rebuild"}, {"replace", replaced}, {"without", json::array(flags.without.begin(), flags.without.end())}};
+  print_note("the order stands even if this command is interrupted");
   for (;; std::this_thread::sleep_for(kPollInterval)) {
     const admin::Reply state = admin::ask(flags.options(), request, kAnswerTimeout);
     if (state && admin::number(*state, "generation") > replaced) return admin::number(*state, "generation");
-    const std::string why = state ? admin::text(*state, "trouble") : state.error().message;
-    if (Instant::clock::now() > deadline) return Error{Code::unavailable, "the rebuild has not finished: " + why};
-    on_waiting(why);
+    if (!state && state.error().code != Code::unavailable)
+      return Error{state.error().code, state.error().message + ". The outcome is unknown: the rebuild may yet finish"};
+    on_waiting(state ? admin::text(*state, "trouble") : state.error().message);
   }
 }
 
-Result<std::uint64_t> order_through_etcd(const RebuildFlags& flags, Instant deadline, const OnWaiting& on_waiting) {
+Result<std::uint64_t> order_through_etcd(const RebuildFlags& flags, const OnWaiting& on_waiting) {
+  const Instant deadline = Instant::clock::now() + seconds(flags.timeout_s);
   const auto store = deploy::connect_to_etcd(flags.plan);
   if (!store) return store.error();
   return deploy::rebuild_by_order(**store, {flags.without.begin(), flags.without.end()}, deadline, on_waiting);
 }
 
 Result<std::string> rebuild(const RebuildFlags& flags) {
-  const Instant deadline = Instant::clock::now() + seconds(flags.timeout_s);
   std::string told;
   const auto on_waiting = [&told](const std::string& why) {
     if (why != told) print_note("waiting: " + why);
     told = why;
   };
   const auto order = flags.plan.empty() ? order_through_a_broker : order_through_etcd;
-  const Result<std::uint64_t> generation = order(flags, deadline, on_waiting);
+  const Result<std::uint64_t> generation = order(flags, on_waiting);
   if (!generation) return generation.error();
   return fmt::format("etcd has been rebuilt, and is at generation {}.", *generation);
 }
@@ -99,7 +100,7 @@ const Registration registration("rebuild-etcd", "Rebuild etcd's contents from th
               "Leave the order in etcd, with a broker's key from this plan or host's folder. It is for brokers that "
               "admit nobody")
       .value_name("DIR");
-  command.option("--timeout", flags.timeout_s, "Seconds to wait").range(0, 1e6);
+  command.option("--timeout", flags.timeout_s, "Seconds to wait, with --plan").range(0, 1e6);
   command.examples(
       "weir rebuild-etcd\nweir rebuild-etcd --without a2\nweir rebuild-etcd --plan /etc/weir --without a2");
   command.run([&] { return print_outcome(flags, rebuild(flags)); });
