@@ -76,7 +76,24 @@ void BrokerFinder::on_dialled(Link& link) {
 }
 
 void BrokerFinder::on_welcome(Link& link) {
-  for (const auto& [number, channel] : link.channels) schedule(*channel, now_ + hedge_delay(channel->search));
+  const std::map<wire::Channel, Channel*> waiting(link.channels.begin(), link.channels.end());
+  for (const auto& [number, channel] : waiting) {
+    schedule(*channel, now_ + hedge_delay(channel->search));
+    for (Attempt& attempt : channel->search.pending)
+      if (attempt.link == &link && attempt.is_held_back) send_or_hold_back(*channel, attempt);
+  }
+}
+
+/// A broker is in no cluster with brokers that its own client would find too old.
+bool BrokerFinder::understands(const Link& link, const Channel& channel) const {
+  return link.version >= channel.needed_version() || !book_.host_broker().empty();
+}
+
+const Link* BrokerFinder::find_too_old(const Channel& channel) const {
+  const Search& search = channel.search;
+  for (const Attempt& attempt : search.open() ? std::span(&search.current, 1) : std::span(search.pending))
+    if (attempt.link->welcomed && !understands(*attempt.link, channel)) return attempt.link;
+  return nullptr;
 }
 
 void BrokerFinder::on_overdue(Link& link) {
@@ -286,15 +303,24 @@ void BrokerFinder::await_answer(Channel& channel, const Link& link) {
 
 Attempt BrokerFinder::send_open(Channel& channel, const std::string& address, bool was_redirected) {
   Link& link = links_.to(address, now_);
+  Attempt attempt{&link, ++link.last_channel, was_redirected};
+  link.channels.emplace(attempt.number, &channel);
+  send_or_hold_back(channel, attempt);
+  return attempt;
+}
+
+/// An older broker would act on the part of the Open that it knows, and might fence another process. Nor may an Open be
+/// sent for an application that has just given the channel up.
+void BrokerFinder::send_or_hold_back(Channel& channel, Attempt& attempt) {
+  attempt.is_held_back = !understands(*attempt.link, channel) || channel.intent() == Channel::Intent::release;
+  if (attempt.is_held_back) return channel.mark_dirty();
   wire::Open open = channel.open_message();
-  open.channel = ++link.last_channel;
-  links_.send(link, open);
-  link.channels.emplace(open.channel, &channel);
-  return {&link, open.channel, was_redirected};
+  open.channel = attempt.number;
+  links_.send(*attempt.link, open);
 }
 
 void BrokerFinder::abandon(const Attempt& attempt) {
-  links_.send(*attempt.link, wire::Close{.channel = attempt.number, .graceful = false});
+  if (!attempt.is_held_back) links_.send(*attempt.link, wire::Close{.channel = attempt.number, .graceful = false});
   attempt.link->channels.erase(attempt.number);
   attempt.link->sessions.erase(attempt.number);
   attempt.link->position.on_leaving(attempt.number, nullptr);

@@ -74,6 +74,8 @@ class Channel {
   /// Returns an error if the channel's options may not be sent in an Open.
   virtual std::optional<Error> check_options() const;
   virtual wire::Open open_message() const;
+  /// The oldest version of the protocol whose brokers do all that the application has asked of the channel.
+  wire::Version needed_version() const { return needed_version_; }
   /// Returns false if the broker claims to have requests that were never sent.
   virtual bool on_opened(const wire::Opened& opened);
   /// Called just before the application is told of the end.
@@ -117,6 +119,7 @@ class Channel {
   void give_answer(const Request& request, std::uint64_t number, Code code, Bytes message);
 
   Outbox outbox_;
+  wire::Version needed_version_ = 1;
 
  private:
   Intent intent_ = Intent::run;

@@ -293,6 +293,12 @@ void Core::Parts::advance(Channel& channel) {
   leave_unless_listening(channel);
   if (channel.intent() == Intent::release) return destroy(channel);
   if (channel.ended()) return;
+  if (const Link* old = finder.find_too_old(channel)) {
+    return end(channel, {Code::protocol_error,
+                         fmt::format("what was asked for needs version {} of Weir's client protocol, and broker {} "
+                                     "speaks version {}; upgrade the brokers first",
+                                     channel.needed_version(), old->broker, old->version)});
+  }
 
   if (const Attempt& current = channel.search.current; current.link) {
     if (channel.has_to_send()) send_requests(channel, *current.link, current.number);

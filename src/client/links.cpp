@@ -220,6 +220,7 @@ void Links::on_welcome(Link& link, const wire::Welcome& welcome, Instant now) {
   if (!link.welcomed) {
     link.welcomed = true;
     link.welcomed_at = now;
+    link.version = welcome.version;
     proxy_policy_.note_answer(link.address);
     if (!link.is_trial) end_trials(link.address);
   }

@@ -14,6 +14,7 @@ PublisherChannel::PublisherChannel(PublisherOptions options, Identity identity, 
       is_standby_(options.is_standby),
       resume_after_{options.resume_after.has_value(), options.resume_after.value_or(0)},
       on_answer_(std::move(options.on_answer)) {
+  if (!sequence_.empty() || !key_.empty() || is_standby_ || options.resume_after) needed_version_ = 2;
   if (!is_standby_) return;
   // If it is malformed, the broker ends the channel before any event is answered.
   if (Result<Filter> parsed = Filter::parse(advertisement_)) standby_advertisement_ = std::move(*parsed);

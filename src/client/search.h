@@ -15,6 +15,7 @@ struct Attempt {
   Link* link = nullptr;
   wire::Channel number = 0;
   bool was_redirected = false;  ///< A Redirect named this broker.
+  bool is_held_back = false;    ///< It has not been sent after all, since the broker may not understand it.
 };
 
 /// Where a channel is open, and the state of the search for its broker. Each Channel has one, which the BrokerFinder

@@ -40,9 +40,12 @@ SessionChannel::SessionChannel(SessionOptions options, bool temporary, Inbox& in
       from_(std::move(options.from)),
       on_snapshot_(std::move(options.on_snapshot)),
       on_left_(without_early_ones(from_.has_value(), std::move(options.on_left))),
-      on_snapshot_end_(std::move(options.on_snapshot_end)) {}
+      on_snapshot_end_(std::move(options.on_snapshot_end)) {
+  if (mode_ != OpenMode::either || accept_gap_ || conflate_ > 0s || from_ || on_caught_up_) needed_version_ = 2;
+}
 
 void SessionChannel::list(Listings::OnReply on_reply) {
+  needed_version_ = 2;
   listings_.add(std::move(on_reply));
   mark_dirty();
 }
@@ -144,6 +147,7 @@ Queued SessionChannel::change(ChangeOp op, SubscriptionId id, Bytes filter, Tag 
   if (filter.size() > kMaxFilterBytes) {
     return refuse({Code::filter_too_large, "the filter has " + std::to_string(filter.size()) + " bytes"}, request);
   }
+  if (options.snapshot || options.leaves) needed_version_ = 2;
   outbox_.push(request, filter, /*sized=*/false);
   mark_dirty();
   return Queued::yes;

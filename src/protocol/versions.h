@@ -24,7 +24,8 @@ struct VersionRange {
   friend bool operator==(const VersionRange&, const VersionRange&) = default;
 };
 
-inline constexpr VersionRange kClientVersions{1, 1};
+/// A broker of version 1 may skip every field of an Open after `log_start`, and of a Change after `selector`.
+inline constexpr VersionRange kClientVersions{1, 2};
 inline constexpr VersionRange kPeerVersions{3, 3};
 
 /// The version that two parties use: the highest that both speak. Each can work it out from the two ranges.

@@ -113,10 +113,11 @@ class VersionsTest(WeirTest):
                 wire.sendall(frame(HELLO, b"weir", versions[0], b"", *versions[1:]))
                 return read_frame(wire)
         self.assertEqual(answer_to(1)[0], WELCOME)
-        self.assertEqual(answer_to(1, 4), answer_to(1))
-        refusal = answer_to(2, 3)
+        self.assertEqual(answer_to(1, 4), answer_to(2))
+        self.assertNotEqual(answer_to(2), answer_to(1))
+        refusal = answer_to(3, 3)
         self.assertEqual(refusal[0], ENDED)
-        self.assertIn(b"this broker speaks version 1 of", refusal)
+        self.assertIn(b"this broker speaks versions 1 to 2 of", refusal)
 
     def test_a_sound_record_of_an_unknown_kind_stops_the_broker_and_is_kept(self):
         self.kill("a3")

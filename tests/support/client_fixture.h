@@ -14,7 +14,10 @@ class CoreFixture : public testing::Test {
   explicit CoreFixture(ClientOptions options = {.servers = {"a", "b"}}) : harness(std::move(options)) {}
 
   static wire::Welcome welcome(Bytes broker, std::vector<Bytes> neighbours = {}) {
-    return {.broker = broker, .silence_ms = 700, .neighbours = std::move(neighbours)};
+    return {.broker = broker,
+            .silence_ms = 700,
+            .neighbours = std::move(neighbours),
+            .version = wire::kClientVersions.newest};
   }
 
   PublisherChannel& publisher(PublisherOptions options = {.name = "p"}) {
