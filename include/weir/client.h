@@ -67,9 +67,9 @@ class Handle {
   /// it to report bad input in order.
   Queued refuse(Error error, Tag tag = 0);
 
-  /// Waits until every request has been answered. Returns `unavailable` if the time ran out, or the reason if the
-  /// publisher or session has failed. Otherwise returns the first refusal since the last flush, or `ok` if there was
-  /// none.
+  /// Waits until a broker has accepted the name and options, and every request has been answered. Returns `unavailable`
+  /// if the time ran out, or the reason if the publisher or session has failed. Otherwise returns the first refusal
+  /// since the last flush, or `ok` if there was none.
   Error flush(Timeout timeout = kForever);
   /// Accepts no more requests, and ends once all have been answered. A session goes on delivering until the broker has
   /// stored how far it got. Waits for the end, and returns what flush() would. With a zero timeout it does not wait,
@@ -125,6 +125,12 @@ class Session : public Handle {
   void subscriptions(std::function<void(Result<HeldFilters>)> on_reply);
   Result<HeldFilters> subscriptions(Timeout timeout = kForever);
 
+  /// For an application that sets `on_checkpoint`, and cannot handle all that is on its way. Stops delivering at once,
+  /// and ends when the brokers have stored what had been confirmed at the call. The next process gets exactly the rest.
+  /// Waits as close() does, but not for changes, and returns `unavailable` if one is left unanswered.
+  /// Without `on_checkpoint` it is the same as close().
+  Error stop(Timeout timeout = kForever);
+
   /// Stops delivering at once and deletes the session from the brokers. Waits as close() does.
   /// If the session had already ended it does nothing, and returns why it ended.
   Error erase(Timeout timeout = kForever);
@@ -150,11 +156,17 @@ class Client {
   Error delete_session(std::string name, Timeout timeout = kForever);
   /// The same, except that it fails with `no_such_session` if there was nothing to delete.
   Error delete_existing_session(std::string name, Timeout timeout = kForever);
+  /// The same as delete_session(), but it does not wait. `on_ended` is told `closed` if it succeeded. Destroying the
+  /// result cancels the deletion, which then either has taken effect or never touches a later session of that name.
+  Result<Session> begin_deleting_session(std::string name, std::function<void(const Ending&)> on_ended);
 
   /// Sends an admin request (docs/internals/wire.md) to the first of the given servers that can be reached.
   void ask(std::string json, Timeout timeout, std::function<void(Result<std::string>)> on_reply);
   Result<std::string> ask(std::string json, Timeout timeout);
 
+  /// A checkpoint between those that `on_checkpoint` is given. One that is taken inside `on_event` or `on_left` stands
+  /// for exactly that delivery and those before it, so that events can be confirmed one by one.
+  Checkpoint checkpoint();
   /// See ClientOptions::on_checkpoint.
   void confirm(Checkpoint checkpoint);
 

@@ -84,7 +84,8 @@ void Channel::report(ConnectionStatus status) {
 void Channel::end(Error error) {
   if (ended()) return;
   ending_ = std::move(error);
-  const Ending ending{ending_, outbox_.size()};
+  never_answered_ = outbox_.size();
+  const Ending ending{ending_, never_answered_};
   outbox_.clear();
   is_reporting_end_ = true;
   if (intent_ != Intent::release) on_ending();

@@ -44,11 +44,15 @@ class Channel {
   }
   /// Queues a request that is never sent, and is answered with `error` after the requests before it.
   Queued refuse(Error error, Tag tag = 0) { return refuse(std::move(error), Request{.tag = tag}); }
-  /// Takes no more requests, and ends cleanly once all are answered.
+  /// Takes no more requests, and ends cleanly once all are answered, and its Open too.
   void close();
 
+  /// Whether a broker has accepted the channel's name and options, and has saved whatever they change.
+  virtual bool is_open_answered() const { return search.ever_opened; }
   bool ended() const { return ending_.code != Code::ok; }
   const Error& ending() const { return ending_; }
+  /// How many requests had no answer when it ended.
+  std::size_t never_answered() const { return never_answered_; }
   /// Whether the application is in `on_answer`, or in `on_ended`. Another thread can see that.
   bool is_answering() const { return is_answering_; }
   bool is_reporting_end() const { return is_reporting_end_; }
@@ -127,7 +131,7 @@ class Channel {
   std::string name_;
   Identity identity_;
   DirtyChannels& dirty_channels_;
-  std::size_t window_requests_, window_bytes_;
+  std::size_t window_requests_, window_bytes_, never_answered_ = 0;
   Error ending_, first_refusal_;
   std::function<void(const ConnectionStatus&)> on_status_;
   std::function<void(const Ending&)> on_ended_;

@@ -121,7 +121,10 @@ Queued Handle::refuse(Error error, Tag tag) {
 
 Error Handle::flush(Timeout timeout) {
   Call call(driver_);
-  const auto is_done = [&] { return call.unanswered(*channel_) == 0 && !call.is_reporting_end(*channel_); };
+  const auto is_done = [&] {
+    return (channel_->is_open_answered() || channel_->ended()) && call.unanswered(*channel_) == 0 &&
+           !call.is_reporting_end(*channel_);
+  };
   return Call::outcome(*channel_, !call.wait(timeout, is_done));
 }
 
@@ -190,6 +193,14 @@ Result<HeldFilters> Session::subscriptions(Timeout timeout) {
   return Call::outcome(*channel_, /*timed_out=*/true);
 }
 
+Error Session::stop(Timeout timeout) {
+  Call call(driver_);
+  call.core().stop(static_cast<SessionChannel&>(*channel_));
+  Error outcome = call.wait_for_end(*channel_, timeout);
+  if (outcome.code != Code::ok || channel_->never_answered() == 0) return outcome;
+  return {Code::unavailable, "a change may not have been made, since the session was stopped before its answer"};
+}
+
 Error Session::erase(Timeout timeout) {
   Call call(driver_);
   if (channel_->ended()) return channel_->ending();
@@ -233,14 +244,27 @@ Error Client::delete_session(std::string name, Timeout timeout) {
 }
 
 Error Client::delete_existing_session(std::string name, Timeout timeout) {
-  if (name.empty()) return {Code::invalid_name, "a session's name cannot be empty"};
+  Result<Session> deletion = begin_deleting_session(std::move(name), {});
+  if (!deletion) return deletion.error();
   Call call(driver_);
-  SessionChannel& channel = call.core().open_session({.name = std::move(name)});
-  channel.erase_by_name();
+  // Destroying the handle would wait for any running callback, however short the timeout.
+  Channel& channel = *std::exchange(deletion->channel_, nullptr);
   Error outcome = call.wait_for_end(channel, timeout);
   if (channel.search.found_no_session) outcome = {Code::no_such_session, "there is no session of that name"};
   call.core().release(channel);
   return outcome;
+}
+
+Result<Session> Client::begin_deleting_session(std::string name, std::function<void(const Ending&)> on_ended) {
+  if (name.empty()) return Error{Code::invalid_name, "a session's name cannot be empty"};
+  run_without_lock(driver_->reactor(), on_ended);
+  Session deletion;
+  deletion.driver_ = driver_;
+  Call call(driver_);
+  SessionChannel& channel = call.core().open_session({.name = std::move(name), .on_ended = std::move(on_ended)});
+  channel.erase_by_name();
+  deletion.channel_ = &channel;
+  return deletion;
 }
 
 void Client::ask(std::string json, Timeout timeout, std::function<void(Result<std::string>)> on_reply) {
@@ -256,7 +280,16 @@ Result<std::string> Client::ask(std::string json, Timeout timeout) {
   return Error{Code::unavailable, "a callback cannot wait for a reply"};
 }
 
-void Client::confirm(Checkpoint checkpoint) { Call(driver_).core().confirm(checkpoint); }
+Checkpoint Client::checkpoint() {
+  const Call call(driver_);
+  return driver_->checkpoint();
+}
+
+void Client::confirm(Checkpoint checkpoint) {
+  const Call call(driver_);
+  driver_->confirm(checkpoint);
+}
+
 void Client::pause_reading(bool paused) { Call(driver_).core().pause_reading(paused); }
 
 }  // namespace weir

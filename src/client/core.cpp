@@ -4,6 +4,7 @@
 
 #include "client/admin_requests.h"
 #include "client/broker_finder.h"
+#include "client/confirmations.h"
 #include "client/inbox.h"
 #include "client/round_trip_check.h"
 
@@ -11,9 +12,6 @@ namespace weir::client {
 
 using Intent = Channel::Intent;
 
-/// A link keeps at most this many unconfirmed checkpoints. A later one stands for all before it, so it can replace the
-/// last.
-constexpr std::size_t kMaxUnconfirmed = 1024;
 /// This is room for an event that matches a hundred million subscriptions.
 constexpr std::size_t kMaxJoinedFrameBytes = 1 << 30;
 
@@ -22,7 +20,7 @@ struct Core::Parts {
       : book(options.servers, options.is_inside_first_server),
         links(network, book, std::move(options.credential), std::move(options.on_unreachable)),
         random(options.seed),
-        on_checkpoint(std::move(options.on_checkpoint)),
+        confirmations(std::move(options.on_checkpoint), links, inbox, now),
         session_suffix(std::move(options.session_suffix)) {
     for (const std::string& address : options.forwarders) book.learn(address);
   }
@@ -61,7 +59,7 @@ struct Core::Parts {
   bool handle(Link& link, const wire::SnapshotRow& row) { return pass_to_session(link, row); }
   bool handle(Link& link, const wire::SnapshotIncomplete& notice) { return pass_to_session(link, notice); }
   bool handle(Link& link, const wire::Left& left) {
-    announce_checkpoint();
+    confirmations.announce();
     return !left.source.empty() && left.source.size() <= UINT8_MAX && pass_to_session(link, left);
   }
   bool handle(Link& link, const wire::Existed& existed) { return pass_to_session(link, existed); }
@@ -111,8 +109,6 @@ struct Core::Parts {
   void finish_closing(Channel& channel);
   void leave_unless_listening(Channel& channel);
   void destroy(Channel& channel);
-  void announce_checkpoint();
-  void send_confirmations();
 
   Instant now, next_timeout = kNever;
   AddressBook book;
@@ -128,10 +124,8 @@ struct Core::Parts {
   wire::Rank rank = wire::kNoRank;
   bool pause_wanted = false;
 
-  std::function<void(Checkpoint)> on_checkpoint;
+  Confirmations confirmations;
   std::string session_suffix;
-  /// The latest checkpoint that has arrived, that the application has been told of, and that it has confirmed.
-  Checkpoint received{}, announced{}, confirmed{};
 };
 
 bool Core::Parts::on_frame(Link& link, Bytes frame) {
@@ -141,7 +135,7 @@ bool Core::Parts::on_frame(Link& link, Bytes frame) {
   if (!link.welcomed && type != wire::ClientType::welcome && type != wire::ClientType::ended) return false;
   if (!link.parts.empty() && type != wire::ClientType::part) return false;
   if (type == wire::ClientType::deliveries) {
-    announce_checkpoint();  // Otherwise it could not be confirmed until these events had been handled too.
+    confirmations.announce();  // Otherwise it could not be confirmed until these events had been handled too.
     return inbox.deliver(link, frame.substr(1));
   }
   bool is_valid = false;
@@ -218,9 +212,7 @@ bool Core::Parts::handle(Link& link, const wire::Refused& refused) {
 }
 
 bool Core::Parts::handle(Link& link, const wire::Checkpoint& checkpoint) {
-  received = Checkpoint{raw(received) + 1};
-  if (link.unconfirmed.size() == kMaxUnconfirmed) link.unconfirmed.pop_back();
-  link.unconfirmed.push_back({received, checkpoint.number});
+  confirmations.on_checkpoint(link, checkpoint.number);
   return true;
 }
 
@@ -287,7 +279,7 @@ void Core::Parts::advance_dirty_channels() {
 }
 
 void Core::Parts::advance(Channel& channel) {
-  if (channel.intent() == Intent::close && channel.unanswered() == 0) finish_closing(channel);
+  if (channel.intent() == Intent::close) finish_closing(channel);
   // A callback has just released it, so it is in the next list.
   if (channel.is_dirty && channel.intent() == Intent::release) return;
   leave_unless_listening(channel);
@@ -327,10 +319,12 @@ void Core::Parts::send_requests(Channel& channel, Link& link, wire::Channel numb
 void Core::Parts::finish_closing(Channel& channel) {
   auto* session = dynamic_cast<SessionChannel*>(&channel);
   if (session) {
-    if (session->temporary()) session->erase();  // A named session sends a graceful Close in send().
-    return;
+    if (session->temporary() && session->unanswered() == 0) session->erase();
+    if (auto ending = session->ending_without_bookmark()) end(channel, std::move(*ending));
+    return;  // Any other sends a graceful Close in send().
   }
   const auto& publisher = static_cast<const PublisherChannel&>(channel);
+  if (publisher.unanswered() > 0 || !publisher.is_open_answered()) return;
   if (const Attempt& current = channel.search.current; current.link && publisher.has_unreported_refusal())
     publisher.report_refusals(links.output(*current.link), current.number);
   end(channel, {Code::closed, "the publisher is closed"});
@@ -348,28 +342,12 @@ void Core::Parts::leave_unless_listening(Channel& channel) {
 }
 
 void Core::Parts::destroy(Channel& channel) {
-  if (auto* session = dynamic_cast<SessionChannel*>(&channel)) inbox.remove(session->listener());
+  if (auto* session = dynamic_cast<SessionChannel*>(&channel)) {
+    confirmations.forget(*session);
+    inbox.remove(session->listener());
+  }
   // The channel's callbacks may own other channels, so it is taken out of the map before it is destroyed.
   channels.extract(channel.serial());
-}
-
-void Core::Parts::announce_checkpoint() {
-  if (announced == received) return;
-  announced = received;
-  if (on_checkpoint)
-    on_checkpoint(received);
-  else
-    confirmed = received;
-}
-
-void Core::Parts::send_confirmations() {
-  for (const auto& link : links.all()) {
-    auto& waiting = link->unconfirmed;
-    const auto end = std::ranges::upper_bound(waiting, confirmed, {}, &Link::Unconfirmed::checkpoint);
-    if (end == waiting.begin()) continue;
-    wire::write(links.output(*link), wire::Confirm{std::prev(end)->number});
-    waiting.erase(waiting.begin(), end);
-  }
 }
 
 Core::Core(ClientOptions options, Network& network) : parts_(std::make_unique<Parts>(std::move(options), network)) {}
@@ -402,10 +380,10 @@ Instant Core::end_turn() {
   while (Link* link = parts.links.find_stalled(now))
     parts.on_link_failed(*link, {Code::unavailable, "our packets do not reach the broker"}, Parts::Loss::timed_out);
   while (Link* link = parts.links.find_overdue(now)) parts.finder.on_overdue(*link);
-  parts.announce_checkpoint();
+  parts.confirmations.announce();
   parts.admin_requests.run(now);
   parts.advance_dirty_channels();
-  parts.send_confirmations();
+  parts.confirmations.send();
   parts.links.pause(parts.pause_wanted, now);
   if (!parts.links.paused()) {
     parts.switch_to_successful_trials();
@@ -415,7 +393,8 @@ Instant Core::end_turn() {
 
   const Instant due = std::min(parts.links.end_turn(now), parts.admin_requests.due(now));
   parts.next_timeout = parts.links.paused() ? due : std::min(due, parts.finder.due());
-  return parts.dirty_channels.empty() ? std::min(parts.next_timeout, parts.links.lingers_until()) : now;
+  if (!parts.dirty_channels.empty()) return now;
+  return std::min({parts.next_timeout, parts.links.lingers_until(), parts.confirmations.due()});
 }
 
 Instant Core::next_timeout() const { return parts_->next_timeout; }
@@ -467,9 +446,11 @@ std::string Core::awaited_broker() {
   return {};
 }
 
-void Core::confirm(Checkpoint checkpoint) {
-  parts_->confirmed = std::clamp(checkpoint, parts_->confirmed, parts_->received);
-}
+Checkpoint Core::checkpoint() { return parts_->confirmations.issue(); }
+
+bool Core::confirm(Checkpoint checkpoint) { return parts_->confirmations.confirm(checkpoint); }
+
+void Core::stop(SessionChannel& session) { parts_->confirmations.stop(session); }
 
 void Core::pause_reading(bool paused) { parts_->pause_wanted = paused; }
 

@@ -51,8 +51,12 @@ class Core {
   void begin_round_trip_check();
   /// The address of a broker with which some channel has yet to prove a round trip.
   std::string awaited_broker();
-  /// See ClientOptions::on_checkpoint.
-  void confirm(Checkpoint checkpoint);
+  /// See Client::checkpoint(). It needs no turn.
+  Checkpoint checkpoint();
+  /// See ClientOptions::on_checkpoint. It needs no turn if it returns false.
+  bool confirm(Checkpoint checkpoint);
+  /// See Session::stop().
+  void stop(SessionChannel& session);
   void pause_reading(bool paused);
   /// The memory that is used to drop duplicates, which grows with the number of publishers whose events have arrived.
   std::size_t dedup_table_bytes() const;

@@ -22,6 +22,10 @@ class Driver final : public Reactor::Actor, private Network {
     wake();
     return core_;
   }
+  Checkpoint checkpoint() { return core_.checkpoint(); }
+  void confirm(Checkpoint checkpoint) {
+    if (core_.confirm(checkpoint)) wake();
+  }
   void wake() { reactor_.wake(*this); }
 
   /// The memory that its connections' buffers take. A gateway uses this to limit each of its clients.

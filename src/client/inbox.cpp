@@ -188,6 +188,7 @@ bool Inbox::deliver(Link& link, Bytes body) {
       if (!listener.listening || event.number <= highest[recipient->cell]) continue;
       highest[recipient->cell] = event.number;
       delivery.subscriptions = {batch.ids.data() + recipient->first_id, recipient->ids};
+      tell_observer(listener, delivery, /*is_leave=*/false);
       if (listener.on_event) listener.on_event(delivery);
     }
   }

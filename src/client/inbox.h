@@ -7,11 +7,14 @@
 
 namespace weir::client {
 
+class SessionChannel;
+
 /// The part of a session that a delivery needs. It is one cache line.
 struct alignas(64) Listener {
   std::function<void(const Delivery&)> on_event;
   std::uint32_t column = 0;  ///< The session's column in the DedupTable.
   bool listening = true;
+  SessionChannel* bookmarked = nullptr;  ///< The session, if the library keeps a bookmark for it.
 };
 
 /// Decodes deliveries, drops duplicates, and passes the rest to sessions. The Core owns it.
@@ -20,6 +23,18 @@ struct alignas(64) Listener {
 /// is in the CPU cache. So a batch of events is decoded first, and all that it will need is prefetched together.
 class Inbox {
  public:
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    /// Called just before the application is given the delivery.
+    virtual void on_delivery(const Listener& listener, const Delivery& delivery, bool is_leave) = 0;
+  };
+
+  void set_observer(Observer& observer) { observer_ = &observer; }
+  void tell_observer(const Listener& listener, const Delivery& delivery, bool is_leave) const {
+    if (observer_) observer_->on_delivery(listener, delivery, is_leave);
+  }
+
   /// The reference is valid until the listener is removed.
   Listener& add(std::function<void(const Delivery&)> on_event);
   void remove(Listener& listener);
@@ -51,6 +66,7 @@ class Inbox {
   void dispatch(Batch& batch);
 
   std::uint32_t columns_ = 0;
+  Observer* observer_ = nullptr;
   DedupTable dedup_table_;
   std::deque<Listener> listeners_;  ///< By column.
   std::vector<std::uint32_t> free_columns_;

@@ -36,6 +36,7 @@ void PublisherChannel::keep_alive() {
 }
 
 void PublisherChannel::on_standing_by(wire::LastSequence saved) {
+  has_stood_by_ = true;
   last_sequence_.raise_to(saved);
   if (saved.covers(resume_after_.number)) resume_after_ = {};
   mark_dirty();

@@ -19,6 +19,10 @@ Delivery delivery_of(Bytes source, std::uint64_t number, Bytes event, std::span<
   return {wire::Source(source).name(), number, event, ids, Time(wire::Source(source).time() * 1ns), /*has_key=*/true};
 }
 
+Error no_bookmarks() {
+  return {Code::protocol_error, "confirmed events may come again, since the broker is too old to store which they are"};
+}
+
 }  // namespace
 
 SessionChannel::SessionChannel(SessionOptions options, bool temporary, Inbox& inbox, Identity identity,
@@ -41,6 +45,7 @@ SessionChannel::SessionChannel(SessionOptions options, bool temporary, Inbox& in
       on_snapshot_(std::move(options.on_snapshot)),
       on_left_(without_early_ones(from_.has_value(), std::move(options.on_left))),
       on_snapshot_end_(std::move(options.on_snapshot_end)) {
+  if (!temporary && identity.rank == wire::kNoRank) listener_.bookmarked = this;
   if (mode_ != OpenMode::either || accept_gap_ || conflate_ > 0s || from_ || on_caught_up_) needed_version_ = 2;
 }
 
@@ -56,7 +61,12 @@ void SessionChannel::on(const wire::Listed& page) {
 }
 
 void SessionChannel::on(const wire::CaughtUp&) {
-  if (!std::exchange(has_caught_up_, true) && on_caught_up_) on_caught_up_();
+  if (!std::exchange(has_caught_up_, true) && on_caught_up_ && !is_stopped_) on_caught_up_();
+}
+
+void SessionChannel::on(const wire::BookmarkSaved& saved) {
+  mark_dirty();
+  saver_.take(saved, [this] { return listening(); });
 }
 
 void SessionChannel::on(const wire::SnapshotRow& row) {
@@ -116,6 +126,8 @@ void SessionChannel::on(const wire::Left& left) {
   if (std::exchange(inbox_.last_left(listener_, delivery.publisher, left.number), left.number) == left.number) return;
 
   highest = left.number;
+  if (is_stopped_) return;
+  inbox_.tell_observer(listener_, delivery, /*is_leave=*/true);
   if (on_left_) on_left_(delivery);
 }
 
@@ -124,11 +136,11 @@ void SessionChannel::give_snapshot(SubscriptionId id, std::uint64_t change) {
   snapshots_.erase(change);
   snapshot_bytes_ -= snapshot.rows.size();
   Bytes rows = snapshot.rows.view();
-  for (Bytes frame; listening() && wire::split_frame(rows, frame, rows.size()) == wire::Split::frame;)
+  for (Bytes frame; listener_.listening && wire::split_frame(rows, frame, rows.size()) == wire::Split::frame;)
     wire::dispatch<wire::SnapshotRow>(frame, [&](const wire::SnapshotRow& row) {
       on_snapshot_(delivery_of(row.source, row.number, row.event, {&id, 1}));
     });
-  if (listening() && on_snapshot_end_) on_snapshot_end_(id, snapshot.incomplete);
+  if (listener_.listening && on_snapshot_end_) on_snapshot_end_(id, snapshot.incomplete);
 }
 
 void SessionChannel::report_wait(Bytes waiting_for) {
@@ -159,9 +171,60 @@ void SessionChannel::close_at(std::string bookmark) {
   close();
 }
 
+void SessionChannel::save_bookmark(std::string bookmark, BookmarkSaver::OnSaved on_saved) {
+  saver_.add(std::move(bookmark), std::move(on_saved));
+  mark_dirty();
+}
+
+void SessionChannel::complete_local_refusals() {
+  Channel::complete_local_refusals();
+  if (!saver_.has_to_send()) return;
+  if (ended() || (search.open() && search.current.link->version < 2))
+    saver_.fail_all(ended() ? ending() : no_bookmarks(), [this] { return listening(); });
+}
+
+void SessionChannel::on_ending() {
+  const auto is_wanted = [this] { return intent() != Intent::release; };
+  while (!listings_.empty() && is_wanted()) listings_.fail_first(ending());
+  saver_.fail_all(ending(), is_wanted);
+}
+
+void SessionChannel::skip_what_was_handled(Bytes bookmark) {
+  handled_ = Bookmark::decode(bookmark);
+  handled_.for_each([this](Bytes publisher, std::uint64_t number) {
+    const bool is_leave = publisher.ends_with(Bookmark::kLeaveSuffix);
+    if (is_leave) publisher.remove_suffix(Bookmark::kLeaveSuffix.size());
+    if (publisher.empty() || publisher.size() > UINT8_MAX) return;
+    if (is_leave) inbox_.last_left(listener_, publisher, number) = number;
+    std::uint64_t& highest = inbox_.highest(listener_, publisher, number);
+    highest = std::max(highest, number);
+  });
+}
+
+void SessionChannel::note_handled(Bytes name, std::uint64_t number) {
+  handled_.add(name, number);
+  has_handled_any_ = true;
+}
+
+void SessionChannel::stop_delivering() {
+  if (std::exchange(is_stopped_, true)) return;
+  is_ready_to_close_ = false;
+  close();
+}
+
+void SessionChannel::close_at_handled() {
+  if (!std::exchange(is_ready_to_close_, true)) close_at(has_handled_any_ ? handled_.encode_with({}).text : "");
+}
+
+std::optional<Error> SessionChannel::ending_without_bookmark() const {
+  if (!is_stopped_ || !is_ready_to_close_ || !search.ever_opened) return std::nullopt;
+  if (!has_handled_any_) return Error{Code::closed, "closed"};
+  return takes_bookmark_ ? std::nullopt : std::optional(no_bookmarks());
+}
+
 void SessionChannel::set_intent(Intent intent) {
   Channel::set_intent(intent);
-  listener_.listening = listening();
+  listener_.listening = listening() && !is_stopped_;
 }
 
 std::optional<Error> SessionChannel::check_options() const {
@@ -183,7 +246,7 @@ wire::Open SessionChannel::open_message() const {
   open.takes_leaves = on_left_ != nullptr;
   open.wants_caught_up = (on_caught_up_ || from_) && !has_caught_up_;
   open.takes_existed = open.takes_positions = true;
-  open.position = search.position;
+  if (!is_stopped_) open.position = search.position;
   open.conflate_ms = conflate_.count();
   open.wants_sources = wants_times_ || open.takes_leaves || open.conflate_ms > 0 || from_;
   if (from_) {
@@ -203,12 +266,18 @@ bool SessionChannel::on_opened(const wire::Opened& opened) {
   existed_.erase(existed_.upper_bound(opened.taken), existed_.end());
   listings_.on_opened();
   may_ignore_from_ |= opened.resumed && mode_ == OpenMode::either;
-  if (!search.ever_opened) earlier_bookmark_ = opened.bookmark;
+  saver_.on_opened();
+  if (!search.ever_opened && listener_.bookmarked)
+    skip_what_was_handled(opened.bookmark);
+  else if (!search.ever_opened)
+    earlier_bookmark_ = opened.bookmark;
   return Channel::on_opened(opened);
 }
 
 void SessionChannel::send(Buffer& out, wire::Channel number) {
+  if (!is_ready_to_close_) return;
   listings_.send(out, number);
+  if (bookmark_.empty()) saver_.send(out, number);
   while (bookmark_.empty() && outbox_.can_send(wire::kMaxUnansweredChanges)) {
     const Outbox::Run run = outbox_.take_one();
     const Request& request = outbox_.request(run.first);

@@ -3,6 +3,8 @@
 #include <map>
 #include <set>
 
+#include "client/bookmark.h"
+#include "client/bookmark_saver.h"
 #include "client/channel.h"
 #include "client/inbox.h"
 #include "client/listings.h"
@@ -30,8 +32,12 @@ class SessionChannel final : public Channel {
   /// Closes without waiting for answers or confirmations, once the broker has saved the bookmark (see wire::Close).
   /// It needs takes_bookmark(), and a bookmark that is not empty.
   void close_at(std::string bookmark);
+  /// Has the broker save a bookmark while the session stays open, also across a failover. `on_saved` is told the
+  /// outcome of this one or of a later one that has replaced it, or else why the session has ended.
+  void save_bookmark(std::string bookmark, BookmarkSaver::OnSaved on_saved = {});
   bool takes_bookmark() const { return takes_bookmark_; }
-  /// What an earlier process left, or nothing if it has been taken already. It is known before the first event.
+  /// What an earlier process left, or nothing if it has been taken already. It is known before the first event. Only a
+  /// session with a rank has any: for others the library skips those events itself.
   std::string take_earlier_bookmark() { return std::exchange(earlier_bookmark_, {}); }
 
   std::size_t snapshot_bytes() const { return snapshot_bytes_; }
@@ -40,6 +46,15 @@ class SessionChannel final : public Channel {
 
   bool temporary() const { return temporary_; }
   Listener& listener() const { return listener_; }
+
+  /// What this process and earlier ones have confirmed.
+  const Bookmark& handled() const { return handled_; }
+  void note_handled(Bytes name, std::uint64_t number);
+  /// The two steps of Confirmations::stop(). The second may be repeated.
+  void stop_delivering();
+  void close_at_handled();
+  /// How a stopped session ends, if it has nothing more to hear from a broker.
+  std::optional<Error> ending_without_bookmark() const;
 
   /// Tells the application, unless it was told the same last, and has had no answer since.
   void report_wait(Bytes waiting_for);
@@ -50,17 +65,18 @@ class SessionChannel final : public Channel {
   void on(const wire::Existed& existed) { existed_.insert(existed.change); }
   void on(const wire::Listed& page);
   void on(const wire::CaughtUp& notice);
+  void on(const wire::BookmarkSaved& saved);
 
   void set_intent(Intent intent) override;
   std::optional<Error> check_options() const override;
   wire::Open open_message() const override;
   bool on_opened(const wire::Opened& opened) override;
-  void on_ending() override {
-    while (!listings_.empty() && intent() != Intent::release) listings_.fail_first(ending());
-  }
+  void on_ending() override;
+  void complete_local_refusals() override;
   wire::Role role() const override { return wire::Role::subscriber; }
   bool has_to_send() const override {
-    return outbox_.can_send(wire::kMaxUnansweredChanges) || intent() == Intent::close || listings_.has_to_send();
+    return outbox_.can_send(wire::kMaxUnansweredChanges) || intent() == Intent::close || listings_.has_to_send() ||
+           saver_.has_to_send();
   }
   void send(Buffer& out, wire::Channel number) override;
 
@@ -70,6 +86,7 @@ class SessionChannel final : public Channel {
     Error incomplete;
   };
 
+  void skip_what_was_handled(Bytes bookmark);
   bool is_of_an_older_series(const Delivery& delivery);
   std::function<void(const Delivery&)> without_older_series(bool conflates,
                                                             std::function<void(const Delivery&)> on_event);
@@ -86,6 +103,9 @@ class SessionChannel final : public Channel {
   bool is_own_name_ = true;
   bool close_sent_ = false, takes_bookmark_ = false;
   std::string earlier_bookmark_, bookmark_;
+  Bookmark handled_;
+  BookmarkSaver saver_;
+  bool has_handled_any_ = false, is_stopped_ = false, is_ready_to_close_ = true;
   std::function<void(const ChangeAnswer&)> on_answer_;
   std::function<void(std::string_view)> on_waiting_;
   std::string reported_wait_;

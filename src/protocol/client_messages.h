@@ -28,6 +28,7 @@ enum class ClientType : std::uint8_t {
   forward,
   ping,
   list,
+  save_bookmark,
   welcome = 32,
   opened,
   redirect,
@@ -48,6 +49,7 @@ enum class ClientType : std::uint8_t {
   listed,
   caught_up,
   position,
+  bookmark_saved,
 };
 
 /// Chosen by the client, and not reused on a connection, not even when a channel is opened again after a Redirect.
@@ -234,10 +236,20 @@ struct Close {
   /// False: the channel is gone at once with no answer, and later confirmations do not apply to it.
   bool graceful = false;
   bool unused = false;
-  /// For a graceful Close of a session with a rank, whose client cannot confirm all that it was sent. It says which
-  /// unconfirmed events the client has consumed, in a form that only gateways read. The broker saves it for the next
+  /// For a graceful Close of a session whose client cannot confirm all that it was sent. It says which
+  /// unconfirmed events the client has consumed, in a form that only clients read. The broker saves it for the next
   /// process, and then closes the session without waiting for confirmations or changes. Only if it was saved is
   /// the code of the Ended `closed`.
+  Bytes bookmark;
+};
+
+/// Replaces the session's bookmark, as a Close would, and leaves the session open. Answered by BookmarkSaved, unless
+/// the channel ends. Until then, another is ignored. It needs version 2.
+struct SaveBookmark {
+  static constexpr auto kType = ClientType::save_bookmark;
+  static constexpr std::size_t kRequiredFields = 3;
+  Channel channel = 0;
+  std::uint64_t number = 0;
   Bytes bookmark;
 };
 
@@ -416,6 +428,16 @@ struct Position {
   static constexpr std::size_t kRequiredFields = 2;
   Bytes token;
   std::vector<Channel> behind;
+};
+
+/// Answers the SaveBookmark that has the same number. With any code but `ok`, the bookmark was not saved.
+struct BookmarkSaved {
+  static constexpr auto kType = ClientType::bookmark_saved;
+  static constexpr std::size_t kRequiredFields = 4;
+  Channel channel = 0;
+  std::uint64_t number = 0;
+  Code code = Code::ok;
+  Bytes message;
 };
 
 /// Asks for a Confirm. The client should send that without delay, because its changes wait for it.

@@ -95,9 +95,9 @@ class Harness final : public Network {
     Buffer& sent = dialled[*latest(address)].sent;
     Bytes frames = sent.view();
     for (Bytes frame; wire::split_frame(frames, frame, wire::kMaxClientFrameBytes) == wire::Split::frame;) {
-      const bool known =
-          wire::dispatch<wire::Open, wire::Publish, wire::Change, wire::Confirm, wire::Close, wire::AdminRequest,
-                         wire::Ping>(frame, [&](const auto& message) { lines.push_back(describe(message)); });
+      const bool known = wire::dispatch<wire::Open, wire::Publish, wire::Change, wire::Confirm, wire::Close,
+                                        wire::AdminRequest, wire::Ping, wire::SaveBookmark>(
+          frame, [&](const auto& message) { lines.push_back(describe(message)); });
       wire::dispatch<wire::Close>(frame, [this](const wire::Close& close) { bookmark = close.bookmark; });
       const bool is_opening = wire::dispatch<wire::Hello, wire::Forward, wire::List>(frame, [](const auto&) {});
       WEIR_CHECK(known || is_opening);
@@ -153,6 +153,9 @@ class Harness final : public Network {
   static std::string describe(const wire::Confirm& confirm) { return fmt::format("confirm {}", confirm.checkpoint); }
   static std::string describe(const wire::Close& close) {
     return fmt::format("{} {}", close.graceful ? "close gracefully" : "close", close.channel);
+  }
+  static std::string describe(const wire::SaveBookmark& save) {
+    return fmt::format("save {} #{} {}", save.channel, save.number, save.bookmark);
   }
   static std::string describe(const wire::Ping& ping) { return fmt::format("ping {}", ping.number); }
   static std::string describe(const wire::AdminRequest& ask) { return fmt::format("ask {} {}", ask.id, ask.json); }

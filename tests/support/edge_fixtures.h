@@ -30,7 +30,8 @@ class FakeClients : public NullPorts {
       if (static_cast<std::uint8_t>(frame.front()) == raw(wire::ClientType::deliveries))
         add_deliveries(frame.substr(1));
       else if (!wire::dispatch<wire::Opened, wire::Redirect, wire::Answered, wire::Refused, wire::Checkpoint,
-                               wire::Ended>(frame, [this](const auto& message) { lines_.push_back(text_of(message)); }))
+                               wire::Ended, wire::BookmarkSaved>(
+                   frame, [this](const auto& message) { lines_.push_back(text_of(message)); }))
         lines_.push_back("unknown frame");
     }
     outputs_[connection].clear();
@@ -48,6 +49,9 @@ class FakeClients : public NullPorts {
     return fmt::format("refused {} {}", message.first, name_of(message.code));
   }
   static std::string text_of(const wire::Checkpoint& message) { return fmt::format("checkpoint {}", message.number); }
+  static std::string text_of(const wire::BookmarkSaved& message) {
+    return fmt::format("saved {} {}", message.number, name_of(message.code));
+  }
   static std::string text_of(const wire::Ended& message) { return fmt::format("ended {}", name_of(message.code)); }
 
   void add_deliveries(Bytes run) {

@@ -10,12 +10,6 @@ namespace {
 /// This is small, since a change takes effect only when the application has handled all that is queued.
 constexpr std::size_t kPauseAtBytes = 256 << 10;
 
-os::Descriptor make_wakeup_fd() {
-  os::Descriptor fd(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
-  if (!fd) throw std::system_error(errno, std::generic_category(), "eventfd");
-  return fd;
-}
-
 ClientOptions posting_to(Mailbox& mailbox, ClientOptions options, bool holds_checkpoints) {
   options.on_unreachable = [&mailbox](std::string_view address, std::string_view reason) {
     mailbox.post(Unreachable{std::string(address), std::string(reason)});
@@ -26,6 +20,12 @@ ClientOptions posting_to(Mailbox& mailbox, ClientOptions options, bool holds_che
 
 }  // namespace
 
+os::Descriptor make_wakeup_fd() {
+  os::Descriptor fd(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  if (!fd) throw std::system_error(errno, std::generic_category(), "eventfd");
+  return fd;
+}
+
 Mailbox::Mailbox(ClientOptions options, bool holds_checkpoints)
     : wakeup_fd_(make_wakeup_fd()), client_(posting_to(*this, std::move(options), holds_checkpoints)) {}
 
@@ -34,18 +34,16 @@ void Mailbox::post(Notification notification, std::size_t bytes) {
   if (notifications_.empty()) ::eventfd_write(*wakeup_fd_, 1);
   notifications_.push_back(std::move(notification));
   bytes_ += bytes;
-  if (bytes_ > kPauseAtBytes && listings_ == 0) client_.pause_reading(true);
+  if (bytes_ > kPauseAtBytes && reading_on_.expired()) client_->pause_reading(true);
 }
 
-Result<HeldFilters> Mailbox::subscriptions(Session& session, Timeout timeout) {
+std::shared_ptr<void> Mailbox::read_on() {
   std::unique_lock lock(mutex_);
-  ++listings_;
+  std::shared_ptr<void> token = reading_on_.lock();
+  if (!token) reading_on_ = token = std::make_shared<bool>();
   lock.unlock();
-  client_.pause_reading(false);
-  Result<HeldFilters> held = session.subscriptions(timeout);
-  lock.lock();
-  --listings_;
-  return held;
+  client_->pause_reading(false);
+  return token;
 }
 
 std::vector<Notification> Mailbox::take() {
@@ -57,7 +55,7 @@ std::vector<Notification> Mailbox::take() {
   const bool was_paused = std::exchange(bytes_, 0) > kPauseAtBytes;
   // If this undoes a newer pause, the next post() repeats that.
   lock.unlock();
-  if (was_paused) client_.pause_reading(false);
+  if (was_paused && client_) client_->pause_reading(false);
   return taken;
 }
 

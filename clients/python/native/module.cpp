@@ -1,8 +1,9 @@
-// weir._native, whose types are in weir/_native.pyi. Channels never wait for the network: that is left to Python, where
+// weir._native, whose types are in weir/_native.pyi. Nothing here waits for the network: that is left to Python, where
 // it can be interrupted or awaited.
 //
 // Python runs signal handlers as a native call returns, so the result of any call may be lost to an exception. No call
-// therefore hands over anything that a second call could not give again.
+// therefore hands over anything that a second call could not give again. A handler may also abandon a channel, so every
+// call is safe after that.
 
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
@@ -10,6 +11,7 @@
 #include <deque>
 
 #include "mailbox.h"
+#include "request.h"
 
 namespace weir::python {
 namespace {
@@ -77,16 +79,15 @@ py::tuple tuple_of(const SnapshotEnded& end) {
   return py::make_tuple("snapshot_end", object_of(end.change.outcome), static_cast<int>(end.change.op), end.change.id);
 }
 py::tuple tuple_of(const StatusChanged& status) {
-  return py::make_tuple("status", status.connected, object_of(status.broker), object_of(status.reason), status.resumed);
+  return py::make_tuple("status", status.connected, object_of(status.broker), object_of(status.reason), status.resumed,
+                        status.is_standing_by);
 }
 py::tuple tuple_of(CaughtUp) { return py::make_tuple("caught_up"); }
 py::tuple tuple_of(const Waiting& waiting) { return py::make_tuple("waiting", object_of(waiting.reason)); }
 py::tuple tuple_of(const Unreachable& broker) {
   return py::make_tuple("unreachable", object_of(broker.address), object_of(broker.reason));
 }
-py::tuple tuple_of(Checkpoint checkpoint) {
-  return py::make_tuple("checkpoint", static_cast<std::uint64_t>(checkpoint));
-}
+py::tuple tuple_of(Checkpoint) { return py::make_tuple("checkpoint"); }
 py::tuple tuple_of(const Ending& ending) { return py::make_tuple("ended", object_of(ending.error), ending.unanswered); }
 
 // ---- From Python ----
@@ -115,9 +116,20 @@ class Channel {
  public:
   int fileno() const { return mailbox_.fd(); }
 
-  /// Notifications are numbered from 0. Forgets those before `position`, and returns that one if it has come.
+  /// Notifications are numbered from 0. Confirms and forgets those before `position`.
+  void confirm(std::uint64_t position) {
+    Checkpoint reached{};
+    for (; first_ < position && !taken_.empty(); ++first_) {
+      if (const auto* delivered = std::get_if<Delivered>(&taken_.front())) reached = delivered->checkpoint;
+      if (const auto* checkpoint = std::get_if<Checkpoint>(&taken_.front())) reached = std::max(reached, *checkpoint);
+      taken_.pop_front();
+    }
+    if (reached != Checkpoint{} && !is_abandoned_) mailbox_.client().confirm(reached);
+  }
+
+  /// Does what confirm() does, and returns the notification at `position` if it has come.
   py::object peek(std::uint64_t position) {
-    for (; first_ < position && !taken_.empty(); ++first_) taken_.pop_front();
+    confirm(position);
     if (taken_.empty()) std::ranges::move(mailbox_.take(), std::back_inserter(taken_));
     if (taken_.empty()) return py::none();
     return std::visit([](const auto& held) { return tuple_of(held); }, taken_.front());
@@ -132,11 +144,19 @@ class Channel {
   template <class Options>
   Options with_status_callbacks(Options options) {
     options.on_status = [this](const ConnectionStatus& status) {
-      mailbox_.post(
-          StatusChanged{status.connected, std::string(status.broker), std::string(status.reason), status.resumed});
+      mailbox_.post(StatusChanged{status.connected, std::string(status.broker), std::string(status.reason),
+                                  status.resumed, status.is_standing_by});
     };
     options.on_ended = [this](const Ending& ending) { mailbox_.post(ending); };
     return options;
+  }
+
+  /// Python's references to this object may live on, in a traceback or in another thread.
+  template <class Kind>
+  void abandon(std::optional<Kind>& handle) {
+    is_abandoned_ = true;
+    handle.reset();
+    mailbox_.disconnect();
   }
 
   bool count(Queued queued) {
@@ -150,6 +170,7 @@ class Channel {
 
  private:
   std::uint64_t requests_ = 0;
+  bool is_abandoned_ = false;
 };
 
 class PublisherChannel : public Channel {
@@ -171,8 +192,12 @@ class PublisherChannel : public Channel {
                                                                                     .key = key}));
   }
 
-  const std::string& name() const { return publisher_.name(); }
-  std::optional<std::int64_t> last_sequence() const { return publisher_.last_sequence(); }
+  const std::string& name() const { return publisher_.value().name(); }
+  std::optional<std::int64_t> last_sequence() const { return publisher_ ? publisher_->last_sequence() : std::nullopt; }
+  void close() {
+    if (publisher_) publisher_->close(Timeout::zero());
+  }
+  void abandon() { Channel::abandon(publisher_); }
 
   /// The event and its receipt are queued in one step, which no exception can cut in half. Returns None if an
   /// attribute has to be converted first.
@@ -183,7 +208,7 @@ class PublisherChannel : public Channel {
       if (!value) return std::nullopt;
       event_.set(text_of(name), *value);
     }
-    if (!count(publisher_.try_publish(event_))) return false;
+    if (!publisher_ || !count(publisher_->try_publish(event_))) return false;
     receipts_.push_back(std::move(receipt));
     return true;
   }
@@ -197,7 +222,7 @@ class PublisherChannel : public Channel {
  private:
   std::deque<py::object> receipts_;
   Event event_;
-  Publisher publisher_;
+  std::optional<Publisher> publisher_;
 };
 
 class SessionChannel : public Channel {
@@ -206,12 +231,17 @@ class SessionChannel : public Channel {
   SessionChannel(Servers servers, std::string credential, std::string ca, std::string name, std::uint8_t mode,
                  bool accept_gap, std::int64_t conflate_ms, std::optional<Start> start, bool mark_caught_up)
       : Channel({servers, credential, ca}, /*holds_checkpoints=*/!name.empty()) {
-    const auto post_as = [this](Delivered::Kind kind) {
-      return [this, kind](const Delivery& delivery) {
+    const auto post_as = [this, is_named = !name.empty()](Delivered::Kind kind) {
+      return [this, kind, is_named](const Delivery& delivery) {
         const auto& [publisher, number, event, ids, time, has_key] = delivery;
-        mailbox_.post(
-            Delivered{kind, time, std::string(publisher), number, std::string(event.bytes()), {ids.begin(), ids.end()}},
-            event.bytes().size() + ids.size_bytes());
+        mailbox_.post(Delivered{kind,
+                                time,
+                                std::string(publisher),
+                                number,
+                                std::string(event.bytes()),
+                                {ids.begin(), ids.end()},
+                                is_named ? mailbox_.client().checkpoint() : Checkpoint{}},
+                      event.bytes().size() + ids.size_bytes());
       };
     };
     const auto on_answer = [this](const ChangeAnswer& answer) {
@@ -248,10 +278,17 @@ class SessionChannel : public Channel {
                                              .on_caught_up = on_caught_up}));
   }
 
-  const std::string& name() const { return session_.name(); }
-  void close() { session_.close(Timeout::zero()); }
-  void erase() { session_.erase(Timeout::zero()); }
-  void confirm(std::uint64_t checkpoint) { mailbox_.client().confirm(Checkpoint{checkpoint}); }
+  const std::string& name() const { return session_.value().name(); }
+  void close() {
+    if (session_) session_->close(Timeout::zero());
+  }
+  void stop() {
+    if (session_) session_->stop(Timeout::zero());
+  }
+  void erase() {
+    if (session_) session_->erase(Timeout::zero());
+  }
+  void abandon() { Channel::abandon(session_); }
 
   /// The events from `position`, which has been peeked at, up to the next notification of another kind. Making one runs
   /// Python, and so perhaps a signal handler that reads on. Then what is returned is of no use, but is safe.
@@ -265,56 +302,54 @@ class SessionChannel : public Channel {
     return events;
   }
 
-  /// Returns an error or None, and the filters. The GIL is released as in delete_session().
-  py::tuple subscriptions(double seconds) {
-    const auto timeout = std::chrono::duration_cast<Timeout>(std::chrono::duration<double>(std::min(seconds, 1e9)));
-    PyThreadState* const thread = PyEval_SaveThread();
-    const Result<HeldFilters> held = mailbox_.subscriptions(session_, timeout);
-    PyEval_RestoreThread(thread);
-    py::dict filters;
-    if (held)
-      for (const auto& [id, filter] : *held) filters[py::int_(id)] = object_of(filter);
-    return py::make_tuple(object_of(held ? Error{} : held.error()), filters);
-  }
+  /// Returns null if it has been abandoned.
+  std::unique_ptr<Request> list() { return session_ ? Request::list(mailbox_, *session_) : nullptr; }
 
   bool try_change(std::uint8_t op, SubscriptionId id, std::string_view filter, bool snapshot, bool leaves) {
-    return count(session_.try_change(ChangeOp{op}, id, filter, 0, {snapshot, leaves}));
+    return session_ && count(session_->try_change(ChangeOp{op}, id, filter, 0, {snapshot, leaves}));
   }
 
  private:
   EventMaker event_maker_;
   ChangeOp last_op_{};  ///< Only the client's thread uses it.
-  Session session_;
+  std::optional<Session> session_;
 };
 
-py::object delete_session(Servers servers, std::string credential, std::string ca, std::string name, double seconds) {
-  const auto timeout = std::chrono::duration_cast<Timeout>(std::chrono::duration<double>(std::min(seconds, 1e9)));
-  Error outcome;
-  // An interpreter that is exiting ends a daemon thread as it takes the lock back. In a destructor, such as that of
-  // py::gil_scoped_release, that would abort the process.
-  PyThreadState* const thread = PyEval_SaveThread();
-  try {
-    outcome = Client({servers, credential, ca}).delete_session(name, timeout);
-  } catch (const std::exception& failure) {
-    outcome = {Code::io_error, failure.what()};
-  }
-  PyEval_RestoreThread(thread);
-  return object_of(outcome);
+std::unique_ptr<Request> delete_session(Servers servers, std::string credential, std::string ca, std::string name) {
+  return Request::delete_session({servers, credential, ca}, name);
+}
+
+/// Returns None while it is unanswered, and then an error or None, and the filters.
+py::object outcome_of(const Request& request) {
+  const std::optional<Result<HeldFilters>> outcome = request.outcome();
+  if (!outcome) return py::none();
+  const Result<HeldFilters>& held = *outcome;
+  py::dict filters;
+  if (held)
+    for (const auto& [id, filter] : *held) filters[py::int_(id)] = object_of(filter);
+  return py::make_tuple(object_of(held ? Error{} : held.error()), filters);
 }
 
 }  // namespace
 
 PYBIND11_MODULE(_native, module) {
   using std::string;
+  py::class_<Request>(module, "Request")
+      .def("fileno", &Request::fileno)
+      .def("outcome", &outcome_of)
+      .def("abandon", &Request::abandon);
   module.def("delete_session", &delete_session);
   py::class_<Channel>(module, "Channel")
       .def("fileno", &Channel::fileno)
+      .def("confirm", &Channel::confirm)
       .def("peek", &Channel::peek)
       .def("requests", &Channel::requests);
   py::class_<PublisherChannel, Channel>(module, "Publisher")
       .def(py::init<Servers, string, string, string, string, string, bool, std::optional<std::int64_t>, string>())
       .def("name", &PublisherChannel::name)
       .def("last_sequence", &PublisherChannel::last_sequence)
+      .def("close", &PublisherChannel::close)
+      .def("abandon", &PublisherChannel::abandon)
       .def("try_publish", &PublisherChannel::try_publish)
       .def("receipt", &PublisherChannel::receipt);
   py::class_<SessionChannel, Channel>(module, "Session")
@@ -322,8 +357,9 @@ PYBIND11_MODULE(_native, module) {
       .def("name", &SessionChannel::name)
       .def("events", &SessionChannel::events)
       .def("try_change", &SessionChannel::try_change)
-      .def("subscriptions", &SessionChannel::subscriptions)
-      .def("confirm", &SessionChannel::confirm)
+      .def("subscriptions", &SessionChannel::list)
+      .def("stop", &SessionChannel::stop)
+      .def("abandon", &SessionChannel::abandon)
       .def("close", &SessionChannel::close)
       .def("erase", &SessionChannel::erase);
 }

@@ -1,10 +1,12 @@
 """Turns the values that applications hold into the four kinds that an event has."""
 
 import operator
+import sys
 from collections.abc import Iterator, Mapping
 from datetime import datetime, timedelta, timezone
 from decimal import Decimal
-from typing import SupportsIndex, Union
+from numbers import Integral
+from typing import Union
 
 from ._values import Value
 
@@ -24,15 +26,19 @@ def flattened(attributes: Attributes, prefix: str = "") -> Iterator[tuple[str, V
 def _converted(name: str, value: object) -> Value:
     if isinstance(value, (str, bool, float)):
         return value
+    if (numpy := sys.modules.get("numpy")) and isinstance(value, numpy.bool_):
+        return bool(value)
     if isinstance(value, Decimal):
-        if Decimal(repr(float(value))) != value:
+        # A float's shortest spelling is not its value, and integers are compared with its value.
+        if Decimal(repr(real := float(value))) != value or (abs(real) >= 2**53 and real != value):
             raise ValueError(f"{name!r} is {value}, which a float cannot keep; round it, or publish a scaled int")
-        return float(value)
+        return real
     if isinstance(value, datetime):
         if value.utcoffset() is None:
             raise ValueError(f"{name!r} is a datetime without a time zone")
         value = (value - _EPOCH) // timedelta(microseconds=1) * 1000 + getattr(value, "nanosecond", 0)  # pandas has those.
-    if not isinstance(value, SupportsIndex):
+    # An array of one boolean may have __index__ too, and NumPy calls its durations integral.
+    if not isinstance(value, Integral) or not hasattr(value, "__index__"):
         raise TypeError(f"{name!r} is a {type(value).__name__}, not a str, int, float, bool, Decimal, datetime, mapping or None")
     if not -2**63 <= (integer := operator.index(value)) < 2**63:
         raise OverflowError(f"{name!r} does not fit a 64-bit integer")

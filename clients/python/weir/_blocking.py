@@ -6,12 +6,11 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 from types import TracebackType
-from typing import Self, TypeVar, cast
+from typing import Any, Self, TypeVar, cast
 
-from . import _native
 from ._attributes import Attributes
-from ._channels import Channel, Native, PublisherChannel, SessionChannel, connection_args
-from ._values import Answer, CaughtUp, Cluster, Ended, Event, Receipt, WeirError
+from ._channels import Channel, PublisherChannel, Request, SessionChannel, deletion
+from ._values import Answer, CaughtUp, Cluster, Ended, Event, Receipt, Refused
 
 T = TypeVar("T")
 Handler = Callable[[Event], object]
@@ -24,7 +23,7 @@ def _deadline(timeout: float | None) -> float | None:
     return None if timeout is None else time.monotonic() + timeout
 
 
-def _wait(channel: Channel[Native], attempt: Callable[[], T | None], deadline: float | None) -> T:
+def _wait(channel: Channel[Any] | Request, attempt: Callable[[], T | None], deadline: float | None) -> T:
     while not (outcome := attempt()):
         poller = select.poll()
         poller.register(channel._native.fileno(), select.POLLIN)
@@ -36,8 +35,13 @@ def _wait(channel: Channel[Native], attempt: Callable[[], T | None], deadline: f
 
 def delete_session(cluster: Cluster | str, name: str, *, timeout: float = 10) -> None:
     """Deletes a session, even one that has expired, and ends it for any process that has it open."""
-    if failure := _native.delete_session(*connection_args(cluster), name, timeout):
-        raise WeirError(*failure)
+    with deletion(cluster, name) as request:
+        _wait(request, request.is_answered, _deadline(timeout))
+
+
+def is_failure(error: BaseException | None) -> bool:
+    """A program that exits with the status 0 reports success, so its publishers must be closed as at the end of their block."""
+    return error is not None and not (isinstance(error, SystemExit) and error.code in (None, 0))
 
 
 class Publisher(PublisherChannel):
@@ -66,11 +70,15 @@ class Publisher(PublisherChannel):
 
     def close(self, *, timeout: float | None = None) -> None:
         """Flushes, and then disconnects even if that raised. If that left an outcome untold, a later call raises too."""
-        self._check_no_close_was_cut_short()
-        self._is_closing = True
+        deadline = _deadline(timeout)
+        self._begin_closing()
         try:
             if self._held:
                 self.flush(timeout=timeout)
+                _wait(self, self._has_closed, deadline)
+        except Refused:
+            _wait(self, self._has_closed, deadline)
+            raise
         finally:
             self._finish_closing()
 
@@ -78,7 +86,7 @@ class Publisher(PublisherChannel):
         return self
 
     def __exit__(self, kind: object, error: BaseException | None, trace: TracebackType | None) -> None:
-        if error:
+        if is_failure(error):
             self.abandon()
         else:
             self.close()
@@ -93,6 +101,8 @@ class Session(SessionChannel):
 
     def receive(self, *, timeout: float | None = None) -> Event | Answer | CaughtUp:
         self._peeked = None  # The last event is confirmed, even if this is interrupted before it looks for the next.
+        if self._skipped_marks:
+            return self._take_skipped_mark()
         return self._take(self._await_item(_deadline(timeout)))
 
     def next_event(self, *, timeout: float | None = None) -> Event:
@@ -107,7 +117,9 @@ class Session(SessionChannel):
 
     def subscriptions(self, *, timeout: float = 10) -> dict[int, str]:
         """The filters that the brokers hold for it, by id. Changes that are unanswered may or may not show."""
-        return self._list(timeout)
+        with self._list() as request:
+            _wait(request, request.is_answered, _deadline(timeout))
+        return request.filters
 
     def flush(self, handle: Handler, *, timeout: float | None = None) -> None:
         """Waits until all changes are answered, giving `handle` the events that come first. Raises as `next_event`."""
@@ -119,30 +131,16 @@ class Session(SessionChannel):
                 self._give(handle, item, deadline)
 
     def close(self, handle: Handler | None = None, *, timeout: float | None = None) -> None:
-        """Gives `handle` the events still in flight, so that the next process to open the session gets no duplicates.
+        """Gives `handle` the events still in flight, and waits until the brokers have stored what has been confirmed.
 
-        Without `handle`, the next process gets those events, and perhaps duplicates of some just before them. So it does
-        if the event that was taken last is not confirmed: `handle` is then not called.
+        Without `handle`, the next process gets those events. So it does if the event that was taken last is not confirmed:
+        `handle` is then not called.
         """
-        deadline, erase = _deadline(timeout), not self._is_durable and handle is None
-        self._begin_closing(erase)
-        try:
+        deadline, has_handler = _deadline(timeout), handle is not None
+        with self._closing(has_handler):
             while self._ending is None:
-                event = _wait(self, self._peek_event_while_closing, deadline)
-                if handle and not self._owes_last_event:
-                    self._give(handle, event, deadline)
-                elif erase:
-                    self._take(event)
-                else:
-                    self._check_changes_are_answered()
-                    break
-        except BaseException as error:
-            self._was_close_cut_short = self._ending is None  # Then even an Ended is the handler's.
-            if self._was_close_cut_short or not isinstance(error, Ended) or error.code != "closed":
-                raise
-        finally:
-            self.abandon()
-        self._raise_refusal_while_closing()
+                event = _wait(self, lambda: self._peek_event_while_closing(has_handler), deadline)
+                self._give(cast(Handler, handle), event, deadline)
 
     def _await_item(self, deadline: float | None) -> Event | Answer | CaughtUp:
         return cast("Event | Answer | CaughtUp", _wait(self, self._peek, deadline))
@@ -181,7 +179,7 @@ class Session(SessionChannel):
         """After an exception the current event may not have been handled, so nothing more is confirmed."""
         if error is None:
             return self.close()
-        if not self._is_durable:
+        if self._is_worth_closing:
             with suppress(Exception):
                 self.close(timeout=CLEANUP_TIMEOUT_SECONDS)
         self.abandon()

@@ -10,13 +10,15 @@ moved, and makes no call between that check and its assignments: Python runs no 
 import logging
 import math
 import os
-from typing import Any, Generic, TypeVar, cast
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any, Generic, Self, TypeVar
 from weakref import WeakSet, ref
 
 from . import _native
 from ._attributes import Attributes, flattened
 from ._refusals import Refusals
-from ._values import Answer, CaughtUp, Cluster, Ended, Event, Op, OpenMode, Receipt, Refused, Replay, SnapshotEnd
+from ._values import Answer, CaughtUp, Cluster, Ended, Event, Incomplete, Op, OpenMode, Receipt, Refused, Replay, SnapshotEnd, WeirError
 
 SUBSCRIBE, MODIFY, UNSUBSCRIBE, ENSURE = range(4)  # As in weir::ChangeOp.
 OP_NAMES: tuple[Op, ...] = ("subscribe", "modify", "unsubscribe")
@@ -34,7 +36,39 @@ def connection_args(cluster: Cluster | str) -> tuple[list[str], str, str]:
     if isinstance(cluster, str):
         cluster = Cluster(cluster)
     servers = cluster.servers or os.environ.get("WEIR_SERVER") or LOCAL_SERVERS
-    return servers.split(",") if isinstance(servers, str) else list(servers), cluster.credential, os.fspath(cluster.ca)
+    addresses = [address.strip() for address in (servers.split(",") if isinstance(servers, str) else servers)]
+    return addresses, cluster.credential, os.fspath(cluster.ca)
+
+
+class Request:
+    """A listing or a deletion. It does nothing more once its `with` block has been left, however that happens."""
+
+    def __init__(self, name: str, native: _native.Request, kind_of_failure: type[WeirError]) -> None:
+        self.name, self._native, self._kind_of_failure = name, native, kind_of_failure
+        self.filters: dict[int, str] = {}
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self._native.abandon()
+
+    def is_answered(self) -> bool:
+        if not (outcome := self._native.outcome()):
+            return False
+        failure, self.filters = outcome
+        if failure:
+            raise self._kind_of_failure(*failure)
+        return True
+
+
+@contextmanager
+def deletion(cluster: Cluster | str, name: str) -> Iterator[Request]:
+    try:
+        with Request(name, _native.delete_session(*connection_args(cluster), name), WeirError) as request:
+            yield request
+    except TimeoutError:
+        raise WeirError("unavailable", "still waiting for a broker") from None
 
 
 class Channel(Generic[Native]):
@@ -46,6 +80,7 @@ class Channel(Generic[Native]):
         self._position = (0, 0)  # How many notifications have been handled, and how many of those were answers.
         self._final_requests = 0
         self._resumed: bool | None = None
+        self._is_open_answered = False
         self.name: str = native.name()
         self.broker: str | None = None
         """The broker in use, as last heard. Failing over needs nothing from the application."""
@@ -57,6 +92,8 @@ class Channel(Generic[Native]):
         """Disconnects at once, as a crash would."""
         self._ending = self._ending or ("closed", "it was abandoned")
         self._final_requests = self._requests
+        if native := self._held:
+            native.abandon()
         self._held = None
 
     @property
@@ -97,7 +134,8 @@ class Channel(Generic[Native]):
         if notification[0] == "unreachable":
             log.warning("%s cannot reach %s, and goes on trying: %s", self.name, *notification[1:])
             return
-        _, connected, broker, reason, resumed = notification
+        _, connected, broker, reason, resumed, is_standing_by = notification
+        self._is_open_answered |= connected or is_standing_by
         if connected:
             self._resumed = resumed
         self.broker = broker if connected else None
@@ -179,7 +217,22 @@ class PublisherChannel(Channel[_native.Publisher]):
 
     def _has_answers(self, count: int) -> bool:
         self._collect()
-        return self._position[1] >= count or self._fail_if_ended()
+        return (self._is_open_answered and self._position[1] >= count) or self._fail_if_ended()
+
+    def _begin_closing(self) -> None:
+        self._check_no_close_was_cut_short()
+        self._is_closing = True
+        if native := self._held:
+            native.close()
+
+    def _has_closed(self) -> bool:
+        self._collect()
+        return self._has_ended_well or self._fail_if_ended()
+
+    @property
+    def _has_ended_well(self) -> bool:
+        """One that has had the name has done its work once it has every answer, whatever ends it afterwards."""
+        return self._ending is not None and (self._ending[0] == "closed" or self._resumed is not None)
 
     def _fail_if_ended(self) -> bool:
         if self._ending is not None:
@@ -187,7 +240,8 @@ class PublisherChannel(Channel[_native.Publisher]):
         return False
 
     def _finish_closing(self) -> None:
-        self._was_close_cut_short |= self._held is not None and (self._unanswered > 0 or bool(self._refusals.untold))
+        is_all_told = self._has_ended_well and self._unanswered == 0 and not self._refusals.untold
+        self._was_close_cut_short |= self._held is not None and not is_all_told
         self.abandon()
 
     def _outcome(self, receipt: Receipt) -> str:
@@ -213,7 +267,9 @@ class SessionChannel(Channel[_native.Session]):
                                          replay._arguments() if replay else None, mark_caught_up))
         self._is_durable = bool(name)
         self._has_dropped_a_change = False
-        self._refusal_while_closing: Refused | None = None
+        self._is_stopped = False
+        self._refusal_while_closing: WeirError | None = None
+        self._skipped_marks: tuple[SnapshotEnd | CaughtUp, ...] = ()  # Other reads have passed them, and `receive` still gives them.
         self._peeked: Event | Answer | CaughtUp | list[Event] | None = None  # What the latest read found, at `_peeked_at`, until it is confirmed.
         self._peeked_at = self._position
         if replay:
@@ -247,23 +303,22 @@ class SessionChannel(Channel[_native.Session]):
     def confirm(self) -> None:
         """Says that the event or batch taken last has been handled, as asking for the next would. Call it before leaving a loop.
 
-        It does not wait: the brokers are told as the session is read further or closed.
+        It does not wait: the brokers are told a moment later, or when the session is closed.
         """
-        if self._ending is not None:
-            raise Ended(*self._ending)
-        if self._owes_last_event:
+        native, position = self._native, self._position
+        if self._owes_last_event and self._position == position:
             self._peeked = None
+            native.confirm(position[0])
 
     @property
     def _owes_last_event(self) -> bool:
         """Whether the application has taken an event and not confirmed it, so that the next process must get it."""
         return self._is_durable and isinstance(self._peeked, (Event, list)) and self._position != self._peeked_at
 
-    def _list(self, timeout: float) -> dict[int, str]:
-        failure, filters = self._native.subscriptions(timeout)
-        if failure:
-            raise TimeoutError(f"{self.name} is still waiting") if failure[0] == "unavailable" else Ended(*failure)
-        return filters
+    def _list(self) -> Request:
+        if not (native := self._native.subscriptions()):
+            raise Ended("closed", "it is closed")
+        return Request(self.name, native, Ended)
 
     def _change(self, op: int, id: int, filter: str, snapshot: bool = False, leaves: bool = False) -> None:
         self._check_open()
@@ -280,7 +335,7 @@ class SessionChannel(Channel[_native.Session]):
     def _peek(self) -> Event | Answer | CaughtUp | None:
         """Returns the next event or answer, and goes on returning it until `_take` is called.
 
-        It confirms checkpoints on the way, since asking for more means that every earlier event has been handled.
+        It confirms all before that, since asking for more means that every earlier event has been handled.
         """
         while True:
             native, position = self._native, self._position
@@ -294,13 +349,14 @@ class SessionChannel(Channel[_native.Session]):
                 item = events[0]
             elif notification[0] in ("changed", "snapshot_end"):
                 kind, error, op, id = notification
-                item = (Answer if kind == "changed" else SnapshotEnd)(OP_NAMES[op], id, error and Refused(*error))
+                if kind == "changed":
+                    item = Answer(OP_NAMES[op], id, error and Refused(*error))
+                else:
+                    item = SnapshotEnd(OP_NAMES[op], id, error and Incomplete(*error))
             elif notification[0] == "caught_up":
                 item = CaughtUp()
             else:
-                if notification[0] == "checkpoint":
-                    native.confirm(notification[1])
-                else:
+                if notification[0] != "checkpoint":
                     self._note(notification)
                 self._pass(position)
                 continue
@@ -315,7 +371,7 @@ class SessionChannel(Channel[_native.Session]):
         return item
 
     def _peek_events(self, most: int) -> list[Event] | None:
-        """A batch ends before a checkpoint, since passing that would confirm the events that are in the batch."""
+        """A batch ends before a notification of any other kind."""
         if most < 1:
             raise ValueError("most must be at least 1")
         while first := self._peek_event():
@@ -326,20 +382,28 @@ class SessionChannel(Channel[_native.Session]):
                 return events
         return None
 
-    def _peek_event_while_closing(self) -> Event | None:
-        """The changes behind one that is refused must still be made, so the refusal is kept for the end.
+    def _peek_event_while_closing(self, has_handler: bool) -> Event | None:
+        """Returns only events that the handler is to get, and raises `Ended` at the end.
 
-        It stops at an event that was taken and not confirmed, since going past that would confirm it.
+        At the first event that nobody handles, the session is stopped, and nothing that it passes afterwards is confirmed.
+        The changes behind one that is refused must still be made, so the refusal is kept for the end.
         """
         if self._owes_last_event:
-            return cast(Event, self._peeked)
-        while isinstance(item := self._peek(), (Answer, CaughtUp)):
-            if isinstance(item, CaughtUp):
-                self._take(item)
-                continue
-            refusal = self._take(item).error
-            self._refusal_while_closing = self._refusal_while_closing or refusal
-        return item
+            self._stop()
+        while item := self._peek():
+            if isinstance(item, Event):
+                if has_handler and not self._is_stopped:
+                    return item
+                self._stop()
+            elif isinstance(item, Answer):
+                self._refusal_while_closing = self._refusal_while_closing or item.error
+            self._take(item)
+        return None
+
+    def _stop(self) -> None:
+        if not self._is_stopped:
+            self._native.stop()
+            self._is_stopped = True
 
     def _take(self, item: Item) -> Item:
         """Moves past what `_peek` returned. The result must go straight to the application, with no call in between.
@@ -360,21 +424,26 @@ class SessionChannel(Channel[_native.Session]):
             raise
 
     def _take_answer(self, answer: Answer | CaughtUp) -> None:
-        """For callers that read only events."""
-        if isinstance(answer, CaughtUp):
-            self._take(answer)
-        elif refusal := self._take(answer).error:
-            raise refusal
+        """For callers that read only events. Of each subscription, only the last snapshot's end is kept for `receive`."""
+        skipped = self._skipped_marks
+        if isinstance(answer, SnapshotEnd):
+            skipped = *(mark for mark in skipped if isinstance(mark, CaughtUp) or mark.id != answer.id), answer
+        elif isinstance(answer, CaughtUp):
+            skipped = *skipped, answer
+        error = answer.error if isinstance(answer, Answer) else None
+        self._take(answer)
+        self._skipped_marks = skipped
+        if error:
+            raise error
+
+    def _take_skipped_mark(self) -> SnapshotEnd | CaughtUp:
+        mark, self._skipped_marks = self._skipped_marks[0], self._skipped_marks[1:]
+        return mark
 
     def _put_back(self, event: object) -> None:
         """Has that event come again because its handler failed, unless the handler had confirmed it."""
         if self._peeked is event:
             self._position = self._peeked_at
-
-    def _check_changes_are_answered(self) -> None:
-        """For closing at an event that is not confirmed. A change takes effect only after the events before it are."""
-        if self._awaits_answers:
-            raise Ended("unavailable", "a change may not have been made, since events before it were unconfirmed: flush first")
 
     def _begin_closing(self, erase: bool) -> None:
         self._check_no_close_was_cut_short()
@@ -385,7 +454,27 @@ class SessionChannel(Channel[_native.Session]):
             else:
                 self._held.close()
 
-    def _raise_refusal_while_closing(self) -> None:
+    @contextmanager
+    def _closing(self, has_handler: bool) -> Iterator[None]:
+        """Its block reads with `_peek_event_while_closing` until the session has ended."""
+        was_open = self._ending is None
+        self._begin_closing(erase=not self._is_durable and not has_handler)
+        try:
+            yield
+        except BaseException as error:
+            self._was_close_cut_short = self._ending is None  # Then even an Ended is the handler's.
+            if self._was_close_cut_short or not isinstance(error, Ended) or error.code != "closed":
+                raise
+        finally:
+            self.abandon()
+        if was_open and self._is_durable and self._is_stopped and self._awaits_answers:
+            self._was_close_cut_short = True
+            raise Ended("unavailable", "a change may not have been made, since events before it were unconfirmed: flush first")
         refusal, self._refusal_while_closing = self._refusal_while_closing, None
         if refusal:
             raise refusal
+
+    @property
+    def _is_worth_closing(self) -> bool:
+        """Whether it should be closed after an exception, which that delays, and not just be abandoned."""
+        return not self._is_durable or self.broker is not None

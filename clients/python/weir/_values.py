@@ -38,6 +38,10 @@ class Refused(WeirError):
     """One request had no effect, and never will. The publisher or session goes on."""
 
 
+class Incomplete(WeirError):
+    """A change is in force, but its snapshot may lack some values. The session goes on."""
+
+
 class Ended(WeirError):
     """The publisher or session is over. Each request still without an answer may or may not have taken effect."""
 
@@ -104,7 +108,7 @@ class Answer:
 
     op: Op
     id: int
-    error: Refused | None
+    error: Refused | Incomplete | None
 
 
 class SnapshotEnd(Answer):

@@ -9,13 +9,13 @@ import inspect
 from collections.abc import Callable
 from contextlib import suppress
 from types import TracebackType
-from typing import Self, TypeVar, cast
+from typing import Any, Self, TypeVar, cast
 
-from . import _blocking, _native
-from ._blocking import CLEANUP_TIMEOUT_SECONDS, Handler
+from . import _native
+from ._blocking import CLEANUP_TIMEOUT_SECONDS, Handler, is_failure
 from ._attributes import Attributes
-from ._channels import Channel, Native, PublisherChannel, SessionChannel
-from ._values import Answer, CaughtUp, Cluster, Ended, Event, OpenMode, Receipt, Replay
+from ._channels import Channel, PublisherChannel, Request, SessionChannel, deletion
+from ._values import Answer, CaughtUp, Cluster, Ended, Event, OpenMode, Receipt, Refused, Replay
 
 __all__ = ["Publisher", "Session", "delete_session"]
 
@@ -28,10 +28,10 @@ class _Waiters:
 
     def __init__(self) -> None:
         self._futures: set[asyncio.Future[None]] = set()
-        self._watched: tuple[asyncio.AbstractEventLoop, _native.Channel] | None = None
+        self._watched: tuple[asyncio.AbstractEventLoop, _native.Channel | _native.Request] | None = None
         self._calls = 0
 
-    async def until(self, channel: Channel[Native], attempt: Callable[[], T | None]) -> T:
+    async def until(self, channel: Channel[Any] | Request, attempt: Callable[[], T | None]) -> T:
         self._calls += 1
         if self._calls % _CALLS_PER_TURN == 0:  # Otherwise a task that never has to wait would starve the others.
             await asyncio.sleep(0)
@@ -58,8 +58,14 @@ class _Waiters:
                 waiter.set_result(None)
 
 
+async def _await_answer(request: Request, timeout: float) -> None:
+    async with asyncio.timeout(timeout):
+        await _Waiters().until(request, request.is_answered)
+
+
 async def delete_session(cluster: Cluster | str, name: str, *, timeout: float = 10) -> None:
-    await asyncio.to_thread(_blocking.delete_session, cluster, name, timeout=timeout)
+    with deletion(cluster, name) as request:
+        await _await_answer(request, timeout)
 
 
 class Publisher(PublisherChannel):
@@ -101,10 +107,13 @@ class Publisher(PublisherChannel):
     async def close(self) -> None:
         try:
             async with self._turn():
-                self._check_no_close_was_cut_short()  # Perhaps while this one waited for its turn.
-                self._is_closing = True
+                self._begin_closing()
             if self._held:
                 await self.flush()
+                await self._waiters.until(self, self._has_closed)
+        except Refused:
+            await self._waiters.until(self, self._has_closed)
+            raise
         finally:
             self._finish_closing()
 
@@ -121,7 +130,7 @@ class Publisher(PublisherChannel):
         return self
 
     async def __aexit__(self, kind: object, error: BaseException | None, trace: TracebackType | None) -> None:
-        if error:
+        if is_failure(error):
             self.abandon()
         else:
             await self.close()
@@ -137,6 +146,8 @@ class Session(SessionChannel):
 
     async def receive(self) -> Event | Answer | CaughtUp:
         self._peeked = None  # The last event is confirmed, even if this is cancelled before it looks for the next.
+        if self._skipped_marks:
+            return self._take_skipped_mark()
         return self._take(await self._await_item())
 
     async def next_event(self) -> Event:
@@ -148,7 +159,9 @@ class Session(SessionChannel):
         return self._take(await self._waiters.until(self, lambda: self._peek_events(most)))
 
     async def subscriptions(self, *, timeout: float = 10) -> dict[int, str]:
-        return await asyncio.to_thread(self._list, timeout)
+        with self._list() as request:
+            await _await_answer(request, timeout)
+        return request.filters
 
     async def flush(self, handle: Handler) -> None:
         while self._awaits_answers:
@@ -175,25 +188,11 @@ class Session(SessionChannel):
         super().abandon()
 
     async def close(self, handle: Handler | None = None) -> None:
-        erase = not self._is_durable and handle is None
-        self._begin_closing(erase)
-        try:
+        has_handler = handle is not None
+        with self._closing(has_handler):
             while self._ending is None:
-                event = await self._waiters.until(self, self._peek_event_while_closing)
-                if handle and not self._owes_last_event:
-                    await self._give(handle, event)
-                elif erase:
-                    self._take(event)
-                else:
-                    self._check_changes_are_answered()
-                    break
-        except BaseException as error:
-            self._was_close_cut_short = self._ending is None  # Then even an Ended is the handler's.
-            if self._was_close_cut_short or not isinstance(error, Ended) or error.code != "closed":
-                raise
-        finally:
-            self.abandon()
-        self._raise_refusal_while_closing()
+                event = await self._waiters.until(self, lambda: self._peek_event_while_closing(has_handler))
+                await self._give(cast(Handler, handle), event)
 
     def __aiter__(self) -> Self:
         return self
@@ -212,7 +211,7 @@ class Session(SessionChannel):
     async def __aexit__(self, kind: object, error: BaseException | None, trace: TracebackType | None) -> None:
         if error is None:
             return await self.close()
-        if not self._is_durable:
+        if self._is_worth_closing:
             with suppress(Exception):
                 await asyncio.wait_for(self.close(), CLEANUP_TIMEOUT_SECONDS)
         self.abandon()

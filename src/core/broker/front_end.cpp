@@ -31,11 +31,10 @@ void FrontEnd::on_frame(ConnectionId connection, Bytes frame) {
   const auto handle = [&](const auto& message) { on(connection, message); };
   const auto authenticate = [&](const auto& message) { authenticator_.on(connection, message); };
   using namespace wire;
-  const bool understood =
-      client->is_admitted
-          ? dispatch<wire::Change, Publish, Confirm, Open, Close, wire::AdminRequest, wire::Ping, wire::List>(frame,
-                                                                                                              handle)
-          : dispatch<Hello, Forward>(frame, authenticate);
+  const bool understood = client->is_admitted
+                              ? dispatch<wire::Change, Publish, Confirm, Open, Close, wire::AdminRequest, wire::Ping,
+                                         wire::List, SaveBookmark>(frame, handle)
+                              : dispatch<Hello, Forward>(frame, authenticate);
   if (!understood) connections_.close_for_protocol_error(connection, "that was not a frame of Weir's client protocol");
 }
 
@@ -57,6 +56,10 @@ void FrontEnd::on(ConnectionId connection, const wire::Confirm& confirm) {
 
 void FrontEnd::on(ConnectionId connection, const wire::List& list) {
   edge_.list({connection, list.channel}, list.first);
+}
+
+void FrontEnd::on(ConnectionId connection, const wire::SaveBookmark& save) {
+  edge_.save_bookmark({connection, save.channel}, save);
 }
 
 void FrontEnd::on(ConnectionId connection, const wire::Close& close) {

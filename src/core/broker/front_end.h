@@ -39,6 +39,7 @@ class FrontEnd {
   void on(ConnectionId connection, const wire::Change& change);
   void on(ConnectionId connection, const wire::Confirm& confirm);
   void on(ConnectionId connection, const wire::List& list);
+  void on(ConnectionId connection, const wire::SaveBookmark& save);
   void on(ConnectionId connection, const wire::Close& close);
   void on(ConnectionId connection, const wire::AdminRequest& ask);
   void on(ConnectionId connection, const wire::Ping& ping);

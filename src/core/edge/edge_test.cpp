@@ -98,6 +98,29 @@ TEST_F(EdgeTest, ABookmarkClosesASessionWithoutConfirmingAndIsKeptUntilItsNextCh
   EXPECT_EQ(copy.find("s")->bookmark, "");
 }
 
+TEST_F(EdgeTest, AnySessionMaySaveABookmarkAndIsAnsweredOnceTheLogHasIt) {
+  const ChannelKey key{kClient, 1};
+  clients.read(kClient);
+  edge.save_bookmark(key, {1, 8, "first"});
+  edge.work();
+  edge.end_turn();
+  EXPECT_THAT(clients.read(kClient), ElementsAre());
+  run();
+  EXPECT_THAT(clients.read(kClient), ElementsAre("saved 8 ok"));
+
+  log->exhausted = true;
+  edge.save_bookmark(key, {1, 9, "second"});
+  run();
+  EXPECT_THAT(clients.read(kClient), ElementsAre("saved 9 disk_full"));
+  EXPECT_EQ(log->table.find("s")->bookmark, "first");
+
+  log->exhausted = false;
+  edge.close(key, {.graceful = true, .bookmark = "third"});
+  run();
+  EXPECT_THAT(clients.read(kClient), ElementsAre("ended closed"));
+  EXPECT_EQ(log->table.find("s")->bookmark, "third");
+}
+
 TEST_F(EdgeTest, ASessionIsNotToldClosedIfItsDiskHasNoRoomForItsBookmark) {
   const ChannelKey key{kClient, 2};
   edge.disconnect(kClient);

@@ -7,10 +7,12 @@
 
 #include "base/buffer.h"
 #include "base/keyed_hash.h"
-#include "gateway/stomp/bookmark.h"
+#include "client/bookmark.h"
 #include "weir/client_options.h"
 
 namespace weir::stomp {
+
+using client::Bookmark;
 
 /// A SUBSCRIBE frame's `ack` header.
 enum class AckMode : std::uint8_t { automatic, cumulative, individual };

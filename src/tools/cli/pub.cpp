@@ -43,12 +43,20 @@ class Pub {
       loop_.poll(Timeout::zero());
       if (!terminal_.flush()) return fail({Code::io_error, "cannot write the answers"});
       if (ended_) return all_saved_ ? 0 : 1;
+      if (has_failed_without_a_broker()) on_ended({{Code::closed, {}}});
+      if (ended_) continue;
       feed();  // Answers may have made room.
       terminal_.wait(loop_, flags_.events.empty() && publisher_.ready());
     }
   }
 
  private:
+  /// All its input was refused here, so there is no success that a broker would have to vouch for.
+  bool has_failed_without_a_broker() const {
+    const bool has_failed = !all_saved_ || input_.failure() || terminal_.input_error().code != Code::ok;
+    return is_closing_ && has_failed && !was_connected_ && !flags_.resume_after && publisher_.unanswered() == 0;
+  }
+
   std::optional<Terminal::Line> next_line() {
     if (lines_ < flags_.events.size()) return Terminal::Line{plain_line(flags_.events[lines_])};
     return flags_.is_csv ? terminal_.take_line() : terminal_.next_line();
@@ -60,6 +68,7 @@ class Pub {
       if (!line) {
         if (!input_.failure() && flags_.events.empty() && !terminal_.input_finished()) return;
         input_.finish();
+        is_closing_ = true;
         publisher_.close(Timeout::zero());
         return;
       }
@@ -101,7 +110,7 @@ class Pub {
   }
 
   void on_ended(Ending ending) {
-    ended_ = true;
+    if (std::exchange(ended_, true)) return;
     if (ending.error.code == Code::closed && terminal_.input_error().code != Code::ok)
       ending.error = terminal_.input_error();
     if (ending.error.code == Code::closed && input_.failure()) ending.error = *input_.failure();
@@ -123,7 +132,7 @@ class Pub {
   Client client_;
   Publisher publisher_;
   std::size_t lines_ = 0;
-  bool was_connected_ = false, was_lost_ = false, ended_ = false, all_saved_ = true;
+  bool was_connected_ = false, was_lost_ = false, is_closing_ = false, ended_ = false, all_saved_ = true;
 };
 
 int run_pub(PubFlags& flags) {

@@ -124,6 +124,7 @@ class Sub {
       if (!terminal_.flush()) {
         status_ = 1;
         discard();
+        finished_ |= !temporary();
       }
       if (terminal_.interrupted()) leave();
       const Instant now = std::chrono::steady_clock::now();
@@ -181,30 +182,35 @@ class Sub {
     status_ = fail({Code::unavailable, "the session could not be closed, so the next run may print some events again"});
   }
 
-  /// Called when an event cannot be printed. Nothing is confirmed from here on, so the next process gets that event.
+  /// Called when an event cannot be printed. The next process begins with that one.
   void discard() {
-    if (!discarding_ && !temporary() && session_.unanswered() > 0) {
-      terminal_.flush();
+    if (std::exchange(discarding_, true)) return;
+    if (terminal_.flush()) client_.confirm(last_printed_);
+    if (!temporary() && session_.unanswered() > 0)
       status_ = fail({Code::unavailable, "a change may not have been made, since events before it were not printed"});
-    }
-    discarding_ = true;
-    finished_ |= !temporary();
+    has_progressed_ = true;
+    session_.stop(Timeout::zero());
     leave();
   }
 
+  bool has_reached_count() const { return flags_.count && printed_ == flags_.count; }
+
   void on_event(const Delivery& delivery) {
-    if (discarding_ || (flags_.count && printed_ == flags_.count)) return discard();
+    if (discarding_ || has_reached_count()) return discard();
     if (flags_.json)
       jsonl::write_line(terminal_.output(), delivery);
     else
       write_for_people(terminal_.output(), delivery);
     has_progressed_ = true;
-    if (++printed_ == flags_.count) leave();
+    if (++printed_ != flags_.count) return;
+    last_printed_ = client_.checkpoint();
+    leave();
   }
 
   void print_state(const Delivery& state, std::string_view label, void (*write_json)(std::string&, const Delivery&)) {
     if (discarding_) return;
     has_progressed_ = true;
+    if (has_reached_count()) last_printed_ = client_.checkpoint();
     if (flags_.json) return write_json(terminal_.output(), state);
     write_for_people(terminal_.output(), state, label);
   }
@@ -289,6 +295,7 @@ class Sub {
   Session session_;
   std::deque<jsonl::ChangeLine> malformed_;  ///< Malformed lines that wait for their answers, in order.
   std::uint64_t printed_ = 0;
+  Checkpoint last_printed_{};  ///< It is kept only once the count has been reached.
   Instant leave_by_ = kNever;
   bool was_lost_ = false, discarding_ = false, finished_ = false, has_progressed_ = false;
   bool has_opened_ = false;
@@ -314,8 +321,7 @@ const Registration sub("sub", "Subscribe, and print the events that match", [](C
   command.option("--from", flags.from_text, "Have a new session replay what has been kept since this time or event")
       .value_name("TIME_OR_ID");
   command.flag("--stdin", flags.from_stdin, "Read changes from standard input, one JSON object to a line");
-  command.option("-c,--count", flags.count,
-                 "Exit after this many events; if more were due, some may come again next time");
+  command.option("-c,--count", flags.count, "Exit after this many events; the session's next run goes on from there");
   command.option("FILTER", flags.filters, "Filters to subscribe, as ids 1, 2, ...");
   command.examples(R"x(weir sub "room = 'lab' AND celsius > 30"
 weir sub --session alarms "celsius NOT BETWEEN 5 AND 30" "door IN ('open', 'forced')"

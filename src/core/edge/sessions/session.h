@@ -33,7 +33,7 @@ using GroupSuspect = std::atomic<const Suspect*>;
 
 /// A session while a client has it open at this edge. Its durable state is a SessionTable::Session, called its record.
 ///
-/// The SessionRegistry creates it and sets the plain fields, of which only `state` and `wants_sources` change. Every
+/// The SessionRegistry creates it and sets the plain fields, of which only `state` and the two flags change. Every
 /// other field names the one class that may change it. Work queues hold references that keep a session alive after it
 /// has ended, so whoever takes one from a queue must check its state. `connection` and `group` may dangle once it is
 /// `gone`.
@@ -112,7 +112,8 @@ struct alignas(64) Session {
 
   // The first cache line holds all that a delivery touches. Workers read it, so a change does not write to it.
   State state = State::opening;  ///< Change it with set_state().
-  bool wants_sources = false;    ///< See wire::Open. It is the same for all the sessions of a connection.
+  bool is_saving_bookmark = false;
+  bool wants_sources = false;  ///< See wire::Open. It is the same for all the sessions of a connection.
   /// It has a `diversion`. A round treats it as if it were holding its events.
   OwnedBy<DeliveryWriter, bool> is_diverted;
   wire::Channel channel = 0;

@@ -65,8 +65,9 @@ void SessionTable::apply(Session& session, const FilterRun& note) {
 }
 
 void SessionTable::apply(Session& session, const RequestsTaken& note) {
+  // Only a new change comes with offsets that are beyond the bookmark.
+  if (has_had_bookmarks_ && note.through > session.outcomes.taken) std::string().swap(session.bookmark);
   session.outcomes.take(note.through, note.answered);
-  if (has_had_bookmarks_) std::string().swap(session.bookmark);
 }
 
 /// Removing a long filter does not fill its block, so its text would stay although its tenant has been refunded.

@@ -1,15 +1,15 @@
-#include "gateway/stomp/bookmark.h"
+#include "client/bookmark.h"
 
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <charconv>
 #include <vector>
 
-#include "gateway/stomp/frame.h"
 #include "protocol/client_messages.h"
 #include "protocol/publication.h"
 
-namespace weir::stomp {
+namespace weir::client {
 namespace {
 /// If their encoding would be longer than this, the older half of the marks are forgotten.
 constexpr std::size_t kMostTextBytes = 2 * wire::kMaxBookmarkBytes;
@@ -54,14 +54,18 @@ Bookmark::Encoded Bookmark::encode_with(const Bookmark& earlier) const {
 
 void Bookmark::add(Bytes message_id) {
   const std::size_t colon = message_id.rfind(':');
-  const auto number = colon == Bytes::npos ? std::nullopt : read_count(message_id.substr(colon + 1));
-  if (!number) return;
-  const Bytes publisher = message_id.substr(0, colon);
-  const std::pair key(std::string(publisher), wire::series_of(*number));
+  if (colon == Bytes::npos) return;
+  std::uint64_t number = 0;
+  const auto [end, failure] = std::from_chars(message_id.begin() + colon + 1, message_id.end(), number);
+  if (failure == std::errc() && end == message_id.end()) add(message_id.substr(0, colon), number);
+}
+
+void Bookmark::add(Bytes publisher, std::uint64_t number) {
+  const std::pair key(std::string(publisher), wire::series_of(number));
   const auto [found, is_new] = marks_.try_emplace(key);
   if (!is_new) text_bytes_ -= line_bytes(publisher, found->second.number);
-  text_bytes_ += line_bytes(publisher, *number);
-  found->second = {*number, ++last_added_};
+  text_bytes_ += line_bytes(publisher, number);
+  found->second = {number, ++last_added_};
   if (text_bytes_ <= kMostTextBytes) return;
   has_forgotten_ = true;
   const auto sorted = newest_first(marks_);
@@ -77,4 +81,4 @@ bool Bookmark::covers(Bytes publisher, std::uint64_t number) const {
   return found != marks_.end() && number <= found->second.number;
 }
 
-}  // namespace weir::stomp
+}  // namespace weir::client

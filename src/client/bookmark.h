@@ -7,10 +7,10 @@
 
 #include "base/buffer.h"
 
-namespace weir::stomp {
+namespace weir::client {
 
-/// The number of the last event that a durable subscription's client has consumed from each series of each publisher.
-/// Brokers store progress only at checkpoints, so this is what lets a later connection resume between two of them (see
+/// The number of the last event that a session's application has consumed from each series of each publisher.
+/// Brokers store offsets only at checkpoints, so this is what lets a later process resume between two of them (see
 /// wire::Close).
 ///
 /// It has room only for the publishers that were heard from most recently. Forgetting one can cause repeats, so it says
@@ -18,6 +18,9 @@ namespace weir::stomp {
 /// one.
 class Bookmark {
  public:
+  /// An event and its leave have one number, so leaves are marked under the publisher's name with this after it.
+  static constexpr Bytes kLeaveSuffix = " left";
+
   struct Encoded {
     std::string text;
     bool is_whole = true;  ///< No mark has been forgotten or left out.
@@ -30,9 +33,14 @@ class Bookmark {
 
   /// The client has consumed the message PUBLISHER:NUMBER, and all that it was sent before it.
   void add(Bytes message_id);
+  void add(Bytes publisher, std::uint64_t number);
   bool covers(Bytes publisher, std::uint64_t number) const;
+  void for_each(const auto& visit) const {
+    for (const auto& [key, mark] : marks_) visit(Bytes(key.first), mark.number);
+  }
 
   bool empty() const { return marks_.empty(); }
+  std::size_t text_bytes() const { return text_bytes_; }
   /// Roughly the memory that it takes.
   std::size_t bytes() const { return marks_.size() * 96 + text_bytes_; }
 
@@ -48,4 +56,4 @@ class Bookmark {
   bool has_forgotten_ = false;
 };
 
-}  // namespace weir::stomp
+}  // namespace weir::client

@@ -1,11 +1,11 @@
-#include "gateway/stomp/bookmark.h"
+#include "client/bookmark.h"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "protocol/client_messages.h"
 
-namespace weir::stomp {
+namespace weir::client {
 namespace {
 
 TEST(Bookmark, CoversWhatThisAndEarlierConnectionsConsumedAndNoMore) {
@@ -62,4 +62,4 @@ TEST(Bookmark, HoldsEveryPublisher) {
 TEST(Bookmark, LeavesOutWhatIsMalformed) { EXPECT_TRUE(Bookmark::decode("a\n\nb:\nc:x\nd:1").empty()); }
 
 }  // namespace
-}  // namespace weir::stomp
+}  // namespace weir::client
