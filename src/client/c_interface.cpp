@@ -3,6 +3,7 @@
 #include <sstream>
 #include <system_error>
 
+#include "base/per_thread.h"
 #include "weir/c.h"
 #include "weir/client.h"
 
@@ -178,7 +179,7 @@ extern "C" void weir_channel_free(weir_channel* channel) { delete channel; }
 
 extern "C" weir_queued weir_publish(weir_channel* publisher, const weir_attribute* attributes, std::size_t count,
                                     weir_bytes payload) {
-  thread_local Event event;
+  auto& event = per_thread<Event>();
   event.clear().set_payload(view(payload));
   for (const weir_attribute& attribute : std::span(attributes, count))
     event.set(view(attribute.name), value_of(attribute));

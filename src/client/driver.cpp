@@ -1,8 +1,9 @@
 #include "client/driver.h"
 
 #include <sys/epoll.h>
+#include <unistd.h>
 
-#include <random>
+#include <system_error>
 
 #include "client/tls_config.h"
 #include "protocol/client_messages.h"
@@ -14,8 +15,9 @@ namespace {
 constexpr Duration kLookUpPollInterval = 5ms;
 
 std::uint64_t fresh_seed() {
-  thread_local std::random_device device("/dev/urandom");
-  return std::uint64_t{device()} << 32 | device();
+  std::uint64_t seed = 0;
+  if (::getentropy(&seed, sizeof seed) != 0) throw std::system_error(errno, std::generic_category(), "getentropy");
+  return seed;
 }
 
 }  // namespace

@@ -29,7 +29,8 @@ Result<std::string> credential_in_environment() {
 
 Result<tls::Context> context_for(const std::string& authority) {
   static std::mutex mutex;
-  static std::map<std::pair<std::string, std::filesystem::file_time_type>, tls::Context> contexts;
+  // It is never destroyed, since an exit handler may make a client.
+  static auto& contexts = *new std::map<std::pair<std::string, std::filesystem::file_time_type>, tls::Context>;
   std::error_code reported_below;
   const std::pair version(authority, std::filesystem::last_write_time(authority, reported_below));
   const std::lock_guard lock(mutex);

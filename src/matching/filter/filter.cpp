@@ -1,5 +1,6 @@
 #include "matching/filter/filter.h"
 
+#include "base/per_thread.h"
 #include "matching/filter/constraint_view.h"
 #include "matching/filter/expansion.h"
 #include "matching/filter/parser.h"
@@ -14,10 +15,7 @@ struct CompilerScratch {
   Expansion expansion;
 };
 
-CompilerScratch& compiler_scratch() {
-  thread_local CompilerScratch scratch;
-  return scratch;
-}
+CompilerScratch& compiler_scratch() { return per_thread<CompilerScratch>(); }
 
 void clear_and_trim(Buffer& buffer) {
   buffer.clear();

@@ -6,6 +6,7 @@
 
 #include <cerrno>
 
+#include "base/per_thread.h"
 #include "base/prefetch.h"
 #include "runtime/tls/session_cache.h"
 
@@ -144,7 +145,7 @@ void Stream::close() {
 
 ssize_t Stream::receive(int socket, Buffer& plain, std::size_t most) {
   if (over_) return 0;
-  thread_local Buffer encrypted;
+  Buffer& encrypted = per_thread<Buffer, struct ForReceiving>();
   char* const into = encrypted.room(most);
   prefetch_state();
   const ssize_t count = recv(socket, into, most, 0);
@@ -164,7 +165,7 @@ ssize_t Stream::send(int socket, Buffer& plain) {
     if (outgoing_.empty()) outgoing_.release();
     return sent;
   }
-  thread_local Buffer borrowed;
+  Buffer& borrowed = per_thread<Buffer, struct ForSending>();
   outgoing_.swap(borrowed);
   const ssize_t sent = send_all(socket, plain);
   outgoing_.swap(borrowed);
