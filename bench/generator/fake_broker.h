@@ -76,7 +76,9 @@ class FakeBroker {
     from.in.consume(from.in.size() - rest.size());
   }
 
-  void on(Connection& from, const wire::Hello&) { wire::write(from.out, wire::Welcome{"stand-in", 0, 600'000}); }
+  void on(Connection& from, const wire::Hello&) {
+    wire::write(from.out, wire::Welcome{"stand-in", 0, 600'000, {}, wire::kClientVersions.newest});
+  }
   void on(Connection& from, const wire::AdminRequest& ask) { wire::write(from.out, wire::Reply{ask.id, "{}"}); }
   void on(Connection& from, const wire::Close& close) {
     if (close.graceful) wire::write(from.out, wire::Ended{close.channel, Code::closed});

@@ -64,6 +64,7 @@ struct Core::Parts {
   }
   bool handle(Link& link, const wire::Existed& existed) { return pass_to_session(link, existed); }
   bool handle(Link& link, const wire::Listed& page) { return pass_to_session(link, page); }
+  bool handle(Link& link, const wire::BookmarkSaved& saved) { return pass_to_session(link, saved); }
   bool handle(Link& link, const wire::CaughtUp& notice) { return pass_to_session(link, notice); }
   bool handle(Link& link, const wire::Position& position) {
     if (position.token.size() > wire::kMaxPositionBytes) return false;
@@ -141,8 +142,8 @@ bool Core::Parts::on_frame(Link& link, Bytes frame) {
   bool is_valid = false;
   wire::dispatch<wire::Answered, wire::Checkpoint, wire::Heartbeat, wire::Refused, wire::Welcome, wire::Opened,
                  wire::Redirect, wire::Ended, wire::Reply, wire::Part, wire::Pong, wire::StandingBy, wire::SnapshotRow,
-                 wire::SnapshotIncomplete, wire::Left, wire::Existed, wire::Listed, wire::CaughtUp, wire::Position>(
-      frame, [&](const auto& message) { is_valid = handle(link, message); });
+                 wire::SnapshotIncomplete, wire::Left, wire::Existed, wire::Listed, wire::CaughtUp, wire::Position,
+                 wire::BookmarkSaved>(frame, [&](const auto& message) { is_valid = handle(link, message); });
   return is_valid;
 }
 

@@ -39,7 +39,8 @@ class Player {
     harness_.heard(broker);  // Checks that all the client has sent is well formed.
     if (!harness_.connected(broker)) return;
     if (choice % 8 == 3) return harness_.hang_up(broker);
-    if (choice % 8 == 4) return harness_.say(broker, wire::Welcome{broker, 0, 700, {"c"}});
+    if (choice % 8 == 4)
+      return harness_.say(broker, wire::Welcome{broker, 0, 700, {"c"}, wire::kClientVersions.newest});
     if (choice % 8 < 7) return say_something_plausible(broker);
     Buffer frame;
     constexpr int kFirst = raw(wire::ClientType::welcome), kTypes = raw(wire::ClientType::position) + 1 - kFirst;

@@ -62,6 +62,7 @@ class SilentCluster final : public Environment {
 
   Result<std::unique_ptr<NativeClient>> dial(ClientOptions options) override {
     options.servers = {"broker:1"};
+    options.is_inside_first_server = true;
     return std::unique_ptr<NativeClient>(std::make_unique<Client>(std::move(options), clients_));
   }
   void wake() override {}

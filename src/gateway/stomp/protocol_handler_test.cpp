@@ -138,6 +138,7 @@ class Caller final : private Environment {
   }
   Result<std::unique_ptr<NativeClient>> dial(ClientOptions options) override {
     options.servers = {std::string(kBroker)};
+    options.is_inside_first_server = true;
     return std::unique_ptr<NativeClient>(std::make_unique<Client>(std::move(options), clients_, gateway_));
   }
   void issue_rank(OnRank done) override {
