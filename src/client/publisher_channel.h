@@ -17,10 +17,19 @@ class PublisherChannel final : public Channel {
   /// open and has no event under way. Only a publisher that has a rank or is probed has any need of it.
   void keep_alive();
 
+  /// Like close(), but it does not wait for the answer to an Open that no event needs. It is for a gateway, which opens
+  /// a publisher ahead of events that it may never publish.
+  void close_after_events() {
+    needs_open_answered_ = false;
+    close();
+  }
+
   /// The highest sequence number that is known to be saved under the name.
   wire::LastSequence last_sequence() const { return last_sequence_; }
   /// A standby's `resume_after` is saved only when it gets the name, unless the holder has got beyond it.
-  bool is_open_answered() const override { return search.ever_opened || (has_stood_by_ && !resume_after_.value()); }
+  bool is_open_answered() const override {
+    return search.ever_opened || !needs_open_answered_ || (has_stood_by_ && !resume_after_.value());
+  }
   /// Whether a broker may say that this publisher is standing by.
   bool may_stand_by() const { return is_standby_; }
   void on_standing_by(wire::LastSequence saved);
@@ -45,7 +54,7 @@ class PublisherChannel final : public Channel {
   void answer(const Request& request, std::uint64_t number, Code code, Bytes message) override;
 
   std::string advertisement_, sequence_, key_, id_name_;
-  bool is_standby_, has_stood_by_ = false;
+  bool is_standby_, has_stood_by_ = false, needs_open_answered_ = true;
   Filter standby_advertisement_;  ///< For the events that a standby answers by itself.
   wire::LastSequence last_sequence_, resume_after_;
   std::uint64_t id_base_ = 0;

@@ -421,7 +421,7 @@ void ProtocolHandler::begin_close(Receipt receipt) {
   read_ahead_ = {};
   if (!publisher_) return;
   native_client_->wake();
-  publisher_->close();
+  publisher_->close_after_events();
 }
 
 void ProtocolHandler::send_last_frame() {
