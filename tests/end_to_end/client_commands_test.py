@@ -34,12 +34,12 @@ class Broker:
         self.connection.settimeout(PATIENCE)
         self.input = self.test.enterContext(self.connection.makefile("rb"))
         self.expect(HELLO)
-        self.say(WELCOME, "a1", 0, PATIENCE * 1000, 0)
+        self.say(WELCOME, "a1", 0, PATIENCE * 1000, 0, 2)
 
     def open(self):
         self.accept()
         self.expect(OPEN)
-        self.say(OPENED, 1, 0, 0, 100, 0)
+        self.say(OPENED, 1, 0, 0, 100, 0, 0, 1)  # It takes bookmarks.
 
     def say(self, kind, *fields):
         body = bytes([kind]) + b"".join(map(encode, fields))
@@ -227,6 +227,13 @@ class Sub(Case):
         self.assertNotIn(CONFIRM, [frame[0] for frame in iter(self.broker.next, b"")])
         self.assertEqual(self.weir.wait(), 1)
 
+    def close_at_bookmark(self, bookmark):
+        """Nothing is confirmed meanwhile. A plain Close may come first."""
+        while not self.broker.expect(CLOSE).endswith(encode(bookmark)):
+            pass
+        self.broker.say(ENDED, 1, CLOSED, "closed")
+        self.assertNotIn(CONFIRM, [frame[0] for frame in iter(self.broker.next, b"")])
+
     def test_never_confirms_events_beyond_the_count(self):
         self.open("--session", "s", "--count", "1")
         self.weir.send_signal(signal.SIGSTOP)
@@ -234,7 +241,7 @@ class Sub(Case):
         self.broker.deliver(2)
         self.broker.say(CHECKPOINT, 7)
         self.weir.send_signal(signal.SIGCONT)
-        self.assertNotIn(CONFIRM, [frame[0] for frame in iter(self.broker.next, b"")])
+        self.close_at_bookmark("p:1\n")
         self.expect(id="p:1")
         self.expect_exit(0)
 
