@@ -30,8 +30,9 @@ class Heartbeats {
   void on_received(Instant now) { last_received_ = now; }
   void on_sent(Instant now) { last_sent_ = now; }
 
-  /// We send at half the interval, since some clients allow little for delay.
-  Instant send_due() const { return ours_ == 0ms ? kNever : last_sent_ + ours_ / 2; }
+  /// We send only a little early. Python's client discards the frame after two line feeds that it reads together, so
+  /// two must not gather in the interval and a half for which it may be busy.
+  Instant send_due() const { return ours_ == 0ms ? kNever : last_sent_ + ours_ - ours_ / 20; }
   /// We wait for more than twice the interval, since timers in browsers and interpreters often fire late.
   Duration allowed_silence() const { return 2 * theirs_ + 1s; }
   Instant receive_deadline() const { return theirs_ == 0ms ? kNever : last_received_ + allowed_silence(); }

@@ -8,6 +8,7 @@ namespace weir::stomp {
 namespace {
 
 constexpr Bytes kVersionNames[] = {"1.0", "1.1", "1.2"};
+constexpr const char* kConnectComesFirst = "the first frame, and only the first, must be CONNECT or STOMP";
 
 std::optional<Version> newest_of(Bytes accepted) {
   std::string list = fmt::format(",{},", accepted);
@@ -27,6 +28,23 @@ Error check_kept_headers(const Frame& frame) {
       return {Code::invalid_request,
               fmt::format("the {} header may have at most {} bytes", name, kMostKeptHeaderBytes)};
   return {};
+}
+
+/// Finds what is wrong with a frame after CONNECT, whatever the connection's state.
+Error check_frame(const Frame& frame) {
+  if (Error error = check_kept_headers(frame); error.code != Code::ok) return error;
+  const Bytes command = frame.command;
+  if (command == "BEGIN" || command == "COMMIT" || command == "ABORT" || frame.find("transaction"))
+    return {Code::invalid_request, "transactions are not supported"};
+  if (command == "SEND") {
+    const Error error = check_destination(frame.find(kDestination).value_or(""));
+    return error.code == Code::ok ? check_send_headers(frame) : error;
+  }
+  if (command == "SUBSCRIBE") return check_subscribe_headers(frame);
+  if (command == "UNSUBSCRIBE" || command == "ACK" || command == "DISCONNECT") return {};
+  if (command == "NACK")
+    return {Code::invalid_request, "NACK is not supported: resume a durable subscription to get a message again"};
+  return {Code::protocol_error, frame.is_connect() ? kConnectComesFirst : "that is not a STOMP command"};
 }
 
 }  // namespace
@@ -119,8 +137,9 @@ void ProtocolHandler::read_frames() {
 }
 
 /// Behind a frame that waits it looks for ACKs, and for a SEND that later connections of the client-id must wait for.
+/// It stops at a frame that will be refused, such as a NACK, whose message a later cumulative ACK would cover.
 bool ProtocolHandler::is_looking_ahead() const {
-  if (!waiting_ || stage_ != Stage::connected || client_.failure()) return false;
+  if (!waiting_ || stage_ != Stage::connected || client_.failure() || is_refusal_ahead_) return false;
   if (read_ahead_.has_room(kSmallFrameBytes)) return subscriptions_.expect_acks() || (place_ && !holds_back_a_send());
   return read_ahead_.has_room(kMostQueuedInput) && client_.environment.has_ample_buffers() &&
          subscriptions_.expect_acks();
@@ -132,21 +151,23 @@ void ProtocolHandler::look_ahead() {
   while (is_looking_ahead()) {
     auto next = decoder_.next(transport().input());
     if (next && !*next) return;
-    const bool is_ack = next && (*next)->command == "ACK" && !(*next)->find("transaction");
-    const bool is_done = is_ack && subscriptions_.acknowledge(**next) && !(*next)->find("receipt");
-    if (!is_done) read_ahead_.push(std::move(next));
+    is_refusal_ahead_ = !next || check_frame(**next).code != Code::ok;
+    const bool is_ack = !is_refusal_ahead_ && (*next)->command == "ACK";
+    if (is_ack) is_refusal_ahead_ = !subscriptions_.acknowledge(**next);
+    if (!is_ack || is_refusal_ahead_ || (*next)->find("receipt")) read_ahead_.push(std::move(next));
   }
 }
 
 Result<Step> ProtocolHandler::handle(const Frame& frame, const Receipt& receipt) {
-  if (Error error = check_kept_headers(frame); error.code != Code::ok) return error;
+  if (stage_ != Stage::connected) return connect(frame);
+  if (Error error = check_frame(frame); error.code != Code::ok) {
+    is_refusal_ahead_ = true;
+    // Earlier changes get their receipts first, since a failure cuts them short.
+    const bool is_early = subscriptions_.is_any_early() || (receipt && subscriptions_.first_unanswered() != kNoFrame);
+    if (is_early && !client_.failure()) return Step::wait;
+    return error;
+  }
   const Bytes command = frame.command;
-  const bool is_connect = frame.is_connect();
-  if (is_connect != (stage_ != Stage::connected))
-    return Error{Code::protocol_error, "the first frame, and only the first, must be CONNECT or STOMP"};
-  if (is_connect) return connect(frame);
-  if (command == "BEGIN" || command == "COMMIT" || command == "ABORT" || frame.find("transaction"))
-    return Error{Code::invalid_request, "transactions are not supported"};
   const bool is_change = command == "SUBSCRIBE" || command == "UNSUBSCRIBE";
   if (client_.failure() && (is_change || command == "ACK")) return Step::done;
   if (receipt && (is_change || command == "SEND") && !is_in_turn(frame)) {
@@ -158,9 +179,6 @@ Result<Step> ProtocolHandler::handle(const Frame& frame, const Receipt& receipt)
   if (command == "SUBSCRIBE") return subscriptions_.subscribe(frame, receipt);
   if (command == "UNSUBSCRIBE") return subscriptions_.unsubscribe(frame, receipt);
   if (command == "ACK") return acknowledge(frame, receipt);
-  if (command == "NACK")
-    return Error{Code::invalid_request, "NACK is not supported: resume a durable subscription to get a message again"};
-  if (command != "DISCONNECT") return Error{Code::protocol_error, "that is not a STOMP command"};
   begin_close(receipt);
   return Step::done;
 }
@@ -188,6 +206,8 @@ void ProtocolHandler::answer_acks_before(FrameNumber frame) {
 }
 
 Result<Step> ProtocolHandler::connect(const Frame& frame) {
+  if (Error error = check_kept_headers(frame); error.code != Code::ok) return error;
+  if (!frame.is_connect()) return Error{Code::protocol_error, kConnectComesFirst};
   const auto version = newest_of(frame.find("accept-version").value_or("1.0"));
   if (!version) return Error{Code::protocol_error, "the supported versions of STOMP are 1.0, 1.1 and 1.2"};
   // Version 1.0 has no heartbeats, though a client that speaks several versions may offer them all the same.
@@ -259,8 +279,6 @@ void ProtocolHandler::send_connected(Version version, const Heartbeats& heartbea
 }
 
 Result<Step> ProtocolHandler::send(const Frame& frame, const Receipt& receipt) {
-  if (Error error = check_destination(frame.find(kDestination).value_or("")); error.code != Code::ok) return error;
-  if (Error error = check_send_headers(frame); error.code != Code::ok) return error;
   // Programs written for a single broker subscribe, send at once, and count on the subscription having come first.
   if (subscriptions_.are_changing() && !client_.failure()) return Step::wait;
   if (is_send_waiting_for_place()) return Step::wait;

@@ -96,7 +96,8 @@ class ProtocolHandler {
   Decoder decoder_{Version::v1_0, kUnauthenticatedLimits};
   std::optional<Frame> waiting_;
   ReadAhead read_ahead_;
-  FrameNumber next_frame_ = 0;  ///< The number of the frame that is waiting, or else of the one that is arriving.
+  bool is_refusal_ahead_ = false;  ///< One of the frames that wait will be refused in its turn.
+  FrameNumber next_frame_ = 0;     ///< The number of the frame that is waiting, or else of the one that is arriving.
   std::deque<PendingReceipt> ack_receipts_;
   Heartbeats heartbeats_;
   std::uint64_t written_before_ = 0;

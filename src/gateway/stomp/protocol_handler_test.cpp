@@ -613,6 +613,24 @@ TEST_F(Stomp, NoAckPassesANack) {
   }
 }
 
+TEST_F(Stomp, NoAckPassesAFrameThatWillBeRefused) {
+  for (const Bytes refused :
+       {"NACK\nid:p\\c1 1", "nack\nid:p\\c1 1", "ABORT\ntransaction:t", "SEND\ndestination:/queue/q"})
+    for (const bool is_first_to_wait : {true, false}) {
+      Caller caller(gateway);
+      const auto session = caller.subscribe("1", "s", "client");
+      for (const std::uint64_t number : {1, 2}) caller.deliver(session, number);
+      caller.say(session, wire::Checkpoint{7});
+      caller.read();
+      for (const int id : {2, 3})
+        caller.send(fmt::format("SUBSCRIBE\nid:{0}\ndestination:*\ndurable:true\nreceipt:{0}", id));
+      if (!is_first_to_wait) caller.send("SUBSCRIBE\nid:4\ndestination:*\nreceipt:4");
+      caller.send(refused);
+      caller.send("ACK\nid:p\\c2 1");
+      EXPECT_THAT(caller.heard(session), Not(Contains("confirm 7"))) << refused << is_first_to_wait;
+    }
+}
+
 TEST_F(Stomp, TheSearchForAcksKeepsLittleAndRefusesNoFrameOutOfTurn) {
   gateway.has_ample_buffers = false;
   for (const Bytes later : {"SEND\nno colon", "ACK", "ACK\nid:p\\c1 1\ntransaction:t", "NONSENSE"}) {
@@ -778,6 +796,17 @@ TEST_F(Stomp, InVersionOneAnAckMayCarryAnIdOfItsOwn) {
   caller.say(session, wire::Checkpoint{7});
   caller.send("ACK\nid: 42\nmessage-id: p:1");
   EXPECT_EQ(caller.heard(session), Lines{"confirm 7"});
+}
+
+/// A client may wait for one interval and a half, and some misread two heartbeats that have gathered meanwhile.
+TEST_F(Stomp, HeartbeatsComeAtTheAgreedRate) {
+  Caller caller(gateway, "accept-version:1.2\nheart-beat:0,4000");
+  for (Duration waited = 100ms; waited <= 7500ms; waited += 100ms) {
+    caller.pass(100ms);
+    if (waited < 4s) continue;
+    const Bytes output = caller.protocol.transport().output().view();
+    ASSERT_EQ(output.substr(output.find('\0') + 1), "\n");
+  }
 }
 
 TEST_F(Stomp, VersionOneHasNoHeartbeats) {

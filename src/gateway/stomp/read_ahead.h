@@ -15,10 +15,7 @@ class ReadAhead {
 
   bool empty() const { return queue_.empty(); }
   std::size_t bytes() const { return bytes_; }
-  /// Nothing is read past a NACK, since a later cumulative ACK would cover the message that it rejects.
-  bool has_room(std::size_t most_bytes) const {
-    return empty() || (queue_.back() && (*queue_.back())->command != "NACK" && bytes_ < most_bytes);
-  }
+  bool has_room(std::size_t most_bytes) const { return bytes_ < most_bytes; }
   bool has_a_send() const { return sends_ > 0; }
 
   void push(Decoded next) {

@@ -56,7 +56,6 @@ std::string name_part(Bytes text) {
 Result<Step> Subscriptions::subscribe(const Frame& frame, const Receipt& receipt) {
   const auto id = id_in(frame, client_.version);
   if (!id) return refusal("SUBSCRIBE needs an id header");
-  if (Error error = check_subscribe_headers(frame); error.code != Code::ok) return error;
   if (client_.environment.are_buffers_full() && are_changing()) return Step::wait;
   if (const auto found = live_.find(*id); found != live_.end()) return replace(found->second, frame, receipt);
   if (live_.size() == kMostSubscriptions)

@@ -69,9 +69,16 @@ void Transport::trim() {
 }
 
 void Transport::send(Bytes frame) {
+  if (owes_line_feed_) send_heartbeat();
   send_message(frame);
   // The standard only allows a line feed here, but PHP's client drops whatever byte follows a frame.
-  if (kind_ != Kind::websocket) send_message("\n");
+  owes_line_feed_ = kind_ != Kind::websocket;
+  if (owes_line_feed_ && !has_heartbeats_) send_heartbeat();
+}
+
+void Transport::send_heartbeat() {
+  owes_line_feed_ = false;
+  send_message("\n");
 }
 
 void Transport::send_message(Bytes message) {

@@ -30,7 +30,10 @@ class Transport {
   const Buffer& input() const { return input_; }
   /// Sends a whole frame. It is discarded if the transport is closed.
   void send(Bytes frame);
-  void send_heartbeat() { send_message("\n"); }
+  void send_heartbeat();
+  /// From now on the line feed after a frame waits for the next frame, and a heartbeat takes its place. Otherwise a
+  /// client that reads it late would take it for a second heartbeat.
+  void expect_heartbeats() { has_heartbeats_ = true; }
   void close();
 
   /// Throws away the input, and the output too if there is more than a client that reads would have left.
@@ -63,6 +66,7 @@ class Transport {
   websocket::Status status_ = websocket::Status::normal;
   std::uint64_t written_ = 0, delivered_ = 0;
   bool has_hung_up_ = false, is_closed_ = false;
+  bool has_heartbeats_ = false, owes_line_feed_ = false;
 };
 
 }  // namespace weir::stomp
