@@ -42,11 +42,28 @@ TEST(Events, KeepEveryBitOfAnyDouble) {
 }
 
 TEST(Events, AreRefusedRatherThanAltered) {
-  for (const char* line :
-       {"", "nonsense", "7", "\"a\"", "[1, 2]", R"({"a": 1)", R"({"a": 1} 2)", R"({"a": [1]})", "null",
-        R"({"$payload": {"b": 1}})", R"({"a": NaN})", R"({"a": 1e999})", R"({"a": 9223372036854775808})",
-        R"({"a": 9007199254740993.0})", R"({"a": 1e-400})", R"({"a": 123456789012345678901234})", "{\"a\": \"\xff\"}",
-        R"({"$payload": 1})", R"({"$payload": "a", "$payload": "b"})"}) {
+  for (const char* line : {"",
+                           "nonsense",
+                           "7",
+                           "\"a\"",
+                           "[1, 2]",
+                           R"({"a": 1)",
+                           R"({"a": 1} 2)",
+                           R"({"a": [1]})",
+                           "null",
+                           R"({"$payload": {"b": 1}})",
+                           R"({"a": NaN})",
+                           R"({"a": 1e999})",
+                           R"({"a": 9223372036854775808})",
+                           R"({"a": 9007199254740993.0})",
+                           R"({"a": 1e-400})",
+                           R"({"a": 1700000000123456800.0})",
+                           R"({"a": 1700000000123456800e0})",
+                           R"({"a": 1.700000000123456800e18})",
+                           R"({"a": 123456789012345678901234})",
+                           "{\"a\": \"\xff\"}",
+                           R"({"$payload": 1})",
+                           R"({"$payload": "a", "$payload": "b"})"}) {
     EXPECT_EQ(there_and_back(line), "invalid_event") << line;
   }
 }

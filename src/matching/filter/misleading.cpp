@@ -139,7 +139,13 @@ bool loses_digits(Bytes written, double nearest) {
 }
 
 bool loses_whole_digits(Bytes written, double nearest) {
-  return std::abs(nearest) >= kFirstSparse && loses_digits(written, nearest);
+  if (std::abs(nearest) < kFirstSparse) return false;
+  // A number that is written out down to its units means just those, although a double's shortest form may look alike.
+  const std::string exact = fmt::format("{:.0f}", std::abs(nearest));
+  Bytes digits = written.substr(0, written.find_first_of("eE"));
+  digits.remove_prefix(std::min(digits.find_first_of("123456789"), digits.size()));
+  if (digits.size() - std::ranges::count(digits, '.') < exact.size()) return loses_digits(written, nearest);
+  return significant_digits(written) != significant_digits(exact);
 }
 
 }  // namespace weir

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <charconv>
 
+#include "matching/filter/misleading.h"
+
 namespace weir {
 namespace {
 
@@ -22,18 +24,21 @@ std::optional<Value> read_whole(Bytes text) {
   return number;
 }
 
-/// `reading` is what read_untyped() made of the text.
-bool is_written_as_in_json(Bytes text, const Value& reading) {
+}  // namespace
+
+bool is_shown_as_reading(Bytes text, const Value& reading) {
   if (type_of(reading) == Type::boolean) return text == "true" || text == "false";
   const Bytes digits = without_sign(text);
   const std::size_t whole = std::ranges::find_if_not(digits, is_decimal_digit) - digits.begin();
   if (text.starts_with('+') || whole == 0 || (whole > 1 && digits.front() == '0')) return false;
   // A whole number that does not fit 64 bits has been rounded, and is more likely an identifier than a quantity.
-  if (whole == digits.size()) return type_of(reading) == Type::integer;
-  return digits[whole] != '.' || (whole + 1 < digits.size() && is_decimal_digit(digits[whole + 1]));
+  if (whole == digits.size()) return type_of(reading) == Type::integer && text != "-0";
+  const bool has_digit_next = whole + 1 < digits.size() && is_decimal_digit(digits[whole + 1]);
+  // Programs write 1.0E5 or 1e+05. Digits that are joined by an E alone, such as 92343E102, are more likely a code.
+  if (digits[whole] == '.' ? !has_digit_next : has_digit_next || whole > 1) return false;
+  const double nearest = std::get<double>(reading);
+  return !loses_digits(text, nearest) && !loses_whole_digits(text, nearest);
 }
-
-}  // namespace
 
 std::optional<Value> read_untyped(Bytes text) {
   if (is_in_any_case(text, "true")) return true;
@@ -50,7 +55,7 @@ void set_untyped(Event& event, Bytes name, Bytes text) {
   const std::optional<Value> reading = read_untyped(text);
   if (!reading) {
     event.set(name, text);
-  } else if (is_written_as_in_json(text, *reading)) {
+  } else if (is_shown_as_reading(text, *reading)) {
     event.set(name, *reading).set_second_value(name, text);
   } else {
     event.set(name, text).set_second_value(name, *reading);

@@ -12,8 +12,11 @@ namespace weir {
 /// The number or boolean that the whole of `text` would be in a selector, if any.
 std::optional<Value> read_untyped(Bytes text);
 
-/// Adds an attribute from untyped text. Applications are shown the number or boolean if JSON would take the text for
-/// one, and otherwise the text, so that an account code such as 007 keeps its zeros.
+/// Whether applications are shown `reading`, which read_untyped() made of the text. That is so if the text is how a
+/// program would print it, and no digit is lost. So codes such as 007 and 92343E102 stay text.
+bool is_shown_as_reading(Bytes text, const Value& reading);
+
+/// Adds an attribute from untyped text.
 void set_untyped(Event& event, Bytes name, Bytes text);
 
 }  // namespace weir
