@@ -58,6 +58,11 @@ bool only_events_await_room(Run& run) {
   return run.waiting_publishers_were_told_to_await_room(history.latest);
 }
 
+std::uint64_t takeovers_in(const Run& run) {
+  const auto found = run.world.counts().find("broker.took_over");
+  return found == run.world.counts().end() ? 0 : found->second;
+}
+
 std::string untrimmed(Run& run) {
   const ClusterReport report = run.cluster.report();
   std::uint64_t largest_snapshot = report.largest_directory_copy;
@@ -111,7 +116,11 @@ void finish(Run& run, bool has_broken_link) {
   if (const Duration keep = run.cluster.plan().settings[setting::keep]; keep > 0s) {
     constexpr Duration kMostThatAClockWasAhead = 24h;
     for (Machine* machine : run.cluster.machines()) machine->time_of_day_error = kMostThatAClockWasAhead + keep;
-    run.world.run_for(keep / 64);  // Streams look that often for what `keep` no longer covers.
+    // Streams look that often for what `keep` no longer covers. A late failback makes a new primary, which looks at
+    // once, then writes entries of its own, and looks again only after as long.
+    const std::uint64_t takeovers = takeovers_in(run);
+    run.world.run_for(keep / 64);
+    if (takeovers_in(run) != takeovers) run.world.run_for(keep / 64);
   }
   run.await("logs_trimmed", [&] { return untrimmed(run); });
   if (has_broken_link) {
