@@ -374,9 +374,10 @@ class BrokerProcess final : public loop::Protocol {
       loop_.stop();
     };
     const auto give_way = [this](const std::string& why) {
-      failure_ = {
-          Code::invalid_config,
-          why + "; leave this one off, or to move the broker back here, stop that one and empty this data folder"};
+      failure_ = {Code::invalid_config,
+                  why +
+                      "; leave this one off, and keep its data folder until weir status exits 0. If a log has no other "
+                      "copy, stop that one, and start it on a copy of this folder"};
       loop_.stop();
     };
     return {labelled, label, refuse, restart, give_way};

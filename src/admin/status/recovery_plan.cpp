@@ -42,7 +42,7 @@ std::vector<PlannedRecovery> plan_recoveries(const Health& health) {
                         !one.copy.log.empty(), -given[one.broker]);
     });
     ++given[best.broker];
-    plan.push_back({log, best.broker->name, whole_to(best.copy) == 0});
+    plan.push_back({log, best.broker->name, whole_to(best.copy) == 0, best.copy.holds_role()});
   }
   return plan;
 }

@@ -7,7 +7,8 @@ namespace weir::admin {
 /// One order of `weir recover --all`.
 struct PlannedRecovery {
   std::string log, broker;
-  bool empty = false;  ///< No copy in reach has all that was saved.
+  bool empty = false;      ///< No copy in reach has all that was saved.
+  bool is_holder = false;  ///< The broker has a role in the log, so its copy may lack only some damaged entries.
 
   friend bool operator==(const PlannedRecovery&, const PlannedRecovery&) = default;
 };

@@ -207,22 +207,24 @@ Result<std::string> recover_all(const RecoverFlags& flags) {
     const Result<std::string> outcome = under_way.front().second.get();
     under_way.pop_front();
     print_note(outcome ? *outcome : fmt::format("{}: {}", log, outcome.error().message));
+    if (outcome) std::erase(lost, log);
     if (outcome) return recovered.push_back(log);
-    failure = {outcome.error().code, fmt::format("recovering {}: {}", log, outcome.error().message)};
+    if (std::ranges::count(lost, log) == 0)
+      failure = {outcome.error().code, fmt::format("recovering {}: {}", log, outcome.error().message)};
   };
-  for (const auto& [log, broker, empty] : admin::plan_recoveries(health)) {
+  for (const auto& [log, broker, empty, is_holder] : admin::plan_recoveries(health)) {
     const Result<bool> is_meant = is_named_by(flags, health, log);
     if (!is_meant) failure = {is_meant.error().code, fmt::format("recovering {}: {}", log, is_meant.error().message)};
     if (!is_meant || !*is_meant) continue;
     if (empty && !flags.empty) {
       lost.push_back(log);
-      continue;
+      if (!is_holder) continue;  // A holder knows whether it can go on without what it lacks, and refuses otherwise.
     }
     if (under_way.size() == kMostAtOnce) finish_one();
     RecoverFlags one = flags;
     one.log = log;
     one.broker = broker;
-    one.empty = empty;
+    one.empty = empty && flags.empty;
     under_way.emplace_back(log, std::async(std::launch::async, recover, one));
   }
   while (!under_way.empty()) finish_one();

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <future>
 #include <thread>
 
 #include "admin/status/fields.h"
@@ -49,10 +50,20 @@ int list(const SessionFlags& flags) {
   return fail({code, code == Code::unavailable ? "the list may be incomplete: " + why : why});
 }
 
+/// A monitor's list has every session as TENANT/NAME, but brokers take a name from it as one of its own.
+Error explain_absence(const SessionFlags& flags, Error error) {
+  const std::size_t slash = flags.name.find('/');
+  if (error.code != Code::no_such_session || slash == flags.name.npos || slash == 0) return error;
+  admin::Observer cluster(flags.options(), admin::kCheckTimeout);
+  const auto found = admin::list_sessions(cluster, flags.name.substr(0, slash));
+  if (!found || !found->sessions.contains(flags.name.substr(slash + 1))) return error;
+  return {Code::forbidden, "TENANT/NAME takes the right to administer; give a session of your own as NAME alone"};
+}
+
 int show(const SessionFlags& flags) {
   admin::Observer cluster(flags.options(), admin::kCheckTimeout);
   const admin::Reply session = admin::show_session(cluster, flags.name);
-  if (!session) return fail(session.error());
+  if (!session) return fail(explain_absence(flags, session.error()));
   if (flags.json) {
     fmt::print("{}\n", json::serialize(*session));
     return 0;
@@ -65,9 +76,15 @@ int show(const SessionFlags& flags) {
   return 0;
 }
 
+/// A deletion that has been sent may be saved at any later time, so only reaching the cluster has a time limit.
 Result<std::string> delete_session(const SessionFlags& flags) {
-  Loop loop;
-  const Error error = Client(loop, flags.options()).delete_existing_session(flags.name, kCommandTimeout);
+  Client client(flags.options());
+  if (const auto reply = client.ask(R"({"op":"brokers"})", kCommandTimeout); !reply) return reply.error();
+  explain_interruption();
+  auto outcome = std::async(std::launch::async, [&] { return client.delete_existing_session(flags.name); });
+  if (outcome.wait_for(kCommandTimeout) == std::future_status::timeout)
+    print_doubt({Code::unavailable, "weir status may tell what holds it up"});
+  const Error error = explain_absence(flags, outcome.get());
   // This is no failure, so that a script may repeat the command.
   if (error.code == Code::no_such_session) {
     const bool may_lack_tenant = flags.name.find('/') == flags.name.npos;

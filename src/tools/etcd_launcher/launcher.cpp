@@ -38,6 +38,9 @@ constexpr int kMostFailedJoins = 5;
 constexpr const char* kSetAside = "set-aside";
 constexpr const char* kLeftOver = "left-over";
 
+/// This file says at which address the member last ran on its data.
+constexpr const char* kAddressFile = "address";
+
 std::string random_token() {
   std::random_device random;
   return fmt::format("{}{:08x}{:08x}", kTokenMark, random(), random());
@@ -84,11 +87,18 @@ class Launcher {
       const std::optional<LogEnd> log = read_log_end(config_.data);
       if (auto error = log ? check_data(*log) : start_empty()) return *error;
     }
+    if (former_address() != config_.self.peer().text())
+      if (auto error = os::replace_file(config_.data / kAddressFile, config_.self.peer().text())) return *error;
     return *ready_;
   }
 
  private:
   using Outcome = TrialJudge::Outcome;
+
+  std::optional<std::string> former_address() const {
+    const auto text = os::read_file(config_.data / kAddressFile);
+    return text ? std::optional(*text) : std::nullopt;
+  }
 
   std::optional<Error> check_data(const LogEnd& log) {
     ShownLog shown(config_, log);
@@ -97,6 +107,12 @@ class Launcher {
     const std::optional<Leader>& leader = *elected;
     if (leader) {
       if (const auto flaw = flaw_in(log, *leader, own_url_)) return give_up_data(*leader, log, *flaw);
+    }
+    // etcd calls the members that its data names, as the member that wrote it. That one may still be running.
+    if (const auto address = former_address(); address && *address != config_.self.peer().text()) {
+      const std::string why = "its data is that of the member at " + *address;
+      if (leader) return give_up_data(*leader, log, why);
+      return Error{Code::invalid_config, fmt::format("{} cannot start, since {}", config_.self.name, why)};
     }
     const Outcome outcome = judge_.run_trial(Bootstrap::resume(config_), log, shown, leader.has_value());
     if (outcome == Outcome::has_rival) return move_data_to(kLeftOver);

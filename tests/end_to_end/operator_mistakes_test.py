@@ -1,0 +1,104 @@
+"""The operator's commands and the brokers' advice lose nothing that could have been kept."""
+
+import os
+import shutil
+import signal
+import unittest
+from pathlib import Path
+
+from etcd_harness import ALL, EtcdTest
+from harness import PATIENCE, WEIR, WeirTest, is_healthy, stop, wait_until, weir
+from secure_harness import SecureTest
+
+
+class DeletingASession(SecureTest):
+    def test_the_command_does_not_fail_while_its_deletion_may_yet_be_saved(self):
+        self.up_secure(2, 1)
+        self.await_health()
+        stop(self.listen(self.tenant("add", "acme"), "desk").process)
+        os.kill(self.brokers["a2"]["pid"], signal.SIGSTOP)
+        command = self.spawn(WEIR, "session", "delete", "acme/desk", "--server", self.brokers["a1"]["client"])
+        log = self.folder / "processes.log"
+        wait_until(lambda: command.poll() is not None or "may yet take effect" in log.read_text(), "the command to speak")
+        os.kill(self.brokers["a2"]["pid"], signal.SIGCONT)
+        self.assertEqual(command.wait(PATIENCE), 0)
+
+    def test_a_monitor_is_not_told_that_a_listed_session_is_absent(self):
+        self.up_secure(2, 1)
+        self.await_health()
+        self.listen(self.tenant("add", "acme"), "desk")
+        monitor = self.tenant("add", "watcher", "--rights", "monitor,subscribe")
+        for verb in "show", "delete":
+            self.assert_refused(weir("session", verb, "acme/desk", "--server", self.server, "--credential", monitor), "administer")
+
+
+class RecoveringAll(WeirTest):
+    def test_a_log_that_lacks_one_damaged_entry_is_not_started_afresh(self):
+        self.up("--brokers", 2, "--sites", 1, "--streams", 1)
+        self.await_health()
+        stop(self.subscribe("a1", "away", "n >= 0").process)
+        for n in range(5):
+            self.publish("a1", [{"n": n, "$payload": "MARKMARK" if n == 1 else "x"}])
+        stop(self.process)
+        for broker in self.brokers.values():
+            for file in Path(broker["data"]).glob("*.segment"):
+                file.write_bytes(file.read_bytes().replace(b"MARKMARK", b"uARKMARK"))
+        for name in self.launcher.nodes:
+            self.launcher.start(name)
+        server = self.brokers["a1"]["client"]
+        wait_until(lambda: "Recovering stream-0" in weir("recover", "--all", "--server", server).stdout, "the recovery")
+        self.await_health()
+
+
+class ARestoreDrill(EtcdTest):
+    def test_a_copy_of_a_members_data_does_not_start_at_another_address(self):
+        self.found()
+        self.crash(*ALL)
+        shutil.rmtree(self.folder / "plan")
+        self.hosts = ["127.8.1.{1..3}"]
+        self.plan()
+        self.start(*ALL)
+        wait_until(lambda: any("its data is that of the member at 127.8.0." in self.output(name) for name in ALL), "a refusal")
+
+
+class NewMachines(WeirTest):
+    def start_on(self, hosts, plan):
+        (self.folder / "sites.toml").write_text(f'site = [{{name = "a", brokers = {hosts}, etcd = ["127.6.0.9"]}}]')
+        result = weir("plan", self.folder / "sites.toml", "--out", plan, "--base-port", self.port, "--data", self.folder / "data", "--insecure")
+        self.assertEqual(result.returncode, 0, result.stderr)
+        self.adopt(plan / "cluster.json")
+        return [self.spawn(WEIR, "node", "--plan", plan, "--host", host) for host in hosts]
+
+    def test_replaced_brokers_advise_keeping_their_folders_and_those_bring_a_log_back(self):
+        old_plan, new_plan, data, kept = (self.folder / name for name in ("old", "new", "data", "kept"))
+        old_hosts, new_hosts = ["127.6.0.1", "127.6.0.2"], ["127.6.1.1", "127.6.1.2"]
+        nodes = self.start_on(old_hosts, old_plan)
+        self.spawn(WEIR, "node", "--plan", old_plan, "--host", "127.6.0.9")
+        self.init(old_plan)
+        self.await_health()
+        stop(self.subscribe("a1", "desk", "n > 0").process)
+        self.publish("a1", [{"n": 1}])
+        old_command = [word.replace(str(data), str(kept)) for word in self.brokers["a1"]["command"]]
+        kept.mkdir()
+        for node, name in zip(nodes, self.brokers):
+            stop(node)
+            (data / name).rename(kept / name)
+        shutil.copytree(old_plan / "private", new_plan / "private")
+        nodes = self.start_on(new_hosts, new_plan)
+        server = self.brokers["a1"]["client"]
+        wait_until(lambda: all(host in weir("status", "--json", "--server", server).stdout for host in new_hosts), "the replacements")
+
+        self.spawn(*old_command).wait(PATIENCE)
+        self.assertIn("start it on a copy of this folder", (self.folder / "processes.log").read_text())
+        self.assertFalse(is_healthy(WEIR, server, PATIENCE))
+        for node, name in zip(nodes, self.brokers):
+            stop(node)
+            shutil.rmtree(data / name)
+            shutil.copytree(kept / name, data / name)
+        self.start_on(new_hosts, new_plan)
+        self.await_health()
+        self.assertEqual(self.resume("a1", "desk").events(1), [{"n": 1}])
+
+
+if __name__ == "__main__":
+    unittest.main()
