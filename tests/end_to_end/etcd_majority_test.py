@@ -136,8 +136,8 @@ class WithoutAMajority(EtcdTest):
         self.start("etcd-3")
         self.await_serving(*ALL)
 
-    def test_a_former_machine_is_not_yet_kept_out_if_the_record_comes_late(self):
-        """This shows a known issue, so it is expected to fail. It is reported as skipped when it does."""
+    @unittest.expectedFailure
+    def test_a_former_machine_is_kept_out_even_if_the_record_comes_late(self):
         self.members["former"] = {"command": [WEIR, "etcd", "--config", self.found_after_two_moves()]}
         self.await_serving(*ALL[:2])
         for name in ALL[:2]:  # A member's only child is its watchdog, which writes the records.
@@ -145,8 +145,7 @@ class WithoutAMajority(EtcdTest):
         wait_until(lambda: self.ask("etcd-1", "kv/deleterange", key=THIRDS_HOME), "the record to go")
         self.start("former")
         wait_until(lambda: self.processes["former"].poll() is not None or "etcd_rejoining" in self.output("former"), "its choice")
-        if "etcd_rejoining" in self.output("former"):
-            self.skipTest("it failed, as expected: the former machine removed its successor")
+        self.assertNotIn("etcd_rejoining", self.output("former"))
 
     def test_a_move_that_no_plan_has_counted_is_made_by_following_the_advice(self):
         self.found()

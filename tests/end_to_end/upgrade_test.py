@@ -1,4 +1,4 @@
-"""This build opens what the first release stored, and serves its clients. scripts/build-released builds that release."""
+"""This build opens what the releases stored, and serves their clients. scripts/build-released builds them."""
 
 import json
 import os
@@ -15,18 +15,19 @@ from harness import stop, wait_until, weir
 from secure_harness import SecureTest, acting_as
 
 RELEASED = Path(__file__).resolve().parents[2] / "build-released" / "weir"
+SECOND_RELEASE = RELEASED.with_name("weir-0.2.0")
 SKIPPED = 77
 HOSTS = ["127.9.0.1", "127.9.0.2", "127.9.0.3"]
 FEEDS = ["feed-1", "feed-2", "feed-3"]
 
 
-def released():
-    """Every `weir` started within this is the first release."""
-    return mock.patch.object(harness, "WEIR", str(RELEASED))
-
-
 class UpgradeTest(SecureTest):
     credential = ""
+    release = RELEASED
+
+    def released(self):
+        """Every `weir` started within this is that release."""
+        return mock.patch.object(harness, "WEIR", str(self.release))
 
     def add_tenant(self):
         self.server = self.brokers["a1"]["client"]
@@ -94,7 +95,7 @@ class UpgradeTest(SecureTest):
 
 class FolderOfWeirUp(UpgradeTest):
     def upgrade(self, is_secure):
-        with released():
+        with self.released():
             self.start(is_secure, sites=3)
             self.store(is_secure)
             stop(self.process)
@@ -108,7 +109,7 @@ class FolderOfWeirUp(UpgradeTest):
         self.upgrade(is_secure=True)
 
     def test_after_a_restart_a_rebuild_of_etcd_and_a_crash(self):
-        with released():
+        with self.released():
             self.start()
             stop(self.process)
             self.start()
@@ -121,6 +122,22 @@ class FolderOfWeirUp(UpgradeTest):
         self.start()
         self.await_health()
         self.check_sessions()
+
+    def test_its_backup_is_restored_after_the_upgrade(self):
+        cluster, backup = self.folder / "cluster", self.folder / "backup"
+        with self.released():
+            self.start()
+            self.store(is_secure=False)
+            stop(self.process)
+        subprocess.run(["cp", "-a", "--sparse=always", cluster, backup], check=True)
+        self.start()
+        self.await_health()
+        self.send("feed-1", 99)
+        stop(self.process)
+        cluster.rename(self.folder / "replaced")
+        backup.rename(cluster)
+        self.start()
+        self.check(is_secure=False)
 
 
 class PlannedCluster(UpgradeTest):
@@ -138,9 +155,11 @@ class PlannedCluster(UpgradeTest):
                 for host in HOSTS]
 
     def upgrade(self, is_secure, plans_again):
-        with released():
+        with self.released():
             self.make_plan(is_secure)
             nodes = self.start_nodes()
+            if self.release != RELEASED:  # The brokers of 0.1.0 found their cluster themselves.
+                self.init(self.plan)
             self.store(is_secure)
             for node in nodes:
                 node.terminate()
@@ -166,7 +185,7 @@ class InterruptedRecovery(UpgradeTest):
 
     def setUp(self):
         super().setUp()
-        with released():
+        with self.released():
             self.start()
             self.store(is_secure=False)
             status = json.loads(weir("status", "--server", self.brokers["a1"]["client"], "--json").stdout)
@@ -203,7 +222,7 @@ class ReleasedClient(UpgradeTest):
         self.start(is_secure)
         stop(self.process)
         self.start(is_secure)  # IDs now have nineteen digits.
-        with released():
+        with self.released():
             self.store(is_secure)
             self.check(is_secure)
             server = ["--server", self.brokers["a1"]["client"]]
@@ -219,7 +238,7 @@ class ReleasedClient(UpgradeTest):
             self.assertEqual([desk.next().get("id") for _ in ids], ids)
             self.assertEqual(desk.change("modify", 1, "n > 5")["type"], "ack")
             with acting_as(self.credential):  # This is an `ensure` of an id that exists.
-                again = self.spawn(RELEASED, "sub", *server, "--session", "running", "n > 6", stderr=subprocess.PIPE)
+                again = self.spawn(self.release, "sub", *server, "--session", "running", "n > 6", stderr=subprocess.PIPE)
             said = b""
             while b"is in force" not in said:
                 self.assertTrue(select.select([again.stderr], [], [], harness.PATIENCE)[0] and again.poll() is None, said)
@@ -233,8 +252,20 @@ class ReleasedClient(UpgradeTest):
         self.use(is_secure=True)
 
 
+class FolderOfTheSecondRelease(FolderOfWeirUp):
+    release = SECOND_RELEASE
+
+
+class PlanOfTheSecondRelease(PlannedCluster):
+    release = SECOND_RELEASE
+
+
+class ClientOfTheSecondRelease(ReleasedClient):
+    release = SECOND_RELEASE
+
+
 if __name__ == "__main__":
-    if not RELEASED.exists():
-        print(f"Skipped, because there is no {RELEASED}. Run scripts/build-released in a git clone.")
+    if not (RELEASED.exists() and SECOND_RELEASE.exists()):
+        print(f"Skipped, because {RELEASED.parent} lacks a release. Run scripts/build-released in a git clone.")
         sys.exit(SKIPPED)
     unittest.main()
