@@ -8,7 +8,8 @@ add_library(weir_package STATIC $<TARGET_OBJECTS:weir_client> $<TARGET_OBJECTS:w
 add_library(weir::client ALIAS weir_package)
 set_target_properties(weir_package PROPERTIES OUTPUT_NAME weir EXPORT_NAME client LINKER_LANGUAGE CXX)
 target_compile_features(weir_package INTERFACE cxx_std_20)
-target_link_libraries(weir_package INTERFACE Threads::Threads OpenSSL::SSL)
+# CMake adds the C++ runtime only for a project that has enabled that language.
+target_link_libraries(weir_package INTERFACE Threads::Threads OpenSSL::SSL $<$<LINK_LANGUAGE:C>:stdc++> m)
 target_include_directories(weir_package INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                            $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
 

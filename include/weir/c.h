@@ -115,8 +115,11 @@ typedef struct {
 /// Returns null, and sets errno, if the system has no thread or descriptor to spare.
 weir_client* weir_client_new(const weir_client_options*);
 /// Its publishers and sessions keep working, though nothing can confirm their checkpoints any more. It waits for a
-/// callback that is running on another thread.
+/// callback that is running on another thread, and none of the client's own follows.
 void weir_client_free(weir_client*);
+/// Frees it without waiting. A callback that is under way must not use it any more.
+void weir_client_abandon(weir_client*);
+uint64_t weir_checkpoint(weir_client*);
 void weir_confirm(weir_client*, uint64_t checkpoint);
 /// Calls `on_outcome` on the caller's thread, before it returns. A negative timeout means none.
 void weir_delete_session(weir_client*, weir_bytes name, int64_t timeout_ms, void (*on_outcome)(void*, weir_outcome),
@@ -130,6 +133,8 @@ void weir_channel_close(weir_channel*);
 /// This is like a crash unless it has ended. Inside `on_event`, it leaves that event to the session's next process. It
 /// waits for a callback that is running on another thread.
 void weir_channel_free(weir_channel*);
+/// Frees it without waiting. A callback that is under way must not use it any more.
+void weir_channel_abandon(weir_channel*);
 
 weir_queued weir_publish(weir_channel* publisher, const weir_attribute*, size_t count, weir_bytes payload);
 weir_queued weir_change(weir_channel* session, weir_change_op, int64_t id, weir_bytes filter);
@@ -140,6 +145,8 @@ weir_queued weir_change_with(weir_channel* session, weir_change_op, int64_t id, 
 void weir_subscriptions(weir_channel* session, weir_context,
                         void (*on_reply)(void*, weir_outcome, const int64_t* ids, const weir_bytes* filters,
                                          size_t count));
+/// Stops delivering, and ends the session once the brokers have stored what has been confirmed.
+void weir_stop(weir_channel* session);
 /// Deletes the session from the brokers, and then ends it.
 void weir_erase(weir_channel* session);
 

@@ -75,6 +75,9 @@ class Handle {
   /// stored how far it got. Waits for the end, and returns what flush() would. With a zero timeout it does not wait,
   /// and `on_ended` reports the end.
   Error close(Timeout timeout = kForever);
+  /// Does what destroying it would, except that it does not wait for a callback which is under way on another thread.
+  /// It is then as if it had been moved from.
+  void abandon();
 
  protected:
   Handle() = default;
@@ -139,7 +142,8 @@ class Session : public Handle {
 }  // namespace api
 
 /// A connection to a cluster. It keeps one TCP connection to each broker in use, which all its publishers and sessions
-/// share. Those keep working if the Client object is destroyed before them.
+/// share. Those keep working if the last copy of the Client is destroyed before them, but the callbacks of its
+/// ClientOptions end.
 class Client {
  public:
   /// Runs on a thread of its own. Other threads' calls go ahead while it is in a callback, but destroying a publisher,
@@ -173,8 +177,15 @@ class Client {
   /// Stops or resumes reading, answers included. Brokers keep what a session misses, up to the operator's limit.
   void pause_reading(bool paused);
 
+  /// See Handle::abandon().
+  void abandon();
+
  private:
+  class Lifetime;
+
   std::shared_ptr<client::Driver> driver_;
+  std::shared_ptr<Lifetime>
+      lifetime_;  ///< It is destroyed first, since the callback that it waits for may use `driver_`.
 };
 
 }  // namespace weir

@@ -1,6 +1,7 @@
 #include "client/address_book.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/trim.hpp>
 
 namespace weir::client {
 
@@ -10,7 +11,8 @@ constexpr int kMaxCountedFailures = 10;
 
 AddressBook::AddressBook(const std::vector<std::string>& given, bool is_inside_first)
     : is_inside_first_(is_inside_first) {
-  for (const std::string& address : given) {
+  for (const std::string& written : given) {
+    const std::string address = boost::algorithm::trim_copy(written, std::locale::classic());
     if (!address.empty() && index_of(address) == entries_.size()) entries_.push_back({address});
   }
   given_ = entries_.size();

@@ -312,11 +312,14 @@ Attempt BrokerFinder::send_open(Channel& channel, const std::string& address, bo
 /// An older broker would act on the part of the Open that it knows, and might fence another process. Nor may an Open be
 /// sent for an application that has just given the channel up.
 void BrokerFinder::send_or_hold_back(Channel& channel, Attempt& attempt) {
-  attempt.is_held_back = !understands(*attempt.link, channel) || channel.intent() == Channel::Intent::release;
+  Link& link = *attempt.link;
+  link.holds_opens = !link.welcomed && (link.holds_opens || !understands(link, channel));
+  attempt.is_held_back =
+      link.holds_opens || !understands(link, channel) || channel.intent() == Channel::Intent::release;
   if (attempt.is_held_back) return channel.mark_dirty();
   wire::Open open = channel.open_message();
   open.channel = attempt.number;
-  links_.send(*attempt.link, open);
+  links_.send(link, open);
 }
 
 void BrokerFinder::abandon(const Attempt& attempt) {

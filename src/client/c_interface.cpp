@@ -45,7 +45,7 @@ std::vector<std::string> servers_of(weir_bytes given) {
   const char* const in_environment = std::getenv("WEIR_SERVER");
   std::istringstream list(given.size == 0 && in_environment ? in_environment : copy(given));
   std::vector<std::string> servers;
-  for (std::string server; std::getline(list >> std::ws, server, ',');) servers.push_back(server);
+  for (std::string server; std::getline(list, server, ',');) servers.push_back(server);
   return servers;
 }
 
@@ -114,6 +114,15 @@ extern "C" weir_client* weir_client_new(const weir_client_options* given) try {
 
 extern "C" void weir_client_free(weir_client* client) { delete client; }
 
+extern "C" void weir_client_abandon(weir_client* client) {
+  if (client) client->client.abandon();
+  delete client;
+}
+
+extern "C" std::uint64_t weir_checkpoint(weir_client* client) {
+  return static_cast<std::uint64_t>(client->client.checkpoint());
+}
+
 extern "C" void weir_confirm(weir_client* client, std::uint64_t checkpoint) {
   client->client.confirm(Checkpoint{checkpoint});
 }
@@ -177,6 +186,11 @@ extern "C" weir_bytes weir_channel_name(const weir_channel* channel) { return by
 extern "C" void weir_channel_close(weir_channel* channel) { channel->handle->close(Timeout::zero()); }
 extern "C" void weir_channel_free(weir_channel* channel) { delete channel; }
 
+extern "C" void weir_channel_abandon(weir_channel* channel) {
+  if (channel) channel->handle->abandon();
+  delete channel;
+}
+
 extern "C" weir_queued weir_publish(weir_channel* publisher, const weir_attribute* attributes, std::size_t count,
                                     weir_bytes payload) {
   auto& event = per_thread<Event>();
@@ -200,6 +214,7 @@ extern "C" void weir_subscriptions(weir_channel* session, weir_context given,
                                    void (*on_reply)(void*, weir_outcome, const std::int64_t*, const weir_bytes*,
                                                     std::size_t)) {
   session->session.subscriptions([context = share(given), on_reply](const Result<HeldFilters>& held) {
+    if (!on_reply) return;
     if (!held) return on_reply(context.get(), outcome(held.error().code, held.error().message), nullptr, nullptr, 0);
     std::vector<std::int64_t> ids;
     std::vector<weir_bytes> filters;
@@ -211,6 +226,7 @@ extern "C" void weir_subscriptions(weir_channel* session, weir_context given,
   });
 }
 
+extern "C" void weir_stop(weir_channel* session) { session->session.stop(Timeout::zero()); }
 extern "C" void weir_erase(weir_channel* session) { session->session.erase(Timeout::zero()); }
 
 extern "C" std::size_t weir_read_event(weir_bytes encoded, weir_attribute* attributes, std::size_t room,
@@ -224,7 +240,7 @@ extern "C" std::size_t weir_read_event(weir_bytes encoded, weir_attribute* attri
     attribute.type = static_cast<weir_type>(type_of(value));
     std::visit([&attribute](auto held) { set_value(attribute, held); }, value);
   }
-  *payload = bytes(event.payload());
+  if (payload) *payload = bytes(event.payload());
   return count;
 }
 

@@ -1,5 +1,7 @@
 #include "weir/client.h"
 
+#include <atomic>
+
 #include "client/driver.h"
 
 namespace weir {
@@ -101,6 +103,16 @@ Handle& Handle::operator=(Handle&& other) noexcept {
 
 Handle::~Handle() {
   if (channel_ && !driver_->reactor().has_lost_its_thread()) Call(driver_).release(*channel_);
+}
+
+void Handle::abandon() {
+  if (channel_ && !driver_->reactor().has_lost_its_thread()) {
+    Call call(driver_);
+    call.core().release(*channel_);
+    driver_->reactor().leave_callbacks_running();
+  }
+  channel_ = nullptr;
+  driver_.reset();
 }
 
 const std::string& Handle::name() const { return channel_->name(); }
@@ -211,14 +223,64 @@ Error Session::erase(Timeout timeout) {
 
 // ---- Client ----
 
+/// The copies of a Client share it, and its publishers and sessions do not. Its end is that of the client's own
+/// callbacks.
+class Client::Lifetime {
+ public:
+  Lifetime(std::shared_ptr<Reactor> reactor, ClientOptions options) {
+    run_without_lock(*reactor, options.on_checkpoint, options.on_unreachable);
+    limit(options.on_checkpoint);
+    limit(options.on_unreachable);
+    driver = Driver::make(std::move(reactor), std::move(options));
+  }
+  Lifetime(const Lifetime&) = delete;
+  Lifetime& operator=(const Lifetime&) = delete;
+
+  ~Lifetime() {
+    Reactor& reactor = driver->reactor();
+    if (reactor.has_lost_its_thread()) return;
+    Reactor::Lock lock = reactor.lock();
+    *is_over_ = true;
+    if (waits_for_callback) reactor.wait_for_callback(lock);
+  }
+
+  std::shared_ptr<Driver> driver;
+  std::atomic<bool> waits_for_callback = true;
+
+ private:
+  template <class... Arguments>
+  void limit(std::function<void(Arguments...)>& callback) {
+    if (!callback) return;
+    callback = [is_over = is_over_, inner = std::move(callback)](Arguments... arguments) {
+      if (!*is_over) inner(arguments...);
+    };
+  }
+
+  std::shared_ptr<bool> is_over_ = std::make_shared<bool>(false);  ///< The reactor's lock guards it.
+};
+
 Client::Client(ClientOptions options) {
   auto reactor = std::make_shared<Reactor>();
   Reactor::start_thread(reactor);
-  run_without_lock(*reactor, options.on_checkpoint, options.on_unreachable);
-  driver_ = Driver::make(std::move(reactor), std::move(options));
+  lifetime_ = std::make_shared<Lifetime>(std::move(reactor), std::move(options));
+  driver_ = lifetime_->driver;
 }
 
-Client::Client(Loop& loop, ClientOptions options) : driver_(Driver::make(loop.reactor_, std::move(options))) {}
+Client::Client(Loop& loop, ClientOptions options)
+    : lifetime_(std::make_shared<Lifetime>(loop.reactor_, std::move(options))) {
+  driver_ = lifetime_->driver;
+}
+
+void Client::abandon() {
+  if (!lifetime_) return;
+  lifetime_->waits_for_callback = false;
+  lifetime_.reset();
+  {
+    const Call call(driver_);
+    driver_->reactor().leave_callbacks_running();
+  }
+  driver_.reset();
+}
 
 Publisher Client::publisher(PublisherOptions options) {
   run_without_lock(driver_->reactor(), options.on_answer, options.on_status, options.on_ended);

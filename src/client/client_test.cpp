@@ -14,7 +14,9 @@
 #include <latch>
 #include <thread>
 
+#include "client/forks.h"
 #include "tests/support/client_harness.h"
+#include "weir/c.h"
 
 namespace {
 std::atomic<bool> name_server_is_silent = false;
@@ -34,6 +36,7 @@ extern "C" int getaddrinfo(const char* host, const char* port, const addrinfo* h
 namespace weir {
 namespace {
 
+constexpr Bytes kBringsACheckpoint = "checkpoint";
 constexpr std::size_t kLongReplyBytes = 2 * wire::kMaxClientFrameBytes + 1;
 
 /// Stands in for a broker: it accepts every request, and hands each event to the sessions on the same connection.
@@ -60,6 +63,9 @@ class EchoBroker {
 
   std::string address;
   std::atomic<std::size_t> bytes_per_write = -1;
+  /// How many of each it has had.
+  std::atomic<int> hang_ups = 0, closes = 0, empty_publishes = 0;
+  std::atomic<std::uint64_t> bookmarked = 0;  ///< The number in the latest bookmark.
 
  private:
   struct Peer {
@@ -86,28 +92,37 @@ class EchoBroker {
     if (count == 0 || (count < 0 && errno != EAGAIN)) {
       ::close(fd);
       peers_.erase(fd);
+      ++hang_ups;
       return;
     }
     peer.in.commit(std::max<ssize_t>(count, 0));
     Bytes input = peer.in.view();
     for (Bytes frame; wire::split_frame(input, frame, wire::kMaxClientFrameBytes) == wire::Split::frame;) {
-      wire::dispatch<wire::Hello, wire::Open, wire::Publish, wire::Change, wire::Close, wire::AdminRequest>(
-          frame, [&](const auto& message) { handle(peer, message); });
+      wire::dispatch<wire::Hello, wire::Open, wire::Publish, wire::Change, wire::Close, wire::AdminRequest,
+                     wire::SaveBookmark>(frame, [&](const auto& message) { handle(peer, message); });
     }
     peer.in.consume(peer.in.size() - input.size());
     const std::size_t size = std::min(peer.out.size(), bytes_per_write.load());
     peer.out.consume(std::max<ssize_t>(::send(fd, peer.out.data(), size, MSG_DONTWAIT | MSG_NOSIGNAL), 0));
   }
 
-  void handle(Peer& peer, const wire::Hello&) { write(peer.out, wire::Welcome{"echo", 0, 600'000}); }
+  void handle(Peer& peer, const wire::Hello&) {
+    write(peer.out, wire::Welcome{"echo", 0, 600'000, {}, wire::kClientVersions.newest});
+  }
   void handle(Peer& peer, const wire::AdminRequest& ask) {
     write(peer.out, wire::Reply{ask.id, ask.json == "long" ? std::string(kLongReplyBytes, 'x') : ask.json});
   }
   void handle(Peer& peer, const wire::Change& change) {
+    if (change.selector == kBringsACheckpoint) write(peer.out, wire::Checkpoint{change.number});
     write(peer.out, wire::Answered{change.channel, change.number});
   }
   void handle(Peer& peer, const wire::Close& close) {
+    ++closes;
     if (close.graceful) write(peer.out, wire::Ended{close.channel, Code::closed});
+  }
+  void handle(Peer& peer, const wire::SaveBookmark& save) {
+    bookmarked = std::stoull(std::string(save.bookmark.substr(2)));
+    write(peer.out, wire::BookmarkSaved{save.channel, save.number});
   }
   void handle(Peer& peer, const wire::Open& open) {
     if (open.erase) return write(peer.out, wire::Ended{open.channel, Code::session_deleted});
@@ -115,6 +130,7 @@ class EchoBroker {
     write(peer.out, wire::Opened{open.channel});
   }
   void handle(Peer& peer, const wire::Publish& publish) {
+    empty_publishes += publish.events.empty();
     std::uint64_t number = publish.first;
     for (Reader in(publish.events); !in.empty(); ++number) {
       client::write_deliveries(peer.out, {"p", number, in.sized_bytes()}, peer.sessions);
@@ -127,6 +143,12 @@ class EchoBroker {
   std::atomic<bool> stopping_ = false;
   std::thread thread_;
 };
+
+bool comes_true(const std::function<bool()>& condition) {
+  const auto deadline = std::chrono::steady_clock::now() + 1min;
+  while (!condition() && std::chrono::steady_clock::now() < deadline) std::this_thread::sleep_for(1ms);
+  return condition();
+}
 
 class Api : public testing::Test {
  protected:
@@ -271,6 +293,111 @@ TEST_F(Api, DestroyingASessionWaitsForItsCallback) {
   entered.wait();
   session.reset();
   EXPECT_TRUE(has_returned);
+}
+
+TEST_F(Api, DestroyingAClientWaitsForItsCallbackAndNoneFollowsThoughASessionLives) {
+  std::latch entered(1);
+  std::atomic<int> returned = 0;
+  options.on_checkpoint = [&](Checkpoint) {
+    if (returned == 0) entered.count_down();
+    std::this_thread::sleep_for(20ms);
+    ++returned;
+  };
+  std::optional<Client> client(options);
+  Session session = client->session({});
+  session.subscribe(1, kBringsACheckpoint);
+  entered.wait();
+  client.reset();
+  EXPECT_EQ(returned, 1);
+  session.subscribe(2, kBringsACheckpoint);
+  EXPECT_EQ(session.close().code, Code::ok);
+  EXPECT_EQ(returned, 1);
+}
+
+TEST_F(Api, ABlockedCallbackHoldsUpNeitherSignsOfLifeNorProgressNorAbandoning) {
+  // The client's thread outlives this test.
+  const auto blocked_at = std::make_shared<std::atomic<std::uint64_t>>(0);
+  Client client(options);
+  Session session = client.session({.name = "s", .on_event = [blocked_at](const Delivery& delivery) {
+                                      *blocked_at = delivery.number;
+                                      while (*blocked_at == delivery.number) std::this_thread::sleep_for(1ms);
+                                    }});
+  Publisher publisher = client.publisher({.name = "p", .sequence = "n"});
+  for (const std::int64_t n : {1, 2, 3}) publisher.publish(Event().set("n", n));
+  for (const std::uint64_t number : {1, 2}) {
+    EXPECT_TRUE(comes_true([&] { return *blocked_at == number; }));
+    EXPECT_TRUE(comes_true([&, before = broker.empty_publishes.load()] { return broker.empty_publishes > before; }));
+    *blocked_at = 0;
+  }
+  EXPECT_TRUE(comes_true([&] { return broker.bookmarked >= 2 && *blocked_at == 3; }));
+  session.abandon();
+  publisher.abandon();
+  client.abandon();
+  EXPECT_TRUE(comes_true([&] { return broker.closes >= 2; }));
+  *blocked_at = 0;
+  EXPECT_TRUE(comes_true([&] { return broker.hang_ups == 1; }));
+  EXPECT_EQ(broker.bookmarked, 2u);
+}
+
+TEST_F(Api, AForkedChildDoesNotKeepItsDeadParentsConnectionOpen) {
+  int ends[2];
+  ASSERT_EQ(::pipe(ends), 0);
+  const int fd = client::open_unshared_socket(AF_INET);
+  const sockaddr_in target{
+      AF_INET, htons(std::stoi(broker.address.substr(broker.address.find(':') + 1))), {htonl(INADDR_LOOPBACK)}};
+  std::ignore = ::connect(fd, reinterpret_cast<const sockaddr*>(&target), sizeof target);
+  pollfd connected{fd, POLLOUT};
+  ASSERT_EQ(::poll(&connected, 1, -1), 1);
+  const pid_t child = ::fork();
+  if (child == 0) {
+    ::close(ends[1]);
+    char nothing = 0;
+    ::_exit(::read(ends[0], &nothing, 1));
+  }
+  client::close_unshared_socket(fd);  // As at a death, there is no shutdown().
+  EXPECT_TRUE(comes_true([&] { return broker.hang_ups == 1; }));
+  for (const int end : ends) ::close(end);
+  ::waitpid(child, nullptr, 0);
+}
+
+TEST(Forks, WaitForWhoeverHoldsALockOfTheProcess) {
+  std::atomic<bool> is_locked = false;
+  std::latch entered(1), forked(1);
+  const std::jthread holder([&] {
+    {
+      const client::ForkGuard guard;
+      is_locked = true;
+      entered.count_down();
+      std::this_thread::sleep_for(50ms);
+      is_locked = false;
+    }
+    forked.wait();
+  });
+  entered.wait();
+  const pid_t child = ::fork();
+  if (child == 0) ::_exit(is_locked);
+  forked.count_down();
+  int status = -1;
+  ::waitpid(child, &status, 0);
+  EXPECT_EQ(status, 0);
+}
+
+TEST_F(Api, SpacesAroundAnAddressMeanNothing) {
+  EXPECT_TRUE(Client(loop, {.servers = {" " + broker.address + " "}}).ask("{}", 1min));
+}
+
+TEST_F(Api, InCAListingNeedsNoCallback) {
+  const weir_client_options where{.servers = {broker.address.data(), broker.address.size()}};
+  const weir_channel_options defaults{};
+  weir_client* const client = weir_client_new(&where);
+  weir_channel* const session = weir_session_new(client, &defaults);
+  std::atomic<bool> is_released = false;
+  weir_subscriptions(session, {&is_released, [](void* flag) { *static_cast<std::atomic<bool>*>(flag) = true; }},
+                     nullptr);
+  weir_channel_close(session);
+  EXPECT_TRUE(comes_true([&] { return is_released.load(); }));
+  weir_channel_free(session);
+  weir_client_free(client);
 }
 
 TEST_F(Api, TheCallbacksOfTwoClientsMayCallAndDestroyEachOthersPublishers) {

@@ -14,11 +14,12 @@ Duration wait_before_saving(const SessionChannel& session) {
 
 Confirmations::Confirmations(std::function<void(Checkpoint)> on_checkpoint, Links& links, Inbox& inbox,
                              const Instant& now)
-    : on_checkpoint_(std::move(on_checkpoint)), links_(links), now_(now) {
+    : on_checkpoint_(std::move(on_checkpoint)), links_(links), inbox_(inbox), now_(now) {
   if (on_checkpoint_) inbox.set_observer(*this);
 }
 
 void Confirmations::on_delivery(const Listener& listener, const Delivery& delivery, bool is_leave) {
+  if (!on_checkpoint_) confirmed_ = issue();
   SessionChannel* const session = listener.bookmarked;
   if (!session) return;
   sessions_.try_emplace(session->serial(), session);
@@ -93,6 +94,16 @@ Checkpoint Confirmations::confirmable_on(const Link& link) const {
 }
 
 void Confirmations::send() {
+  if (!on_checkpoint_ && !unconfirmed_.empty()) confirmed_ = issue();
+  send_confirmed();
+}
+
+void Confirmations::send_during_callback() {
+  inbox_.set_observer(*this);
+  send_confirmed();
+}
+
+void Confirmations::send_confirmed() {
   update_bookmarks();
   for (const auto& link : links_.all()) {
     auto& waiting = link->unconfirmed;

@@ -34,6 +34,8 @@ class Confirmations final : private Inbox::Observer {
   }
   /// Sessions that have been released must have left their links first, or this would confirm their dropped events.
   void send();
+  /// The same, for an application whose callbacks are slow. Its progress is noted event by event from now on.
+  void send_during_callback();
   Instant due() const { return due_; }
 
  private:
@@ -52,6 +54,7 @@ class Confirmations final : private Inbox::Observer {
 
   void on_delivery(const Listener& listener, const Delivery& delivery, bool is_leave) override;
   void announce_received();
+  void send_confirmed();
   void update_bookmarks();
   Checkpoint confirmable_on(const Link& link) const;
   void on_confirmed(const Link& link, Checkpoint checkpoint);
@@ -59,6 +62,7 @@ class Confirmations final : private Inbox::Observer {
 
   std::function<void(Checkpoint)> on_checkpoint_;
   Links& links_;
+  Inbox& inbox_;
   const Instant& now_;
   /// The latest checkpoint of all, the latest from a broker, the latest of those that the application has been told of,
   /// and the latest that it has confirmed.

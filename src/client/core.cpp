@@ -327,7 +327,7 @@ void Core::Parts::finish_closing(Channel& channel) {
   const auto& publisher = static_cast<const PublisherChannel&>(channel);
   if (publisher.unanswered() > 0 || !publisher.is_open_answered()) return;
   if (const Attempt& current = channel.search.current; current.link && publisher.has_unreported_refusal())
-    publisher.report_refusals(links.output(*current.link), current.number);
+    publisher.send_empty_publish(links.output(*current.link), current.number);
   end(channel, {Code::closed, "the publisher is closed"});
 }
 
@@ -396,6 +396,24 @@ Instant Core::end_turn() {
   parts.next_timeout = parts.links.paused() ? due : std::min(due, parts.finder.due());
   if (!parts.dirty_channels.empty()) return now;
   return std::min({parts.next_timeout, parts.links.lingers_until(), parts.confirmations.due()});
+}
+
+void Core::work_during_callback(Instant now) {
+  Parts& parts = *parts_;
+  for (const auto& [serial, channel] : parts.channels) {
+    const Attempt& current = channel->search.current;
+    if (!current.link) continue;
+    Buffer& out = parts.links.output(*current.link);
+    if (!channel->listening()) {
+      wire::write(out, wire::Close{.channel = current.number});  // It leaves its link when the turn ends.
+    } else if (!parts.finder.find_too_old(*channel)) {
+      channel->send(out, current.number);
+      channel->show_life(out, current.number);
+    }
+  }
+  const Instant turn_began = std::exchange(parts.now, now);
+  parts.confirmations.send_during_callback();
+  parts.now = turn_began;
 }
 
 Instant Core::next_timeout() const { return parts_->next_timeout; }

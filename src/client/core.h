@@ -28,6 +28,9 @@ class Core {
   void begin_turn(Instant now);
   /// Returns when the next turn is due even if nothing happens.
   Instant end_turn();
+  /// May be called during a callback that is slow to return, and then the output may be sent. It sends requests,
+  /// confirmations and signs of life. It makes no callback, and opens and closes no connection.
+  void work_during_callback(Instant now);
   /// No turn before this gives up waiting for anything.
   Instant next_timeout() const;
 

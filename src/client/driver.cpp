@@ -72,6 +72,11 @@ Instant Driver::turn(Instant now, int readable_fd) {
   return std::ranges::any_of(connections_, is_resolving) ? std::min(due, now + kLookUpPollInterval) : due;
 }
 
+void Driver::work_during_callback(Instant now) {
+  core_.work_during_callback(now);
+  for (const auto& connection : connections_) flush(*connection);
+}
+
 void Driver::prefetch_for_turn(int step) const {
   core_.prefetch_for_turn(step);
   for (const auto& connection : connections_) {

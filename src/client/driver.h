@@ -58,6 +58,7 @@ class Driver final : public Reactor::Actor, private Network {
   Driver(Reactor& reactor, ClientOptions options);
 
   Instant turn(Instant now, int readable_fd) override;
+  void work_during_callback(Instant now) override;
   void prefetch_for_turn(int step) const override;
   void read(Connection& connection);
   Bytes complete_partial(Connection& connection, Bytes fresh);

@@ -72,6 +72,7 @@ struct Link {
   ConnectionId connection{};
   LivenessTimer liveness_timer;
   bool welcomed = false;
+  bool holds_opens = false;  ///< An Open waits for the Welcome. So do later ones, since channels' numbers must rise.
   wire::Version version = wire::kClientVersions.oldest;  ///< Until it is welcomed, no later one may be relied on.
   bool is_waiting_to_dial = false;  ///< See Network. Its timers do not run yet, since the broker is not to blame.
   /// Welcome has not come as soon as a nearby broker would have sent it. The broker may be dead, overloaded or far

@@ -46,6 +46,8 @@ class Outbox {
   /// The size of the unanswered requests that have been sent on the current channel, or that its broker already has.
   std::size_t sent_bytes() const { return sent_bytes_; }
   std::uint64_t answered() const { return answered_; }
+  /// The highest number that the current channel's broker has, or has been sent.
+  std::uint64_t sent() const { return sent_; }
   /// The highest number that any broker may have seen.
   std::uint64_t ever_sent() const { return ever_sent_; }
   bool has_requests() const { return !requests_.empty(); }

@@ -78,7 +78,7 @@ bool PublisherChannel::on_opened(const wire::Opened& opened) {
 }
 
 void PublisherChannel::send(Buffer& out, wire::Channel number) {
-  if (std::exchange(wants_keep_alive_, false) && unanswered() == 0) report_refusals(out, number);
+  if (std::exchange(wants_keep_alive_, false) && unanswered() == 0) send_empty_publish(out, number);
   while (can_send_events()) {
     const Outbox::Run run = outbox_.take(wire::kMaxUnansweredEvents, kBatchBytes);
     wire::write(
@@ -87,8 +87,12 @@ void PublisherChannel::send(Buffer& out, wire::Channel number) {
   }
 }
 
-void PublisherChannel::report_refusals(Buffer& out, wire::Channel number) const {
-  wire::write(out, wire::Publish{.channel = number, .first = outbox_.answered() + 1, .answered = outbox_.answered()});
+void PublisherChannel::show_life(Buffer& out, wire::Channel number) const {
+  if (is_standby_ || !sequence_.empty()) send_empty_publish(out, number);
+}
+
+void PublisherChannel::send_empty_publish(Buffer& out, wire::Channel number) const {
+  wire::write(out, wire::Publish{.channel = number, .first = outbox_.sent() + 1, .answered = outbox_.answered()});
 }
 
 void PublisherChannel::answer(const Request& request, std::uint64_t number, Code code, Bytes message) {

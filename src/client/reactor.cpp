@@ -1,5 +1,6 @@
 #include "client/reactor.h"
 
+#include <openssl/crypto.h>
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
@@ -29,6 +30,12 @@ Instant now() { return std::chrono::steady_clock::now(); }
 int checked(int result, const char* call) {
   if (result < 0) throw std::system_error(errno, std::generic_category(), call);
   return result;
+}
+
+/// Otherwise OpenSSL would do that as the thread ends, and a fork could come while it held its locks.
+void free_threads_tls_state() {
+  const ForkGuard guard;
+  OPENSSL_thread_stop();
 }
 
 /// epoll_wait() counts in milliseconds, which is too coarse to pace a feed.
@@ -61,7 +68,7 @@ void Reactor::start_thread(const std::shared_ptr<Reactor>& reactor) {
   epoll_event event{EPOLLIN | EPOLLET,
                     {.fd = reactor->wakeup_fd_}};  // Each write is an edge, so it need never be read.
   checked(::epoll_ctl(reactor->epoll_, EPOLL_CTL_ADD, reactor->wakeup_fd_, &event), "epoll_ctl");
-  const auto run = [reactor] {
+  const auto run = [reactor](std::jthread watcher) {
     own_reactor = reactor.get();
     const auto stopping = [&] {
       const Lock held = reactor->lock();
@@ -69,14 +76,24 @@ void Reactor::start_thread(const std::shared_ptr<Reactor>& reactor) {
     };
     while (!stopping()) reactor->poll(kLongestSleep);
     own_reactor = nullptr;
+    watcher = {};  // This joins it.
+    free_threads_tls_state();
   };
   reactor->threaded_ = true;
   try {
-    reactor->thread_ = std::thread(run);
+    reactor->thread_ = std::thread(run, std::jthread(std::bind_front(&Reactor::watch_for_long_turns, reactor.get())));
   } catch (const std::system_error&) {
     reactor->threaded_ = false;  // There is no thread to stop.
     throw;
   }
+}
+
+void Reactor::watch_for_long_turns(const std::stop_token& stop) {
+  constexpr Duration kLongTurn = 100ms;
+  std::condition_variable_any alarm;
+  for (Lock held(mutex_); !alarm.wait_for(held, stop, kLongTurn, [&stop] { return stop.stop_requested(); });)
+    if (in_turn_ && now() - turn_began_ >= kLongTurn) running_->work_during_callback(now());
+  free_threads_tls_state();
 }
 
 void Reactor::stop_thread() {
@@ -84,9 +101,10 @@ void Reactor::stop_thread() {
   Lock held = lock();
   stopping_ = true;
   wake_thread();
+  const bool must_not_wait = leaves_callbacks_running_ && in_callback_;
   held.unlock();
   const WaitEdge edge(callers_wait_node(), wait_node_);
-  if (edge.may_wait())
+  if (edge.may_wait() && !must_not_wait)
     thread_.join();
   else
     thread_.detach();
@@ -222,9 +240,10 @@ void Reactor::run(Actor& actor) {
   if (actor.retired_ || (supervisor && !supervisor->may_run(actor))) return;
   in_turn_ = true;
   ++turns_entered;
-  const Instant start = now();
-  actor.due_ = actor.turn(start, std::exchange(actor.readable_fd_, -1));
-  if (supervisor) supervisor->on_ran(now() - start);
+  running_ = &actor;
+  turn_began_ = now();
+  actor.due_ = actor.turn(turn_began_, std::exchange(actor.readable_fd_, -1));
+  if (supervisor) supervisor->on_ran(now() - turn_began_);
   --turns_entered;
   in_turn_ = false;
   // An alarm that is too early is moved only when it fires, which is cheaper than moving it after every frame.

@@ -44,6 +44,10 @@ class Reactor {
     /// Runs one turn, first reading `readable_fd` unless that is negative. Returns when the next is due.
     virtual Instant turn(Instant now, int readable_fd) = 0;
 
+    /// Called several times a second by a second thread, while a turn is held up by the application's callbacks. It may
+    /// do only what those could, and send.
+    virtual void work_during_callback(Instant /*now*/) {}
+
     /// Called with step 0 and then 1 shortly before a turn, to prefetch what the turn will use. With thousands of
     /// actors a turn is mostly a chain of cache misses, and this overlaps them with other actors' system calls.
     virtual void prefetch_for_turn(int /*step*/) const {}
@@ -94,6 +98,8 @@ class Reactor {
   }
   /// Waits for the end of the callback that the thread is in, if any, unless that callback is waiting for the caller.
   void wait_for_callback(Lock& lock);
+  /// From now on, stop_thread() does not wait for a thread that is in a callback.
+  void leave_callbacks_running() { leaves_callbacks_running_ = true; }
   /// Whether callbacks are made by a thread that is not the caller's.
   bool runs_elsewhere() const;
 
@@ -156,6 +162,7 @@ class Reactor {
   void wake_alarmed();
   void set_alarm(Actor& actor);
   void wake_thread();
+  void watch_for_long_turns(const std::stop_token& stop);
   void finish_turns();
   static WaitNode* callers_wait_node();
 
@@ -167,10 +174,12 @@ class Reactor {
   boost::intrusive::multiset<Actor, Uncounted> alarms_;
   std::vector<std::unique_ptr<Actor>> retired_;
   bool in_turn_ = false;
+  Actor* running_ = nullptr;  ///< Whose turn it is, or was last.
+  Instant turn_began_;
 
   unsigned fork_depth_ = fork_depth();
 
-  bool threaded_ = false, asleep_ = false, stopping_ = false, in_callback_ = false;
+  bool threaded_ = false, asleep_ = false, stopping_ = false, in_callback_ = false, leaves_callbacks_running_ = false;
   std::uint64_t callbacks_finished_ = 0;
   int waiting_for_callback_ = 0;  ///< How many threads are in wait_for_callback().
   WaitNode wait_node_;

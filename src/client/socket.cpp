@@ -10,6 +10,7 @@
 #include <string>
 
 #include "base/tcp.h"
+#include "client/forks.h"
 #include "client/host_lookup.h"
 
 namespace weir::client {
@@ -71,23 +72,25 @@ void Socket::connect_if_resolved() {
   const Candidates target = parse(lookup.address(), port);
   if (!target) return;
   unanswered_ = lookup;
-  fd_ = ::socket(target->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+  fd_ = open_unshared_socket(target->ai_family);
   if (fd_ < 0) return;
   tune_for_latency(fd_);
   if (!source_host.empty()) bind_source(fd_, source_host, *target);
   if (::connect(fd_, target->ai_addr, target->ai_addrlen) != 0 && errno != EINPROGRESS) {
-    ::close(fd_);
+    close_unshared_socket(fd_);
     fd_ = -1;
   }
+  const ForkGuard guard;
   if (context && fd_ >= 0) tls_ = std::make_unique<tls::Stream>(context, host, port);
 }
 
 Socket::~Socket() {
   if (unanswered_) unanswered_->pass_over();
   if (fd_ < 0) return;
-  // Closing does not end the connection if a forked child has the descriptor too. The child itself must not end it.
-  if (fork_depth_ == fork_depth()) ::shutdown(fd_, SHUT_WR);
-  ::close(fd_);
+  ::shutdown(fd_, SHUT_WR);  // A child that is being spawned has the descriptor too, until it runs its program.
+  close_unshared_socket(fd_);
+  const ForkGuard guard;
+  tls_.reset();
 }
 
 Duration Socket::round_trip() const {
@@ -106,10 +109,15 @@ Duration Socket::unacknowledged_for() const {
   return std::chrono::microseconds(info.tcpi_rto - (info.tcpi_rto >> std::min<int>(info.tcpi_retransmits, 31)));
 }
 
+ssize_t Socket::receive_tls(Buffer& plain, std::size_t most_bytes) {
+  const ForkGuard guard;
+  return tls_->receive(fd_, plain, most_bytes);
+}
+
 Socket::Received Socket::receive(Buffer& scratch) {
   constexpr std::size_t kMost = 256 << 10;
   scratch.clear();
-  const ssize_t count = tls_ ? tls_->receive(fd_, scratch, kMost) : ::recv(fd_, scratch.room(kMost), kMost, 0);
+  const ssize_t count = tls_ ? receive_tls(scratch, kMost) : ::recv(fd_, scratch.room(kMost), kMost, 0);
   if (count > 0) unanswered_.reset();
   if (count > 0 && !tls_) scratch.commit(count);
   if (count > 0) return {.bytes = scratch.view(), .more = static_cast<std::size_t>(count) == kMost};
@@ -118,6 +126,7 @@ Socket::Received Socket::receive(Buffer& scratch) {
 
 void Socket::send(Buffer& output) {
   if (tls_) {
+    const ForkGuard guard;
     if (tls_->send(fd_, output) >= 0) return;
     tls_->outgoing().clear();
   } else {

@@ -4,7 +4,6 @@
 
 #include "base/buffer.h"
 #include "base/time.h"
-#include "client/forks.h"
 #include "client/host_lookup.h"
 #include "runtime/tls/stream.h"
 
@@ -52,10 +51,11 @@ class Socket {
  private:
   struct Destination;
 
+  ssize_t receive_tls(Buffer& plain, std::size_t most_bytes);
+
   std::unique_ptr<Destination> destination_;
   std::optional<HostLookup> unanswered_;  ///< From when its address is tried until something is received.
   int fd_ = -1;
-  unsigned fork_depth_ = fork_depth();
   std::unique_ptr<tls::Stream> tls_;
 };
 

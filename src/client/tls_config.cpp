@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "base/text.h"
+#include "client/forks.h"
 
 namespace weir::client {
 namespace {
@@ -33,6 +34,7 @@ Result<tls::Context> context_for(const std::string& authority) {
   static auto& contexts = *new std::map<std::pair<std::string, std::filesystem::file_time_type>, tls::Context>;
   std::error_code reported_below;
   const std::pair version(authority, std::filesystem::last_write_time(authority, reported_below));
+  const ForkGuard guard;
   const std::lock_guard lock(mutex);
   if (const auto found = contexts.find(version); found != contexts.end()) return found->second;
   auto context = tls::Context::load(tls::Context::Side::client, {authority});

@@ -57,6 +57,14 @@ TEST_F(OlderBroker, IsSentNoChangeThatItWouldMisread) {
   EXPECT_EQ(desk.ending().code, Code::protocol_error);
 }
 
+TEST_F(OlderBroker, OpensKeepTheirOrderWhileOneIsHeldBack) {
+  publisher({.name = "p", .sequence = "n"});
+  publisher({.name = "q"});
+  harness.turn();
+  harness.say("a", welcome("a"));
+  EXPECT_EQ(harness.heard("a"), (Lines{"open 1 p", "open 2 q"}));
+}
+
 TEST_F(OlderBroker, IsRuledOutByTheWelcome) {
   const std::size_t count = ask_for_later_options();
   EXPECT_EQ(harness.heard("a"), Lines{});

@@ -2,6 +2,8 @@
 
 #include <mutex>
 
+#include "client/forks.h"
+
 namespace weir::client {
 namespace {
 
@@ -11,6 +13,7 @@ std::mutex graph_mutex;
 
 WaitEdge::WaitEdge(WaitNode* from, const WaitNode& to) : from_(from) {
   if (!from_) return;
+  const ForkGuard guard;
   const std::lock_guard lock(graph_mutex);
   for (const WaitNode* node = &to; node; node = node->waits_for_) may_wait_ &= node != from_;
   if (may_wait_) from_->waits_for_ = &to;
@@ -18,6 +21,7 @@ WaitEdge::WaitEdge(WaitNode* from, const WaitNode& to) : from_(from) {
 
 WaitEdge::~WaitEdge() {
   if (!from_) return;
+  const ForkGuard guard;
   const std::lock_guard lock(graph_mutex);
   from_->waits_for_ = nullptr;
 }

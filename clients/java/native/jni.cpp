@@ -199,10 +199,11 @@ extern "C" JNIEXPORT jint JNI_OnLoad(JavaVM* loader, void*) {
 jboolean Java_weir_Native_isClientsThread(JNIEnv*, jclass) { return attachment.is_clients; }
 
 jlong Java_weir_Native_newClient(JNIEnv* env, jclass, jobject listener, jbyteArray servers, jbyteArray credential,
-                                 jbyteArray ca) {
+                                 jbyteArray ca, jboolean has_checkpoints) {
   const Text texts[] = {{env, servers}, {env, credential}, {env, ca}};
   weir_client_options options{texts[0], texts[1], texts[2], context_for(env, listener)};
-  options.on_checkpoint = [](void* data, std::uint64_t checkpoint) { call(data, on_checkpoint, jlong(checkpoint)); };
+  if (has_checkpoints)
+    options.on_checkpoint = [](void* data, std::uint64_t checkpoint) { call(data, on_checkpoint, jlong(checkpoint)); };
   options.on_unreachable = [](void* data, weir_bytes address, weir_bytes reason) {
     call(data, on_unreachable, local(address).reference, local(reason).reference);
   };
@@ -212,7 +213,7 @@ jlong Java_weir_Native_newClient(JNIEnv* env, jclass, jobject listener, jbyteArr
   return std::bit_cast<jlong>(client);
 }
 
-void Java_weir_Native_freeClient(JNIEnv*, jclass, jlong client) { weir_client_free(client_of(client)); }
+void Java_weir_Native_abandonClient(JNIEnv*, jclass, jlong client) { weir_client_abandon(client_of(client)); }
 
 void Java_weir_Native_confirm(JNIEnv*, jclass, jlong client, jlong checkpoint) {
   weir_confirm(client_of(client), checkpoint);
@@ -275,7 +276,7 @@ jbyteArray Java_weir_Native_name(JNIEnv* env, jclass, jlong channel) {
 }
 
 void Java_weir_Native_close(JNIEnv*, jclass, jlong channel) { weir_channel_close(channel_of(channel)); }
-void Java_weir_Native_free(JNIEnv*, jclass, jlong channel) { weir_channel_free(channel_of(channel)); }
+void Java_weir_Native_abandon(JNIEnv*, jclass, jlong channel) { weir_channel_abandon(channel_of(channel)); }
 void Java_weir_Native_erase(JNIEnv*, jclass, jlong session) { weir_erase(channel_of(session)); }
 
 void Java_weir_Native_list(JNIEnv* env, jclass, jlong session, jobject listener) {

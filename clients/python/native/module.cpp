@@ -21,13 +21,21 @@ namespace py = pybind11;
 using Start = std::tuple<std::int64_t, std::string, std::uint64_t, std::uint32_t>;
 using Servers = std::vector<std::string>;
 
+/// weir.Undecodable. Making one runs no Python, and so no signal handler.
+py::handle undecodable_type;
+
 // ---- To Python ----
 
 /// Anyone may publish any bytes as a string, which must not be able to make a subscriber raise.
 py::object object_of(std::string_view text) {
-  PyObject* made = PyUnicode_DecodeUTF8(text.data(), text.size(), "replace");
-  if (!made) throw py::error_already_set();
-  return py::reinterpret_steal<py::object>(made);
+  PyObject* made = PyUnicode_DecodeUTF8(text.data(), text.size(), nullptr);
+  if (made) return py::reinterpret_steal<py::object>(made);
+  if (!PyErr_ExceptionMatches(PyExc_UnicodeDecodeError)) throw py::error_already_set();
+  PyErr_Clear();
+  const py::bytes raw(text.data(), text.size());
+  py::object replaced = undecodable_type(raw, "utf-8", "replace");
+  replaced.attr("raw") = raw;
+  return replaced;
 }
 py::object object_of(std::int64_t integer) { return py::int_(integer); }
 py::object object_of(double real) { return py::float_(real); }
@@ -93,6 +101,7 @@ py::tuple tuple_of(const Ending& ending) { return py::make_tuple("ended", object
 // ---- From Python ----
 
 std::string_view text_of(py::handle text) {
+  if (text.get_type().is(undecodable_type)) return text.attr("raw").cast<py::bytes>();  // The text keeps them alive.
   Py_ssize_t size = 0;
   const char* bytes = PyUnicode_AsUTF8AndSize(text.ptr(), &size);
   if (!bytes) throw py::error_already_set();
@@ -334,6 +343,7 @@ py::object outcome_of(const Request& request) {
 
 PYBIND11_MODULE(_native, module) {
   using std::string;
+  undecodable_type = py::object(py::module_::import("weir._values").attr("Undecodable")).release();
   py::class_<Request>(module, "Request")
       .def("fileno", &Request::fileno)
       .def("outcome", &outcome_of)

@@ -40,8 +40,10 @@ def delete_session(cluster: Cluster | str, name: str, *, timeout: float = 10) ->
 
 
 def is_failure(error: BaseException | None) -> bool:
-    """A program that exits with the status 0 reports success, so its publishers must be closed as at the end of their block."""
-    return error is not None and not (isinstance(error, SystemExit) and error.code in (None, 0))
+    """Closing a generator is none, and nor is exiting with the status 0. So a publisher's queued events must still be saved."""
+    if isinstance(error, SystemExit):
+        return error.code not in (None, 0)
+    return error is not None and not isinstance(error, GeneratorExit)
 
 
 class Publisher(PublisherChannel):
@@ -87,7 +89,7 @@ class Publisher(PublisherChannel):
 
     def __exit__(self, kind: object, error: BaseException | None, trace: TracebackType | None) -> None:
         if is_failure(error):
-            self.abandon()
+            self._abandon_after(error)
         else:
             self.close()
 

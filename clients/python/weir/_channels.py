@@ -36,8 +36,7 @@ def connection_args(cluster: Cluster | str) -> tuple[list[str], str, str]:
     if isinstance(cluster, str):
         cluster = Cluster(cluster)
     servers = cluster.servers or os.environ.get("WEIR_SERVER") or LOCAL_SERVERS
-    addresses = [address.strip() for address in (servers.split(",") if isinstance(servers, str) else servers)]
-    return addresses, cluster.credential, os.fspath(cluster.ca)
+    return servers.split(",") if isinstance(servers, str) else list(servers), cluster.credential, os.fspath(cluster.ca)
 
 
 class Request:
@@ -172,6 +171,12 @@ class PublisherChannel(Channel[_native.Publisher]):
     def last_sequence(self) -> int | None:
         """The highest sequence number that is known to be saved under this name, by any process."""
         return self._native.last_sequence()
+
+    def _abandon_after(self, error: BaseException | None) -> None:
+        self._collect()
+        if self._ending is None and self._unanswered:
+            log.warning("%s is abandoned after %r, and %d of its events may not be saved", self.name, error, self._unanswered)
+        self.abandon()
 
     def _has_name(self) -> bool:
         self._collect()

@@ -46,6 +46,12 @@ class Ended(WeirError):
     """The publisher or session is over. Each request still without an answer may or may not have taken effect."""
 
 
+class Undecodable(str):
+    """A string that is not UTF-8. It reads with U+FFFD for the other bytes, and is published again exactly as it came."""
+
+    raw: bytes
+
+
 @dataclass(slots=True)
 class Event:
     """A delivered event. It comes once however many of the session's filters accept it, and lists those that do."""

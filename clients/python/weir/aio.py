@@ -130,8 +130,8 @@ class Publisher(PublisherChannel):
         return self
 
     async def __aexit__(self, kind: object, error: BaseException | None, trace: TracebackType | None) -> None:
-        if is_failure(error):
-            self.abandon()
+        if is_failure(error) or isinstance(error, GeneratorExit):  # A coroutine that is being closed cannot wait.
+            self._abandon_after(error)
         else:
             await self.close()
 

@@ -41,7 +41,7 @@ class Pub {
     while (true) {
       feed();
       loop_.poll(Timeout::zero());
-      if (!terminal_.flush()) return fail({Code::io_error, "cannot write the answers"});
+      if (!terminal_.flush(loop_)) return fail({Code::io_error, "cannot write the answers"});
       if (ended_) return all_saved_ ? 0 : 1;
       if (has_failed_without_a_broker()) on_ended({{Code::closed, {}}});
       if (ended_) continue;

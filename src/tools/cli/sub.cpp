@@ -131,7 +131,7 @@ class Sub {
       // A session closes only once all that the broker has queued is printed, which may take long.
       if (std::exchange(has_progressed_, false) && leave_by_ != kNever) leave_by_ = now + kCloseTimeout;
       if (!finished_ && now >= leave_by_) give_up_closing();
-      if (finished_) return terminal_.flush() ? status_ : 1;
+      if (finished_) return terminal_.flush() ? status_ : fail_to_write();
       feed();
       terminal_.wait(loop_, flags_.from_stdin && session_.ready(), leave_by_ - now);
     }
@@ -145,6 +145,13 @@ class Sub {
       if (!discarding_ && terminal_.flush()) client_.confirm(checkpoint);
     };
     return options;
+  }
+
+  /// A reader such as `head` leaves on purpose, and that needs no message.
+  int fail_to_write() const {
+    if (terminal_.output_errno() == EPIPE) return 1;
+    return fail(
+        {Code::io_error, "cannot write the output: " + std::generic_category().message(terminal_.output_errno())});
   }
 
   bool temporary() const { return flags_.session.empty(); }

@@ -75,23 +75,35 @@ void Terminal::read_input() {
   too_long_ &= whole_lines > 0;
 }
 
-bool Terminal::flush() {
-  for (Bytes rest = output_; !rest.empty() && !output_broken_;) {
-    // After a signal the writes are small, so that a slow reader can be told from one that has stopped.
-    const ssize_t count =
-        ::write(STDOUT_FILENO, rest.data(), signalled ? std::min<std::size_t>(rest.size(), PIPE_BUF) : rest.size());
-    if (count >= 0) {
-      if (signalled) ::alarm(kSecondsToExit);
-      rest.remove_prefix(count);
-    } else if (errno == EAGAIN) {
-      pollfd writable{STDOUT_FILENO, POLLOUT};
-      ::poll(&writable, 1, -1);
-    } else {
-      output_broken_ = errno != EINTR;
-    }
+void Terminal::write_output(std::size_t most_bytes) {
+  const Bytes part = Bytes(output_).substr(written_, most_bytes);
+  if (const ssize_t count = ::write(STDOUT_FILENO, part.data(), part.size()); count >= 0) {
+    if (signalled) ::alarm(kSecondsToExit);
+    written_ += count;
+  } else if (errno == EAGAIN) {
+    pollfd writable{STDOUT_FILENO, POLLOUT};
+    ::poll(&writable, 1, -1);
+  } else if (errno != EINTR) {
+    output_errno_ = errno;
   }
+}
+
+bool Terminal::flush() {
+  // After a signal the writes are small, so that a slow reader can be told from one that has stopped.
+  while (has_to_write()) write_output(signalled ? PIPE_BUF : output_.size());
   output_.clear();
-  return !output_broken_;
+  written_ = 0;
+  return output_errno_ == 0;
+}
+
+bool Terminal::flush(Loop& loop) {
+  while (has_to_write()) {
+    pollfd sources[] = {{STDOUT_FILENO, POLLOUT}, {loop.fd(), POLLIN}};
+    ::poll(sources, std::size(sources), std::chrono::ceil<std::chrono::milliseconds>(loop.idle_for()).count());
+    if (sources[0].revents) write_output(PIPE_BUF);  // More could block.
+    if (sources[1].revents || loop.idle_for() == Timeout::zero()) loop.poll(Timeout::zero());
+  }
+  return flush();
 }
 
 void Terminal::catch_signals() {

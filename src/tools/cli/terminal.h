@@ -32,6 +32,10 @@ class Terminal {
   std::string& output() { return output_; }
   /// Writes output() out. After one failure it always returns false.
   bool flush();
+  /// The same, but it polls `loop` for as long as the reader keeps it waiting. Callbacks may add to output() meanwhile.
+  bool flush(Loop& loop);
+  /// Why the output could not be written, or zero.
+  int output_errno() const { return output_errno_; }
 
   /// Makes SIGINT and SIGTERM set interrupted(). After that, a second signal ends the process, and so do a few seconds
   /// in which nothing could be printed.
@@ -43,6 +47,8 @@ class Terminal {
 
  private:
   void read_input();
+  bool has_to_write() const { return written_ < output_.size() && output_errno_ == 0; }
+  void write_output(std::size_t most_bytes);
 
   Buffer input_;
   std::size_t searched_ = 0;  ///< So many bytes of input are known to hold no newline.
@@ -50,7 +56,8 @@ class Terminal {
   bool at_end_ = false, too_long_ = false;
   Error input_error_;
   std::string output_;
-  bool output_broken_ = false;
+  std::size_t written_ = 0;  ///< So many bytes of `output_`.
+  int output_errno_ = 0;
 };
 
 /// Prints a line for people on stderr.

@@ -35,7 +35,7 @@ public abstract sealed class Channel<T> implements AutoCloseable permits Publish
     private long handle, requests, answers;
     private String name;
     private Refused firstRefusal;
-    private boolean isClosing, hasEndedAsAsked;
+    private boolean isOpenAnswered, isClosing, hasEndedAsAsked;
 
     Channel(Client client, Consumer<Status> statusListener) {
         this.client = client;
@@ -55,7 +55,7 @@ public abstract sealed class Channel<T> implements AutoCloseable permits Publish
     }
 
     /**
-     * Waits until every request so far is answered.
+     * Waits until a broker has accepted the name and options, and every request so far is answered.
      *
      * @throws Refused the first refusal since the last flush
      * @throws Ended if it has ended, other than by closing
@@ -65,7 +65,7 @@ public abstract sealed class Channel<T> implements AutoCloseable permits Publish
         synchronized (lock) {
             made = requests;
         }
-        waitUntil(() -> answers >= made);
+        waitUntil(() -> isOpenAnswered && answers >= made);
         throwWhatWentWrong();
     }
 
@@ -93,7 +93,10 @@ public abstract sealed class Channel<T> implements AutoCloseable permits Publish
         throwWhatWentWrong();
     }
 
-    /** Disconnects at once, as a crash would. A session's next process may get the last few events again. */
+    /**
+     * Disconnects at once, as a crash would. A session's next process may get the last few events again. It does not wait
+     * for a handler that is running.
+     */
     public final void abandon() {
         end(new Ended("closed", "it was abandoned", null), false);
         client.forget(this);
@@ -184,23 +187,15 @@ public abstract sealed class Channel<T> implements AutoCloseable permits Publish
     }
 
     private void end(Ended why, boolean isAsAsked) {
-        long freed;
         List<Answer<T>> orphans;
-        // Events are dropped from here on, so none may be confirmed until the library has let go of the channel.
-        client.holdConfirmations();
-        try {
-            synchronized (lock) {
-                if (ending != null) return;
-                ending = why;
-                hasEndedAsAsked = isAsAsked;
-                freed = handle;
-                orphans = List.copyOf(unanswered);
-                unanswered.clear();
-                lock.notifyAll();
-            }
-            Native.free(freed);
-        } finally {
-            client.releaseConfirmations();
+        synchronized (lock) {
+            if (ending != null) return;
+            Native.abandon(handle);  // This comes first, so that the events which are dropped from here on are not confirmed.
+            ending = why;
+            hasEndedAsAsked = isAsAsked;
+            orphans = List.copyOf(unanswered);
+            unanswered.clear();
+            lock.notifyAll();
         }
         orphans.forEach(answer -> answer.completeExceptionally(why));
         onEnd(why);
@@ -238,6 +233,10 @@ public abstract sealed class Channel<T> implements AutoCloseable permits Publish
                           boolean hasSequence, long sequence) {
         Status status = new Status(connected, resumed, standingBy, Utf8.decode(broker), Utf8.decode(reason),
                                    hasSequence ? OptionalLong.of(sequence) : OptionalLong.empty());
+        synchronized (lock) {
+            isOpenAnswered |= connected || standingBy;
+            lock.notifyAll();
+        }
         Client.LOG.log(Level.DEBUG, "{0}: {1}", name(), status);
         try {
             if (!hasEnded()) statusListener.accept(status);

@@ -30,8 +30,7 @@ public final class Client implements AutoCloseable {
 
     /** Guards the fields below. A channel's own lock is taken after it. */
     private final Object lock = new Object();
-    private long handle, confirmed;
-    private int holds;
+    private long handle;
     private boolean isClosing;
 
     private Client(Builder options) {
@@ -40,7 +39,7 @@ public final class Client implements AutoCloseable {
         ca = options.ca;
         checkpointListener = options.checkpointListener;
         synchronized (lock) {
-            handle = Native.newClient(this, servers, credential, ca);
+            handle = Native.newClient(this, servers, credential, ca, checkpointListener != null);
         }
     }
 
@@ -74,9 +73,9 @@ public final class Client implements AutoCloseable {
         Native.checkMayWait();
         byte[] text = Utf8.encode(name);
         long timeoutMs = Math.max(0, TimeUnit.MILLISECONDS.convert(timeout));
-        long own = Native.newClient(this, servers, credential, ca);  // So that close() need not wait for this.
+        long own = Native.newClient(this, servers, credential, ca, false);  // So that close() need not wait for this.
         String[] failure = Utf8.decode(Native.deleteSession(own, text, timeoutMs)).split(" ", 2);
-        Native.freeClient(own);
+        Native.abandonClient(own);
         if (failure[0].equals("unavailable")) throw new WeirException.Ended(failure[0], failure[1], null);
         if (!failure[0].isEmpty()) throw new WeirException.Refused(failure[0], failure[1]);
     }
@@ -107,7 +106,7 @@ public final class Client implements AutoCloseable {
             freed = handle;
             handle = 0;
         }
-        Native.freeClient(freed);
+        Native.abandonClient(freed);
         if (first != null) throw first;
     }
 
@@ -123,23 +122,9 @@ public final class Client implements AutoCloseable {
         channels.remove(channel);
     }
 
-    void holdConfirmations() {
-        synchronized (lock) {
-            ++holds;
-        }
-    }
-
-    void releaseConfirmations() {
-        synchronized (lock) {
-            --holds;
-            confirm(confirmed);
-        }
-    }
-
     private void confirm(long checkpoint) {
         synchronized (lock) {
-            confirmed = Math.max(confirmed, checkpoint);
-            if (holds == 0 && handle != 0) Native.confirm(handle, confirmed);
+            if (handle != 0) Native.confirm(handle, checkpoint);
         }
     }
 
@@ -160,7 +145,7 @@ public final class Client implements AutoCloseable {
     /** The options of a client. */
     public static final class Builder {
         private byte[] servers = {}, credential = {}, ca = {};
-        private Consumer<Checkpoint> checkpointListener = Checkpoint::confirm;
+        private Consumer<Checkpoint> checkpointListener;
 
         private Builder() {}
 

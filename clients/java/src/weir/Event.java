@@ -28,15 +28,16 @@ public final class Event {
         return new Builder();
     }
 
-    /** {@return the attribute of that name, or null if it is absent} */
+    /** {@return the attribute of that name, or null if it is absent} In a string, bytes that are not UTF-8 read as U+FFFD. */
     public Object get(String name) {
-        byte[] wanted = name.getBytes(StandardCharsets.UTF_8);
-        for (int row = 0; row + 1 < layout.length; row += 3) {
-            if (Arrays.equals(bytes, start(layout[row]), end(layout[row]), wanted, 0, wanted.length)) {
-                return value(layout[row + 1], layout[row + 2]);
-            }
-        }
-        return null;
+        int row = rowOf(name);
+        return row < 0 ? null : value(layout[row + 1], layout[row + 2]);
+    }
+
+    /** {@return the exact bytes of the string of that name, or null if there is none} */
+    public byte[] getBytes(String name) {
+        int row = rowOf(name);
+        return row < 0 || layout[row + 1] != STRING ? null : copy(layout[row + 2]);
     }
 
     /** {@return all attributes, in the order in which they were set} */
@@ -48,7 +49,7 @@ public final class Event {
 
     /** {@return a copy of the payload} */
     public byte[] payload() {
-        return Arrays.copyOfRange(bytes, start(layout[layout.length - 1]), end(layout[layout.length - 1]));
+        return copy(layout[layout.length - 1]);
     }
 
     @Override
@@ -69,6 +70,18 @@ public final class Event {
 
     int publishOn(long publisher) {
         return Native.publish(publisher, bytes, layout);
+    }
+
+    private int rowOf(String name) {
+        byte[] wanted = name.getBytes(StandardCharsets.UTF_8);
+        for (int row = 0; row + 1 < layout.length; row += 3) {
+            if (Arrays.equals(bytes, start(layout[row]), end(layout[row]), wanted, 0, wanted.length)) return row;
+        }
+        return -1;
+    }
+
+    private byte[] copy(long span) {
+        return Arrays.copyOfRange(bytes, start(span), end(span));
     }
 
     private Object value(long type, long value) {
@@ -106,6 +119,11 @@ public final class Event {
             return value == null ? this : add(name, STRING, append(Utf8.encode(value)));
         }
 
+        /** Sets a string of one character. */
+        public Builder set(String name, char value) {
+            return set(name, String.valueOf(value));
+        }
+
         /** Sets an integer. */
         public Builder set(String name, long value) {
             return add(name, INTEGER, value);
@@ -114,6 +132,11 @@ public final class Event {
         /** Sets a floating-point number. */
         public Builder set(String name, double value) {
             return add(name, REAL, Double.doubleToRawLongBits(value));
+        }
+
+        /** Sets the double that prints the same, such as 101.1 for 101.1f. A whole number keeps its exact value. */
+        public Builder set(String name, float value) {
+            return set(name, value == Math.rint(value) ? value : Double.parseDouble(Float.toString(value)));
         }
 
         /** Sets a boolean. */

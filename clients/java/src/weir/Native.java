@@ -37,8 +37,8 @@ final class Native {
 
     static native boolean isClientsThread();
 
-    static native long newClient(Client listener, byte[] servers, byte[] credential, byte[] ca);
-    static native void freeClient(long client);
+    static native long newClient(Client listener, byte[] servers, byte[] credential, byte[] ca, boolean hasCheckpoints);
+    static native void abandonClient(long client);
     static native void confirm(long client, long checkpoint);
     /** Returns the code, a space and the message, or nothing if it succeeded. */
     static native byte[] deleteSession(long client, byte[] name, long timeoutMs);
@@ -50,7 +50,7 @@ final class Native {
                                   byte[] fromPublisher, long fromNumber);
     static native byte[] name(long channel);
     static native void close(long channel);
-    static native void free(long channel);
+    static native void abandon(long channel);
 
     static native int publish(long publisher, byte[] bytes, long[] layout);
     static native int change(long session, int op, long id, byte[] filter, int flags);

@@ -178,7 +178,7 @@ public final class Session extends Channel<Void> {
     private void onSnapshotEnd(long id, byte[] code, byte[] message) {
         try {
             if (hasEnded()) return;
-            WeirException why = code == null ? null : new WeirException.Refused(Utf8.decode(code), Utf8.decode(message));
+            WeirException why = code == null ? null : new WeirException.Incomplete(Utf8.decode(code), Utf8.decode(message));
             snapshotEndListener.accept(id, Optional.ofNullable(why));
         } catch (Throwable thrown) {
             fail(thrown);

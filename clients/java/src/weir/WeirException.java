@@ -24,6 +24,15 @@ public abstract sealed class WeirException extends RuntimeException {
         }
     }
 
+    /** A change is in force, but its snapshot may lack some values. The session goes on. */
+    public static final class Incomplete extends WeirException {
+        private static final long serialVersionUID = 1;
+
+        Incomplete(String code, String message) {
+            super(code, code + ": " + message, null);
+        }
+    }
+
     /** The publisher or session is over. A request that was still unanswered may or may not have taken effect. */
     public static final class Ended extends WeirException {
         private static final long serialVersionUID = 1;
