@@ -86,6 +86,7 @@ void for_each_message(Visit&& visit) {
   visit("weir.stream_log.LastValue", PublisherTable::LastValue{});
   visit("weir.stream_log.ValuesChanged", PublisherTable::ValuesChanged{});
   visit("weir.stream_log.ValuesDropped", PublisherTable::ValuesDropped{});
+  visit("weir.stream_log.KeysDropped", PublisherTable::KeysDropped{});
   visit("weir.journal.Record", Record{});
   visit("weir.journal.Update", directory::LocalCopy::Update{});
   visit("weir.directory.Root", directory::Root{});

@@ -63,9 +63,10 @@ void EntryBuilder::append(std::function<void()> saved) {
 }
 
 void EntryBuilder::drop_values_of_deleted_tenants() {
-  if (!replica_.can_append() || replica_.is_disk_exhausted() || !keys_.next_to_drop()) return;
-  append();  // Another tenant may just have opened the name.
-  if (const auto note = keys_.next_to_drop()) wire::write(notes_, *note);
+  if (!replica_.can_append() || replica_.is_disk_exhausted()) return;
+  const auto note = keys_.next_to_drop();
+  if (!note) return;
+  wire::write(notes_, *note);
   append();
 }
 

@@ -78,15 +78,29 @@ std::span<const wire::Publication> KeyWriter::take(wire::EventTime time) {
   return taken_;
 }
 
-std::optional<PublisherTable::ValuesDropped> KeyWriter::next_to_drop() const {
-  constexpr std::size_t kMostAtOnce = 4096;  // Each holder frees them in one turn.
+std::optional<PublisherTable::KeysDropped> KeyWriter::next_to_drop() {
+  constexpr std::size_t kMostAtOnce = 4096, kMostBytes = 64 << 10;  // Each holder frees them in one turn.
   const Accounts& accounts = context_.tenants.accounts;
+  const auto is_deleted = [&](const LastValues::Share& share) {
+    const auto account = accounts.find(share.tenant);
+    return share.values > 0 && account != accounts.end() && account->second.tenant.deletions > share.deletions;
+  };
   for (const auto& [name, table] : table_.last_values().tables()) {
-    const PublisherTable::Publisher* known = table_.find(name);
-    const auto account = known ? accounts.find(known->last_tenant) : accounts.end();
-    if (account == accounts.end() || account->second.tenant.deletions <= known->last_tenant_deletions) continue;
-    if (table.values.size() <= kMostAtOnce) return PublisherTable::ValuesDropped{name};
-    return PublisherTable::ValuesDropped{name, std::next(table.values.begin(), kMostAtOnce)->first};
+    if (std::ranges::none_of(table.shares, is_deleted)) continue;
+    if (std::exchange(dropping_name_, name) != name) dropping_from_.clear();
+    PublisherTable::KeysDropped note{name};
+    auto next = table.values.lower_bound(dropping_from_);
+    for (std::size_t visited = 0, bytes = 0; next != table.values.end() && visited < kMostAtOnce && bytes < kMostBytes;
+         ++next) {
+      ++visited;
+      const auto& [key, value] = *next;
+      if (value.stored.empty() || !is_deleted(table.shares[value.share])) continue;
+      if (unapplied_.contains(name + ' ' + key)) continue;  // Another tenant's value is on its way.
+      note.keys.push_back(key);
+      bytes += key.size();
+    }
+    dropping_from_ = next == table.values.end() ? "" : next->first;
+    return note.keys.empty() ? std::nullopt : std::optional(std::move(note));
   }
   return std::nullopt;
 }

@@ -35,8 +35,8 @@ class KeyWriter {
   /// Everything that was taken has now been applied to the table.
   void on_applied();
 
-  /// A note that drops the next few values of a deleted tenant, if there are any. Its bytes are the table's.
-  std::optional<PublisherTable::ValuesDropped> next_to_drop() const;
+  /// A note that drops the next few values of a deleted tenant, if it finds any. Its name is the table's.
+  std::optional<PublisherTable::KeysDropped> next_to_drop();
 
  private:
   std::int64_t growth() const;
@@ -48,6 +48,8 @@ class KeyWriter {
   boost::unordered_flat_map<std::string, std::string, KeyedHash> unapplied_;
   std::uint64_t unapplied_growth_ = 0;
   mutable std::map<std::string, std::uint64_t, std::less<>> applied_bytes_;  ///< A cache, by tenant.
+  /// Where next_to_drop() goes on, since the values that it wants may lie far apart among those of other tenants.
+  std::string dropping_name_, dropping_from_;
 
   // The event that was last read.
   wire::Publication event_;

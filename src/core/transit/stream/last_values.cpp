@@ -23,6 +23,19 @@ void note_first_attribute(LastValues::Table& table, EventView event, Bytes posit
   }
 }
 
+std::uint32_t add_to_share(std::vector<LastValues::Share>& shares, LastValues::Owner owner) {
+  auto share = std::ranges::find_if(shares, [&](const LastValues::Share& each) {
+    return each.tenant == owner.tenant && each.deletions == owner.deletions;
+  });
+  if (share == shares.end()) {
+    share = std::ranges::find(shares, 0u, &LastValues::Share::values);
+    if (share == shares.end()) share = shares.emplace(share);
+    *share = {std::string(owner.tenant), owner.deletions};
+  }
+  ++share->values;
+  return share - shares.begin();
+}
+
 }  // namespace
 
 Bytes LastValues::find(Bytes publisher, Bytes key) const {
@@ -39,7 +52,7 @@ Bytes LastValues::stored_at(const Value& value, Offset offset) const {
   return then->stored;
 }
 
-LastValues::Value LastValues::put(const wire::Publication& event, Offset offset, std::uint64_t previous) {
+LastValues::Value LastValues::put(const wire::Publication& event, Offset offset, std::uint64_t previous, Owner owner) {
   const wire::Source source(event.publisher);
   auto found = tables_.find(source.name());
   if (found == tables_.end()) found = tables_.try_emplace(std::string(source.name())).first;
@@ -48,27 +61,29 @@ LastValues::Value LastValues::put(const wire::Publication& event, Offset offset,
   wire::write_key(key_, event.event, source.key_positions());
   stored_.clear();
   if (source.kind() == wire::Source::Kind::value) event.write(stored_);
-  Value old = std::exchange(table.values[key_], {offset, previous, std::string(stored_.view())});
+  const std::uint32_t share = stored_.empty() ? 0 : add_to_share(table.shares, owner);
+  Value old = std::exchange(table.values[key_], {offset, previous, std::string(stored_.view()), share});
+  if (!old.stored.empty()) --table.shares[old.share].values;
   const std::uint64_t growth = bytes_of(key_, stored_.size()) - bytes_of(key_, old.stored.size());
   table.bytes += growth;
   bytes_ += growth;
   return old;
 }
 
-void LastValues::apply(Offset offset, const wire::Publication& event) {
+void LastValues::apply(Offset offset, const wire::Publication& event, Owner owner) {
   const wire::Source source(event.publisher);
   const bool is_deletion = source.kind() == wire::Source::Kind::deletion;
   changed_at_ = offset;
-  history_.push_back({put(event, offset, first_in_history_ + history_.size()), offset, time_, is_deletion});
+  history_.push_back({put(event, offset, first_in_history_ + history_.size(), owner), offset, time_, is_deletion});
   history_bytes_ += sizeof(Replaced) + history_.back().value.stored.size();
   if (!is_deletion) return;
   deletions_.push_back({std::string(source.name()), key_});
   history_bytes_ += 2 * bytes_of(key_, 1);
 }
 
-void LastValues::restore(const wire::Publication& event) {
+void LastValues::restore(const wire::Publication& event, Owner owner) {
   const wire::Source source(event.publisher);
-  put(event, 0, 0);
+  put(event, 0, 0, owner);
   if (source.kind() != wire::Source::Kind::value) erase_if_deleted_at(0, source.name(), key_);
 }
 
@@ -103,12 +118,24 @@ void LastValues::drop(Bytes publisher, Bytes before_key) {
   if (table == tables_.end()) return;
   auto& values = table->second.values;
   const auto end = before_key.empty() ? values.end() : values.lower_bound(before_key);
-  for (auto next = values.begin(); next != end; next = values.erase(next)) {
-    const std::uint64_t bytes = bytes_of(next->first, next->second.stored.size());
-    table->second.bytes -= bytes;
-    bytes_ -= bytes;
-  }
+  for (auto next = values.begin(); next != end;) next = erase(table->second, next);
   if (values.empty()) tables_.erase(table);
+}
+
+void LastValues::drop_key(Bytes publisher, Bytes key) {
+  const auto table = tables_.find(publisher);
+  if (table == tables_.end()) return;
+  auto& values = table->second.values;
+  if (values.find(key)) erase(table->second, values.lower_bound(key));
+  if (values.empty()) tables_.erase(table);
+}
+
+CachedMap<LastValues::Value>::Iterator LastValues::erase(Table& table, CachedMap<Value>::Iterator value) {
+  const std::uint64_t bytes = bytes_of(value->first, value->second.stored.size());
+  table.bytes -= bytes;
+  bytes_ -= bytes;
+  if (!value->second.stored.empty()) --table.shares[value->second.share].values;
+  return table.values.erase(value);
 }
 
 }  // namespace weir

@@ -17,10 +17,21 @@ namespace weir {
 /// for a few seconds, or for as long as a reader has pinned it. That is in memory only, and has a limit.
 class LastValues {
  public:
+  /// The tenant that published a value. Several may share a public name, and a deleted tenant's name may be used again.
+  struct Owner {
+    Bytes tenant;             ///< Empty without security.
+    std::uint64_t deletions;  ///< See Tenant.
+  };
+  /// How many of a table's values one Owner has.
+  struct Share {
+    std::string tenant;
+    std::uint64_t deletions = 0, values = 0;
+  };
   struct Value {
     Offset offset = 0;
     std::uint64_t previous = 0;  ///< The number in the history of the value that it replaced, or zero.
     std::string stored;          ///< An encoded wire::Publication. It is empty if the key was deleted.
+    std::uint32_t share = 0;     ///< Its owner's place in Table::shares.
   };
   /// One publisher's values.
   struct Table {
@@ -28,6 +39,7 @@ class LastValues {
     std::string first_attribute;  ///< Of the key.
     bool has_untyped = false;     ///< That attribute has been text which also reads as a number or a boolean.
     std::uint64_t bytes = 0;
+    std::vector<Share> shares;
   };
   using Tables = std::map<std::string, Table, std::less<>>;
 
@@ -52,14 +64,15 @@ class LastValues {
   static constexpr Offset kNoPin = ~Offset{0};
 
   /// Takes an event whose source is of the kind `value` or `deletion`.
-  void apply(Offset offset, const wire::Publication& event);
+  void apply(Offset offset, const wire::Publication& event, Owner owner = {});
   /// The same from a snapshot of the stream, which has no history.
-  void restore(const wire::Publication& event);
+  void restore(const wire::Publication& event, Owner owner);
   void restore_changed_at(Offset offset) { forgotten_ = changed_at_ = offset; }
   /// Lets go of old history. The time is that of the entry which is about to be applied.
   void advance_to(wire::EventTime time);
   /// Forgets the publisher's values whose keys sort before that one, or all of them if it is empty.
   void drop(Bytes publisher, Bytes before_key = {});
+  void drop_key(Bytes publisher, Bytes key);
 
  private:
   struct Replaced {
@@ -73,7 +86,8 @@ class LastValues {
   };
 
   /// Gives the key, which is left in `key_`, its new value. Returns the old one.
-  Value put(const wire::Publication& event, Offset offset, std::uint64_t previous);
+  Value put(const wire::Publication& event, Offset offset, std::uint64_t previous, Owner owner);
+  CachedMap<Value>::Iterator erase(Table& table, CachedMap<Value>::Iterator value);
   void erase_if_deleted_at(Offset offset, Bytes publisher, Bytes key);
 
   Tables tables_;

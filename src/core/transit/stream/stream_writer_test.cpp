@@ -380,5 +380,61 @@ TEST_F(StreamWriterTest, RedirectsItsPublishersWhenItIsDestroyed) {
   EXPECT_THAT(replies_to(kFirst), ElementsAre("redirected"));
 }
 
+/// Tenants with public names take turns under one name.
+class SharedName : public StreamWriterTest {
+ protected:
+  SharedName() { primary.context().tenants.operator_hash = "secure"; }
+
+  Account& account(const std::string& tenant) {
+    Account& account = primary.context().tenants.accounts[tenant];
+    account.name = tenant;
+    return account;
+  }
+  void publish_keys_as(const std::string& tenant, std::int64_t first, std::int64_t end) {
+    const ChannelKey key{ConnectionId{++instance}, 1};
+    writer->open(key, {.name = "feed", .instance = instance, .claim = claim_of_feed(*writer), .key = "celsius"},
+                 &account(tenant));
+    run_for(50ms);
+    for (std::int64_t celsius = first; celsius < end; ++celsius) publish(key, 1 + celsius - first, {reading(celsius)});
+    run_for(1s);
+  }
+  static std::size_t values_in(const PublisherTable& table) {
+    const auto& tables = table.last_values().tables();
+    return tables.empty() ? 0 : tables.begin()->second.values.size();
+  }
+
+  std::uint32_t instance = 0;
+};
+
+TEST_F(SharedName, DeletingATenantDropsOnlyTheValuesThatItPublished) {
+  publish_keys_as("exchange", 0, 10);
+  publish_keys_as("vendor", 9, 12);
+  ++account("vendor").tenant.deletions;
+  run_for(2s);
+  EXPECT_EQ(values_in(writer->publisher_table()), 9u);
+}
+
+TEST_F(SharedName, ADeletedTenantsValuesGoWhoeverHasTheNameSince) {
+  publish_keys_as("vendor", 0, 5000);
+  ++account("vendor").tenant.deletions;
+  publish_keys_as("vendor", 4999, 5001);
+  run_for(2s);
+  EXPECT_EQ(values_in(writer->publisher_table()), 2u);
+}
+
+TEST_F(SharedName, ASnapshotOfTheStreamKeepsEachValuesOwner) {
+  publish_keys_as("exchange", 0, 10);
+  publish_keys_as("vendor", 9, 12);
+  Buffer parts;
+  for (StateMachine::Cursor cursor; !writer->publisher_table().write_snapshot_part(parts, cursor);) {
+  }
+  PublisherTable restored;
+  restored.read_snapshot(parts.view());
+  std::map<std::string, std::uint64_t> values;
+  for (const LastValues::Share& share : restored.last_values().tables().at("feed").shares)
+    values[share.tenant] += share.values;
+  EXPECT_THAT(values, ElementsAre(testing::Pair("exchange", 9), testing::Pair("vendor", 3)));
+}
+
 }  // namespace
 }  // namespace weir
