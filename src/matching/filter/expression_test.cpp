@@ -114,5 +114,30 @@ TEST(Expression, AMalformedOneIsNotDecoded) {
   }
 }
 
+TEST(Operands, APlusSignCannotOverflow) {
+  const Event least = Event().set("x", INT64_MIN).set("name", "a");
+  EXPECT_TRUE(Filter::parse("+x < 0 AND ++x = x AND (+name) IS NULL")->accepts(least.view()));
+}
+
+TEST(Operands, ComparingWhatIsComputedWithNullIsRefusedUnlessItIsStored) {
+  for (const Bytes selector : {"reply-to <> NULL", "NULL = ask - bid", "(x > 1) = NULL", "a - b BETWEEN 1 AND NULL",
+                               "a - b IN (NULL)", "a - b NOT IN (1, NULL)"}) {
+    EXPECT_FALSE(Filter::parse(selector)) << selector;
+    EXPECT_TRUE(Filter::parse(selector, SelectorOrigin::stored)) << selector;
+  }
+  EXPECT_TRUE(Filter::parse("a - b IN (1, NULL) OR x BETWEEN 5 AND 1"));
+}
+
+TEST(Operands, ConditionsShareOneAllowanceEvenIfTheyAreThenDropped) {
+  std::string doubled = "a = '" + std::string(1800, 'x') + "'", selector = "z = 1";
+  for (int level = 0; level < 10; ++level) doubled = "(" + doubled + ") = b";
+  for (int count = 0; count < 100; ++count) selector += " OR NULL IN ((" + doubled + "), 1)";
+  for (const SelectorOrigin origin : {SelectorOrigin::offered, SelectorOrigin::stored}) {
+    const Result<Filter> filter = Filter::parse(selector, origin);
+    ASSERT_FALSE(filter);
+    EXPECT_EQ(filter.error().code, Code::filter_too_large);
+  }
+}
+
 }  // namespace
 }  // namespace weir

@@ -29,6 +29,18 @@ Limits limits_for(Bytes selector) {
   return {kMaxSelectorBytes, kMaxSelectorDepth, kMaxSelectorComparisons};
 }
 
+std::size_t most_program_bytes(Bytes selector) {
+  constexpr std::size_t kForAny = 16 << 10, kForAByte = 32;
+  return kForAny + kForAByte * selector.size();
+}
+
+/// Of conditions that are operands. Earlier versions had no such limit, so what they stored gets all that a broker can
+/// afford.
+std::size_t most_bytes_of_operands(Bytes selector, SelectorOrigin origin) {
+  constexpr std::size_t kMostOffered = 4 << 20, kMostStored = 64 << 20;
+  return origin == SelectorOrigin::stored ? kMostStored : std::min(2 * most_program_bytes(selector), kMostOffered);
+}
+
 /// Recursive descent, one function for each rule in docs/selectors.md. `negated` carries NOT down to the tests.
 ///
 /// A parenthesis may open a condition or arithmetic, so every rule returns an Operand. A condition is written to the
@@ -39,7 +51,7 @@ class Parser {
       : selector_(selector),
         lexer_(selector, origin),
         out_(out),
-        writer_(lexer_, out, kProgramBytesForAny + kProgramBytesForAByte * selector.size()),
+        writer_(lexer_, out, most_program_bytes(selector), most_bytes_of_operands(selector, origin)),
         limits_(limits_for(selector)),
         tests_(tests) {}
 
@@ -54,7 +66,6 @@ class Parser {
 
  private:
   using Kind = Operand::Kind;
-  static constexpr std::size_t kProgramBytesForAny = 16 << 10, kProgramBytesForAByte = 32;
 
   Operand disjunction(bool negated) { return series<Token::or_, &Parser::conjunction>(negated); }
   Operand conjunction(bool negated) { return series<Token::and_, &Parser::factor>(negated); }
@@ -82,7 +93,7 @@ class Parser {
     const std::size_t written = out_.size();
     Operand subject = sum(negated);
     if (begins_test(lexer_.token())) {
-      if (subject.kind == Kind::condition) take_out(subject, written, negated);
+      if (subject.kind == Kind::condition) writer_.take_out(subject, written, negated);
       test(subject, negated);
       count_test(subject.place);
     } else if (has_not) {
@@ -100,19 +111,6 @@ class Parser {
     count_test(operand.place);
   }
 
-  /// Moves a condition out of the program, which had `written` bytes before it.
-  [[gnu::noinline]] void take_out(Operand& operand, std::size_t written, bool was_negated) {
-    if (!lexer_.is_ok()) {
-      operand.kind = Kind::unknown;
-    } else if (Buffer positive; was_negated) {
-      write_negation(out_.view().substr(written), positive);
-      operand.code = SmallBytes::join(positive.view());
-    } else {
-      operand.code = SmallBytes::join(out_.view().substr(written));
-    }
-    out_.shrink_to(written);
-  }
-
   void count_test(std::size_t place) {
     if (exceeds(++comparisons_, limits_.comparisons, "comparisons") || !tests_) return;
     const Bytes test = selector_.substr(place, lexer_.place() - place);
@@ -123,7 +121,10 @@ class Parser {
   void test(const Operand& subject, bool negated) {
     if (const Token comparison = lexer_.token(); is_comparison(comparison)) {
       lexer_.advance();
-      return writer_.compare(subject, comparison, operand(), negated);
+      const Operand other = operand();
+      refuse_null(subject, other);
+      refuse_null(other, subject);
+      return writer_.compare(subject, comparison, other, negated);
     }
     if (lexer_.take(Token::is)) {
       const bool present = lexer_.take(Token::not_);
@@ -143,7 +144,16 @@ class Parser {
   void between(const Operand& subject, bool negated) {
     const Operand low = operand();
     expect(Token::and_, "expected AND");
-    writer_.between(subject, low, operand(), negated);
+    const Operand high = operand();
+    if (!negated) refuse_null(subject, low.kind == Kind::unknown ? low : high);
+    writer_.between(subject, low, high, negated);
+  }
+
+  /// For a test that can never be true if `other` has no value. Earlier versions refused it only for an attribute.
+  void refuse_null(const Operand& subject, const Operand& other) {
+    const bool is_computed = subject.kind == Kind::arithmetic || subject.kind == Kind::condition;
+    if (is_computed && other.kind == Kind::unknown && lexer_.origin() == SelectorOrigin::offered)
+      lexer_.fail(other.place, kHasNoValue);
   }
 
   void in(const Operand& subject, bool negated) {
@@ -155,6 +165,8 @@ class Parser {
       operators_ = 0;
       Operand member = operand();
       place = member.place;
+      const bool is_alone = constants.empty() && others.empty() && lexer_.token() == Token::close;
+      if (negated || is_alone) refuse_null(subject, member);
       if (member.kind == Kind::constant)
         constants.push_back(member.value);
       else if (!exceeds(++comparisons_, limits_.comparisons, "comparisons"))
@@ -201,7 +213,7 @@ class Parser {
   Operand operand() {
     const std::size_t written = out_.size();
     Operand read = sum(false);
-    if (read.kind == Kind::condition) take_out(read, written, false);
+    if (read.kind == Kind::condition) writer_.take_out(read, written, false);
     return read;
   }
 
@@ -237,11 +249,13 @@ class Parser {
 
   [[gnu::noinline]] Operand signed_primary(bool negated) {
     const std::size_t place = lexer_.place();
+    const bool has_sign = is_at_sign();
     int negations = 0;
-    // A plus sign is two negations, because it too needs a number.
-    for (; is_at_sign(); lexer_.advance()) negations += lexer_.token() == Token::minus ? 1 : 2;
+    for (; is_at_sign(); lexer_.advance()) negations += lexer_.token() == Token::minus;
     Operand read = lexer_.token() == Token::open ? parenthesised(negated) : word();
     read.place = place;
+    // A plus sign too needs a number.
+    if (has_sign && negations == 0) apply(Opcode::multiply, read, {Kind::constant, place, {Facet::number, 1}, true});
     for (; negations > 0 && lexer_.is_ok(); --negations) apply(Opcode::negate, read, read);
     return read;
   }

@@ -32,6 +32,7 @@ bool is_boolean(const Operand& operand) {
 }
 
 constexpr std::string_view kBooleansHaveNoOrder = "booleans have no order: use = or <>";
+constexpr std::string_view kRepeatsTooMuch = "this repeats too much of the selector when it is compiled";
 
 }  // namespace
 
@@ -40,6 +41,21 @@ SmallBytes node_of(const Operand& operand) {
   if (operand.kind == OperandKind::attribute) return ExpressionNode::of_name(operand.value.text);
   return ExpressionNode::of_constant(operand.is_integer ? Value(operand.value.integer())
                                                         : Value(operand.value.nearest));
+}
+
+void TestWriter::take_out(Operand& operand, std::size_t written, bool was_negated) {
+  const Bytes code = out_.view().substr(written);
+  if (code.size() > left_to_take_out_) lexer_.fail(operand.place, kRepeatsTooMuch, Code::filter_too_large);
+  left_to_take_out_ -= std::min(left_to_take_out_, code.size());
+  if (!lexer_.is_ok()) {
+    operand.kind = OperandKind::unknown;
+  } else if (Buffer positive; was_negated) {
+    write_negation(code, positive);
+    operand.code = SmallBytes::join(positive.view());
+  } else {
+    operand.code = SmallBytes::join(code);
+  }
+  out_.shrink_to(written);
 }
 
 void TestWriter::compare(const Operand& left, Token comparison, const Operand& right, bool negated) {
@@ -51,8 +67,7 @@ void TestWriter::compare(const Operand& left, Token comparison, const Operand& r
     compare_variable(attribute_of(right, left.value.type), mirrored(comparison), left, negated);
   } else if (left.kind == OperandKind::unknown || right.kind == OperandKind::unknown) {
     if (left.kind == OperandKind::attribute || right.kind == OperandKind::attribute)
-      lexer_.fail((left.kind == OperandKind::unknown ? left : right).place,
-                  "this has no value, so the comparison is never true: to test for an absent attribute, write IS NULL");
+      lexer_.fail((left.kind == OperandKind::unknown ? left : right).place, kHasNoValue);
     result(std::nullopt, negated);
   } else if (left.kind == OperandKind::condition || right.kind == OperandKind::condition) {
     compare_conditions(left, right, negated != (comparison == Token::unequal));
@@ -198,8 +213,7 @@ Bytes TestWriter::attribute_of(const Operand& variable, Facet type) {
 }
 
 void TestWriter::check_size(std::size_t place) {
-  if (out_.size() > most_bytes_)
-    lexer_.fail(place, "this repeats too much of the selector when it is compiled", Code::filter_too_large);
+  if (out_.size() > most_bytes_) lexer_.fail(place, kRepeatsTooMuch, Code::filter_too_large);
 }
 
 }  // namespace weir

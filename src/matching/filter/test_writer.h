@@ -7,14 +7,21 @@
 
 namespace weir {
 
+inline constexpr std::string_view kHasNoValue =
+    "this has no value, so the comparison is never true: to test for an absent attribute, write IS NULL";
+
 /// Writes the steps of the tests that the parser has read, whatever their operands are. A test on constants becomes its
 /// result, and a comparison of two variables a test on an expression. `negated` asks for the steps that pass where the
 /// test is false. Operands that do not suit the test are reported to the lexer.
 class TestWriter {
  public:
-  /// Some tests repeat their operands, so the program's size has a limit of its own.
-  TestWriter(Lexer& lexer, Buffer& out, std::size_t most_bytes)
-      : lexer_(lexer), out_(out), most_bytes_(out.size() + most_bytes) {}
+  /// Some tests repeat their operands, so the program's size has a limit of its own. So has the sum of all the
+  /// conditions that are taken out of it to be operands, which bounds the time and memory of the whole parse.
+  TestWriter(Lexer& lexer, Buffer& out, std::size_t most_bytes, std::size_t most_taken_out)
+      : lexer_(lexer), out_(out), most_bytes_(out.size() + most_bytes), left_to_take_out_(most_taken_out) {}
+
+  /// Moves a condition out of the program, which had `written` bytes before it.
+  void take_out(Operand& operand, std::size_t written, bool was_negated);
 
   void compare(const Operand& left, Token comparison, const Operand& right, bool negated);
   void between(const Operand& subject, const Operand& low, const Operand& high, bool negated);
@@ -40,6 +47,7 @@ class TestWriter {
   Lexer& lexer_;
   Buffer& out_;
   const std::size_t most_bytes_;
+  std::size_t left_to_take_out_;
   SmallBytes expression_;
 };
 
