@@ -20,7 +20,7 @@ constexpr std::uint64_t kCopiesOfTheText = 4;
 /// The index and the summaries file a term under each value of one of its sets.
 constexpr std::uint64_t kBytesOfAKey = 160;
 /// The index also multiplies a term's small sets out, into at most kMaxRows rows.
-constexpr std::uint64_t kBytesOfARow = 48, kMaxRows = 32;
+constexpr std::uint64_t kBytesOfARow = 48, kMaxRows = 64;
 constexpr std::uint64_t kBytesOfAConstraint = 32;
 /// Compiling takes a nanosecond or two for each key or constraint that it handles. Each one beyond this many counts as
 /// a byte.

@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "base/check.h"
+#include "matching/filter/dimension_counts.h"
 #include "matching/index/adapter.h"
 #include "matching/index/lookup.h"
 
@@ -125,6 +126,7 @@ std::string Index::describe_plan() const { return parts_->placer.plan().describe
 bool Index::is_adapting() const { return parts_->adapter.is_adapting(); }
 std::size_t Index::size() const { return parts_->records.size(); }
 std::size_t Index::memory_bytes() const { return parts_->pool.bytes_in_use(); }
+std::size_t Index::axis_bytes() const { return DimensionCounts::kBytesOfADimension * parts_->catalog.axes().size(); }
 std::size_t Index::spare_bytes() const { return parts_->pool.bytes_spare(); }
 std::size_t Index::vacant_bytes() const { return parts_->records.vacant_bytes(); }
 

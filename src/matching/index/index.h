@@ -94,6 +94,8 @@ class Index {
   std::size_t size() const;
   /// The memory of its trees, tables and records. Filters themselves are not counted.
   std::size_t memory_bytes() const;
+  /// About what its axes take, which memory_bytes() leaves out. See DimensionCounts.
+  std::size_t axis_bytes() const;
   /// The memory that it has reserved for later filters.
   std::size_t spare_bytes() const;
   /// The part of memory_bytes() that is the records of handles that have been removed. Later filters use it again.

@@ -59,6 +59,7 @@ class Registry {
   bool has(std::uint32_t id) const { return items_[id] != nullptr; }
   /// Every number is below this.
   std::size_t limit() const { return items_.size(); }
+  std::size_t size() const { return items_.size() - free_ids_.size(); }
   /// Rises whenever an item comes or goes.
   std::uint64_t version() const { return version_; }
 

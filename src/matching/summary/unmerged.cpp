@@ -51,6 +51,14 @@ void for_each_list(const Term& term, auto visit) {
   for (const Key value : set->keys) visit(list_key(*set, value));
 }
 
+/// For what a Node holds. A parent indexes the alternatives, or the term if there are none.
+DimensionCounts::Hashes dimensions_of(Bytes encoded) {
+  Reader in(encoded);
+  for (std::uint64_t left = in.varint(); left > 0; --left) ConstraintView::read(in);
+  const Bytes term = encoded.substr(0, encoded.size() - in.rest().size()), alternatives = in.sized_bytes();
+  return DimensionCounts::hashes_of(alternatives.empty() ? term : alternatives);
+}
+
 }  // namespace
 
 Summary::Member UnmergedSummary::add(const Filter& filter) { return members_.insert(acquire(filter)); }
@@ -131,6 +139,7 @@ void UnmergedSummary::place(NodeId id, const Term& term) {
   if (reused) tracker_.set_owner(*reused, id);
   nodes_[id].entry = reused ? tracker_.widen(*reused) : tracker_.open(id);
   encoded_bytes_ += nodes_[id].encoded.size();
+  dimensions_.add(dimensions_of(nodes_[id].encoded));
   list(id, term);
 }
 
@@ -167,6 +176,7 @@ std::optional<EntryId> UnmergedSummary::take_unneeded(bool is_for_reuse) {
     if (node.members > 0 || node.covered > 0) continue;
     const EntryId entry = node.entry;
     encoded_bytes_ -= node.encoded.size();
+    dimensions_.remove(dimensions_of(node.encoded));
     erase(id);
     return entry;
   }
@@ -252,7 +262,7 @@ Instant UnmergedSummary::work(Instant now) {
 
 std::size_t UnmergedSummary::unbounded_bytes() const {
   constexpr std::size_t kForAnEntry = 256, kForAnEncodedByte = 8;
-  return kForAnEntry * entries() + kForAnEncodedByte * encoded_bytes_;
+  return kForAnEntry * entries() + kForAnEncodedByte * encoded_bytes_ + dimensions_.bytes();
 }
 
 const SummaryEntry& UnmergedSummary::term_of(NodeId id) const {

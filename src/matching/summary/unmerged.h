@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "base/keyed_hash.h"
+#include "matching/filter/dimension_counts.h"
 #include "matching/summary/change_tracker.h"
 
 namespace weir::summary {
@@ -88,6 +89,7 @@ class UnmergedSummary final : public Summary {
   Slots<Nodes> members_;
   Slots<Node> nodes_;
   std::size_t encoded_bytes_ = 0;  ///< Of the nodes that are entries.
+  DimensionCounts dimensions_;     ///< Likewise.
   boost::unordered_flat_map<std::uint64_t, NodeId, KeyedHash> by_hash_;
   /// A coverer is listed under each value of its set, or under zero if it has none.
   boost::unordered_flat_map<std::uint64_t, Nodes, KeyedHash> coverers_;

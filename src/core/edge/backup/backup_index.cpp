@@ -7,7 +7,7 @@ namespace {
 constexpr Work kWorkOfANote = 100, kWorkOfARemoval = 1000;
 /// Indexing so much takes less time than a takeover's snapshot (journal/deferred-backup-index.md).
 constexpr Work kMostDeferredWork = 30'000'000;
-constexpr std::size_t kMostDeferredBytes = 4 << 20;
+constexpr std::size_t kMostDeferredBytes = 4 << 20, kMostAxisBytes = 8 << 20;
 /// The cache misses of so many updates of the index overlap.
 constexpr std::size_t kUpdatedTogether = 16, kNotesTogether = 16 * kUpdatedTogether;
 using Handles = boost::container::static_vector<Index::Handle, kUpdatedTogether>;
@@ -149,7 +149,8 @@ Work BackupIndex::index(const Deferred& deferred, Bytes selector, Blame& blame) 
   const StepMarker<const Suspect*>::Step step(blame.marker, &blame.suspect);
   const Result<Filter> filter = entitlement ? entitlement->confine(selector, SelectorOrigin::stored)
                                             : Filter::parse(selector, SelectorOrigin::stored);
-  if (!filter) {
+  // A session's stored cost need not show the dimensions that its filters test.
+  if (!filter || index_.axis_bytes() > kMostAxisBytes) {
     apply(SessionTable::FilterRemoved{deferred.session, deferred.id});
     return cost_of_text(selector.size()).work_to_load();
   }

@@ -20,9 +20,10 @@ Version FilterTable::create(Session& session, wire::SubscriptionId id, const Com
   entry.text_bytes = compiled.text_bytes;
   session.loaded.edit() += cost(version);
   if (Account* const account = session.account) {
-    forms_.add(*account, compiled.form, compiled.filter);
+    const std::uint64_t bytes_of_dimensions = forms_.add(*account, compiled.form, compiled.filter);
     entry.form = compiled.form.hash;
     entry.counted = keys_.add(*account, compiled.keys, counted(replaces) ? &versions_[replaces].counted : nullptr);
+    entry.counted.share += bytes_of_dimensions;
     session.summary_share.edit() += entry.counted.share;
   }
   return version;

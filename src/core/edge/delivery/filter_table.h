@@ -81,8 +81,9 @@ class FilterTable {
   std::size_t size() const { return updater_.size(); }
   const FormCounts& forms() const { return forms_; }
   /// See KeyCounts::growth() and KeyCounts::Counted::share.
-  std::int64_t growth_of_summaries(const CompiledFilter& compiled, Version replaces) const {
-    return keys_.growth(compiled.keys, counted(replaces));
+  std::int64_t growth_of_summaries(const Account* account, const CompiledFilter& compiled, Version replaces) const {
+    const std::int64_t of_dimensions = account ? forms_.growth(*account, compiled.form, compiled.filter) : 0;
+    return keys_.growth(compiled.keys, counted(replaces)) + of_dimensions;
   }
   std::uint64_t summary_share(Version version) const { return counted(version) ? counted(version)->share : 0; }
   /// What a version costs its tenant while its session is away.
@@ -91,6 +92,7 @@ class FilterTable {
   std::size_t spare_bytes() const;
   /// The part of that which is in the index.
   std::size_t spare_bytes_of_index() const { return updater_.spare_bytes(); }
+  std::size_t axis_bytes() const { return updater_.axis_bytes(); }
   /// The session's subscriptions in force that accept the event, for `weir explain`.
   std::vector<wire::SubscriptionId> accepting(const Session& session, Bytes event);
 

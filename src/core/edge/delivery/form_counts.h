@@ -5,6 +5,7 @@
 
 #include "core/edge/delivery/use_counts.h"
 #include "core/tenant/account.h"
+#include "matching/filter/dimension_counts.h"
 #include "matching/filter/filter.h"
 
 namespace weir {
@@ -15,6 +16,7 @@ namespace weir {
 /// FilterTable owns this.
 ///
 /// It also counts the different expressions in those forms, since the edge and its relays compute each for every event.
+/// And it charges the tenant for the different dimensions that they test, in Account::summary_bytes.
 class FormCounts {
  public:
   static constexpr std::size_t kMostTerms = 8192, kMostExpressions = 128;
@@ -33,7 +35,10 @@ class FormCounts {
     return 1 + (account ? account->form_terms / kTermsThatDoubleTheWork : 0);
   }
 
-  void add(Account& account, Form form, const Filter& filter);
+  /// What add() would return.
+  std::uint64_t growth(const Account& account, Form form, const Filter& filter) const;
+  /// Returns how many bytes it has charged.
+  std::uint64_t add(Account& account, Form form, const Filter& filter);
   /// These take a form's hash.
   void remove(std::uint64_t form);
   void prefetch(std::uint64_t form) const { uses_.prefetch(form); }
@@ -42,13 +47,14 @@ class FormCounts {
   struct Known {
     Account* account;
     std::uint32_t terms;
-    std::vector<std::uint64_t> expressions;
+    std::vector<std::uint64_t> expressions, dimensions;
   };
 
   UseCounts uses_;
   boost::unordered_flat_map<std::uint64_t, Known> known_;  ///< Only a form's first and last use touch this.
   /// For each tenant that has any, how many forms have each expression.
   boost::unordered_flat_map<const Account*, boost::unordered_flat_map<std::uint64_t, std::uint32_t>> expressions_;
+  boost::unordered_flat_map<const Account*, DimensionCounts> dimensions_;
 };
 
 }  // namespace weir

@@ -76,6 +76,7 @@ Index& IndexUpdater::index() {
 
 void IndexUpdater::read_sizes() {
   size_ = index_.size();
+  axis_bytes_ = index_.axis_bytes();
   spare_bytes_ = index_.spare_bytes() + index_.vacant_bytes() + (handles_.size() - size_) * sizeof(Index::Handle);
 }
 

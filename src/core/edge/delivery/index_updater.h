@@ -83,6 +83,7 @@ class IndexUpdater {
   /// These are as the last slice left them.
   std::size_t size() const { return size_; }
   std::size_t spare_bytes() const { return spare_bytes_; }
+  std::size_t axis_bytes() const { return axis_bytes_; }
 
  private:
   /// The worker reads `taken` from `next` on, while the broker's thread appends to `queued`.
@@ -114,7 +115,7 @@ class IndexUpdater {
   Ticket last_queued_ = 0, last_promised_ = 0;
   Work backlog_ = 0;
   Work unused_for_additions_ = 0;  ///< The highest limit that start() was given since the last slice began.
-  std::size_t size_ = 0, spare_bytes_ = 0;
+  std::size_t size_ = 0, spare_bytes_ = 0, axis_bytes_ = 0;
   bool is_uncollected_ = false;
   std::optional<Limits> for_round_;
 

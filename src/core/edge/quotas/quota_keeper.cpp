@@ -86,6 +86,7 @@ Error QuotaKeeper::check_room(const Account& account, const Resource& resource, 
 /// A session that is away holds only its record. One that is being loaded counts in full already, so that
 /// lighter tenants are not shed to make room for it.
 void QuotaKeeper::weigh_tenants(LoadShedder::Weights& weights) const {
+  if (!context_.tenants.is_secure()) weights[tenant_of(nullptr)] += filters_.axis_bytes();
   for (const auto& [id, group] : sessions_.groups()) {
     for (const auto& [number, record] : group.session_table().sessions()) {
       const Account* const account = context_.tenants.accounts.owner_of(record.name);
@@ -141,9 +142,9 @@ bool QuotaKeeper::has_room_to_store(const Account* account) {
   return has_room();
 }
 
-bool QuotaKeeper::takes_more_bytes(const CompiledFilter& compiled, Version replaces) const {
+bool QuotaKeeper::takes_more_bytes(const Account* account, const CompiledFilter& compiled, Version replaces) const {
   const std::int64_t before = replaces == kNoVersion ? 0 : filters_.cost(replaces).bytes;
-  return std::int64_t(compiled.cost.bytes) + filters_.growth_of_summaries(compiled, replaces) > before;
+  return std::int64_t(compiled.cost.bytes) + filters_.growth_of_summaries(account, compiled, replaces) > before;
 }
 
 std::uint32_t QuotaKeeper::growth_of_record(Bytes selector, Version replaces) const {
@@ -153,16 +154,18 @@ std::uint32_t QuotaKeeper::growth_of_record(Bytes selector, Version replaces) co
 }
 
 bool QuotaKeeper::lacks_disk_room(const Session& session, const CompiledFilter& compiled, Version replaces) const {
-  return session.group->reserve_allowance().lacks_room() && takes_more_bytes(compiled, replaces);
+  return session.group->reserve_allowance().lacks_room() && takes_more_bytes(session.account, compiled, replaces);
 }
 
 /// A client that never confirms could pile up versions of one subscription. Beyond the quota they count as pending.
 Error QuotaKeeper::check_bytes(Account& account, Change& change, const CompiledFilter& compiled, Version replaces) {
-  const std::uint64_t bytes = compiled.cost.bytes, at_most = bytes + KeyCounts::most_growth(compiled.keys);
+  const std::uint64_t bytes = compiled.cost.bytes;
+  const std::uint64_t at_most =
+      bytes + KeyCounts::most_growth(compiled.keys) + filters_.forms().growth(account, compiled.form, compiled.filter);
   if (context_.tenants.accounts.has_room(account, kFilterBytes, at_most, context_.clock.now)) return {};
-  const std::int64_t in_summaries = filters_.growth_of_summaries(compiled, replaces);
+  const std::int64_t in_summaries = filters_.growth_of_summaries(&account, compiled, replaces);
   Error no_room = check_room(account, kFilterBytes, bytes + std::max<std::int64_t>(in_summaries, 0));
-  if (no_room.code == Code::ok || takes_more_bytes(compiled, replaces)) return no_room;
+  if (no_room.code == Code::ok || takes_more_bytes(&account, compiled, replaces)) return no_room;
   if (replaces == kNoVersion || filters_.phase(replaces) == FilterTable::Phase::steady) return {};
   if (account.pending_bytes + bytes > context_.most_pending_bytes()) return no_room;
   change.reservation = MemoryReservation(account.pending_bytes, sizeof(Change) + bytes);
@@ -176,7 +179,7 @@ Error QuotaKeeper::charge(const Session& session, Change& change, const Compiled
   const bool takes_more_work = cost.work > (is_new ? 0 : filters_.cost(replaces).work);
   if (takes_more_work && cost.work > kMaxWorkOfAFilter) return too_expensive(cost.work);
   const auto* shed = context_.tenants.shedder.find(tenant_of(session.account));
-  if (shed && takes_more_bytes(compiled, replaces)) return {Code::quota_exceeded, shed->reason()};
+  if (shed && takes_more_bytes(session.account, compiled, replaces)) return {Code::quota_exceeded, shed->reason()};
   if (!session.account) return {};
 
   Account& account = *session.account;

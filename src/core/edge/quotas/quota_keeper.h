@@ -50,7 +50,7 @@ class QuotaKeeper {
 
  private:
   bool has_room_to_store(const Account* account);
-  bool takes_more_bytes(const CompiledFilter& compiled, Version replaces) const;
+  bool takes_more_bytes(const Account* account, const CompiledFilter& compiled, Version replaces) const;
   Error check_bytes(Account& account, Change& change, const CompiledFilter& compiled, Version replaces);
   std::uint32_t growth_of_record(Bytes selector, Version replaces) const;
 
