@@ -26,7 +26,8 @@ struct Account {
   RateLimiter matching;  ///< Of this broker's time for matching its filters.
   /// Of this broker's time for compiling and indexing its filters, and for compiling its advertisements.
   TimeMeter loading, advertising;
-  RecentWork recent_work;  ///< Of both those kinds. See SharedTime.
+  Instant reloading_until;  ///< Until then, `loading` is used up by loads that the cluster has caused.
+  RecentWork recent_work;   ///< Of both those kinds. See SharedTime.
   /// Its filters have made every session here fall behind, so until then its work in replays is charged to `matching`.
   Instant pays_for_replays_until;
   double shares_matching_with = 1;  ///< Until then, it earns time for matching so many times more slowly.

@@ -104,6 +104,7 @@ void CatchUp::make_live(Session& session) {
   WEIR_CHECK(session.state == State::joining || session.state == State::catching_up);
   WEIR_CHECK(!progress.has_gap && !progress.replayed);
   session.set_state(State::live);
+  session.group->load_causes().on_caught_up(session.number());
   dispatcher_.filters().borrowed().for_live_events |= 1u << session.borrows_from();
   progress.is_ahead_of_sent = false;
   progress.joined = nullptr;

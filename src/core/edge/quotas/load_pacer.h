@@ -27,6 +27,8 @@ class LoadPacer {
   void charge(const Session& session, Work work, SharedTime& shared_time, Instant now) {
     if (!session.account || !session.account->has_time_quota()) return;
     shared_time.charge(*session.account, &Account::loading, work * 1ns, now);
+    if (session.load_cause() == LoadCause::cluster && !session.is_loaded())
+      session.account->reloading_until = session.account->loading.allowed_at();
     if (turn_ != now) work_in_turn_.clear();
     turn_ = now;
     work_in_turn_[session.account] += work;

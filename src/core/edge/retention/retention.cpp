@@ -278,11 +278,13 @@ bool Retention::is_waiting_for_client(const Session& session, Instant began) con
 /// Whether the session stands still because its tenant has used up its own share of the time for loading filters. That
 /// is the tenant's doing, or it could hold the streams back for ever by keeping the broker busy. If others are busy
 /// too, and the wait is ten times as long for that, then only one round in ten counts. Excusing them all would let
-/// tenants that act together escape their limits.
+/// tenants that act together escape their limits. A load that the client has not caused never counts.
 bool Retention::is_waiting_for_its_share(const Session& session, Instant began, SessionState& session_state) const {
   const bool is_joining = session.state == Session::State::joining;
   const bool holds_back = is_joining || (session.batch_size() && (session.is_behind() || !session.logged()));
   if (!session.account || !holds_back) return false;
+  if ((is_joining && session.load_cause() != LoadCause::client) || session.account->reloading_until > began)
+    return false;
   const TimeMeter& limiter = session.account->loading;
   if (limiter.allowed_at() <= began) return false;
   session_state.rounds_waited += 1 / limiter.slowdown;

@@ -251,5 +251,30 @@ TEST_F(RetentionTest, ASessionIsNotBlamedWhileItsConfirmationMayBeWaitingToBeRea
   EXPECT_EQ(fate_of("present"), Code::session_expired);
 }
 
+TEST_F(RetentionTest, ALoadThatTheClientHasNotCausedIsNeverCharged) {
+  context.settings[setting::session_limit] = 15s;
+  Account& account = context.tenants.accounts["acme"];
+  const SessionRef session = add_session("acme/desk");
+  group->write(SessionTable::FilterPut{session->number(), 7, "x > 0"});
+  group->write_offsets(*session, offsets.current());
+  session->set_state(Session::State::joining);
+  account.loading.charge(1h, context.clock.now);
+  for (const LoadCause cause : {LoadCause::cluster, LoadCause::lost_connection}) {
+    as_owner(session->load_cause) = cause;
+    run_for(60s);
+    EXPECT_EQ(fate_of("acme/desk"), Code::ok);
+  }
+}
+
+TEST(LoadCauses, AClientMustCatchUpBetweenTwoExcuses) {
+  LoadCauses causes;
+  EXPECT_EQ(causes.on_load(1, /*tenant_revision=*/5, /*is_resuming=*/false), LoadCause::cluster);
+  EXPECT_EQ(causes.on_load(1, 5, true), LoadCause::client);
+  causes.on_caught_up(1);
+  EXPECT_EQ(causes.on_load(1, 5, true), LoadCause::lost_connection);
+  EXPECT_EQ(causes.on_load(1, 5, true), LoadCause::client);
+  EXPECT_EQ(causes.on_load(1, 6, true), LoadCause::cluster);
+}
+
 }  // namespace
 }  // namespace weir

@@ -7,6 +7,7 @@
 #include "base/time.h"
 #include "core/edge/sessions/change.h"
 #include "core/edge/sessions/diversion.h"
+#include "core/edge/sessions/load_causes.h"
 #include "core/edge/sessions/owned_by.h"
 #include "core/edge/sessions/route.h"
 #include "core/edge/sessions/session_table.h"
@@ -156,6 +157,7 @@ struct alignas(64) Session {
   OwnedBy<DeliveryWriter, Buffer> held;  ///< Whole frames of deliveries.
   std::string name;                      ///< A copy of the name in its record, which a signal handler cannot read.
   Options options;
+  OwnedBy<FilterLoader, LoadCause> load_cause;
   OwnedBy<DeliveryWriter, std::unique_ptr<Diversion>> diversion;
   std::shared_ptr<const EarlierEntitlements> earlier_entitlements;  ///< Its tenant's, when it was opened.
   const GroupSuspect* group_suspect = nullptr;

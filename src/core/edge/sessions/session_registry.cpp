@@ -71,7 +71,9 @@ void SessionRegistry::redirect_all(const SessionGroup& group) {
     // Go backwards, because redirect() erases from the list.
     for (std::size_t index = connection.sessions().size(); index-- > 0;) {
       Session& session = *connection.sessions().nth(index)->second;
-      if (session.group == &group) redirect(session);
+      if (session.group != &group) continue;
+      session.group->load_causes().forget(session.number());
+      redirect(session);
     }
   }
 }
@@ -181,12 +183,16 @@ void SessionRegistry::give_up(SessionGroup& group, const SessionTable::Session& 
   ++turnover_;
   group.note_given_up(record.instance);
   if (Session* session = group.attached(record.number)) end(*session, end_reason(Code::data_lost));
+  group.load_causes().forget(record.number);
   group.write(SessionTable::Erased{record.number});
 }
 
 void SessionRegistry::erase(SessionGroup& group, const SessionTable::Session* record, std::string name,
                             std::uint64_t binding_revision) {
-  if (record) group.write(SessionTable::Erased{record->number});
+  if (record) {
+    group.load_causes().forget(record->number);
+    group.write(SessionTable::Erased{record->number});
+  }
   group.when_saved([this, name = std::move(name), binding_revision] { on_erased_(name, binding_revision); });
 }
 
