@@ -115,7 +115,7 @@ def entitlement_changes_in_a_failover(cluster, workload, rng):
     away.stop()
     workload.record.note("may_end", tenant=tenant, code="entitlement_changed")
     cluster.kill(victim := orphaned.broker)
-    result = cluster.run("tenant", "set", tenant, "--entitlement", "venue = 'north'", "--json")
+    result = cluster.run("tenant", "set", tenant, "--end-sessions", "--entitlement", "venue = 'north'", "--json")
     workload.record.note("revocation", tenant=tenant, exit=result.returncode, unconfirmed=json.loads(result.stdout)["unconfirmed"],
                          unreachable=[victim], failed=[victim])
     connected.await_end()

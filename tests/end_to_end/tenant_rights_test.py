@@ -232,10 +232,11 @@ class Entitlements(TenantTest):
         present, away = self.listen(acme, "present"), self.listen(acme, "away")
         stop(away.process)
         self.assert_refused(weir("tenant", "set", "acme", "--entitlement", "n >", "-s", self.server), "invalid_filter")
+        self.assert_refused(weir("tenant", "set", "acme", "--entitlement", "venue = 'south'", "-s", self.server), "--end-sessions")
         self.tenant("set", "acme", "--max-changes", 1000)  # Other terms leave sessions alone.
         self.publish("a1", [self.NORTH])
         self.assertEqual(present.events(1), [self.NORTH])
-        self.tenant("set", "acme", "--entitlement", "venue = 'south'")
+        self.tenant("set", "acme", "--end-sessions", "--entitlement", "venue = 'south'")
         self.publish("a1", [self.NORTH, self.SOUTH])
         self.assert_fatal(present, "entitlement_changed")
         for _ in range(2):

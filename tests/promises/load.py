@@ -389,7 +389,7 @@ class Load:
     def change_entitlement(self):
         with self.tenant_lock:
             text = f"qty {self.rng.choice('<>')} {self.rng.randrange(300, 700)} OR u = -{next(self.serials)}"
-            self.insist("tenant", "set", "moving", "--entitlement", text, tenant="moving", entitlement=text)
+            self.insist("tenant", "set", "moving", "--end-sessions", "--entitlement", text, tenant="moving", entitlement=text)
 
     def keep_widening(self, rng):
         """Widens one entitlement in steps, often just as a fault comes. Then it is made narrow again, which ends its sessions."""
@@ -402,7 +402,7 @@ class Load:
                     return
                 if step == 13:
                     base = f"qty < 100 AND u > {(floor := floor - 1)}"
-                    if not self.insist("tenant", "set", "growing", "--entitlement", base, tenant="growing", entitlement=base):
+                    if not self.insist("tenant", "set", "growing", "--end-sessions", "--entitlement", base, tenant="growing", entitlement=base):
                         return
                     continue
                 if step < 7:

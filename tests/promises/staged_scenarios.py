@@ -71,7 +71,7 @@ class StagedScenarios(Scenarios):
     def stranded_entitlement(self):
         with self.load.tenant_lock:
             wide = f"qty >= 0 OR u = -{next(self.load.serials)}"
-            self.order_by_broken_paths("tenant", "set", "moving", "--entitlement", wide, tenant="moving", entitlement=wide)
+            self.order_by_broken_paths("tenant", "set", "moving", "--end-sessions", "--entitlement", wide, tenant="moving", entitlement=wide)
         self.load.change_entitlement(), sleep(1), self.cluster.release_stranded()
 
     def stranded_drain(self):

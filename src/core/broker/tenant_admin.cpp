@@ -86,6 +86,20 @@ Error set_terms(Tenant& tenant, const json::object& request) {
   return request.contains("rights") ? set_rights(tenant.rights, request.at("rights")) : Error{};
 }
 
+/// No method recognises every wider selector, so sessions are ended only if the order says so.
+Error change_terms(Tenant& tenant, const json::object& request) {
+  const std::string before = tenant.entitlement;
+  if (Error error = set_terms(tenant, request); error.code != Code::ok) return error;
+  const json::value* ends_sessions = request.if_contains("end_sessions");
+  if (tenant.entitlement == before || (ends_sessions && *ends_sessions == true)) return {};
+  if (const auto parsed = Restriction::parse(tenant.entitlement); !parsed) return parsed.error();
+  if (is_widening(before, tenant.entitlement)) return {};
+  return invalid(
+      "nothing was changed: the new entitlement may reject events that the present one admits, so it would end all the "
+      "tenant's sessions, and drop their filters and the events that they are owed. Give --end-sessions if that is "
+      "meant. To widen it, write the present text followed by OR");
+}
+
 Error add_credential(Tenant& tenant, const std::string& hash) {
   if (!is_hash(hash)) return invalid("hash must be a credential's SHA-256, in hexadecimal");
   if (std::ranges::count(tenant.hashes, hash)) return {};  // The same request, sent again.
@@ -137,7 +151,7 @@ Error apply(Tenant& tenant, const json::object& request) {
   if (action == "delete" && !tenant.pseudonym_key.empty()) return mark_deleted(tenant);
   if (tenant.pseudonym_key.empty() || tenant.is_deleted)
     return {Code::invalid_name, "there is no tenant named " + text_field(request, "name")};
-  if (action == "set") return set_terms(tenant, request);
+  if (action == "set") return change_terms(tenant, request);
   if (action == "issue") return add_credential(tenant, text_field(request, "hash"));
   return action == "revoke" ? revoke(tenant, request) : invalid("unknown action: " + action);
 }
@@ -152,7 +166,7 @@ Directory::Revision revision_of(const Accounts& accounts, const std::string& nam
 bool needs_offsets(const json::object& request, const Accounts& accounts) {
   const auto known = accounts.find(text_field(request, "name"));
   return known != accounts.end() && request.contains("entitlement") && !request.contains("dry_run") &&
-         is_widening(known->second.tenant.entitlement, text_field(request, "entitlement"));
+         may_admit_more(known->second.tenant.entitlement, text_field(request, "entitlement"));
 }
 
 void administer_tenants(const json::object& request, TenantRegistry& tenants, const Accounts& accounts,
@@ -180,7 +194,7 @@ void administer_tenants(const json::object& request, TenantRegistry& tenants, co
       const auto known = accounts.find(name);
       reply(json::object{{"revision", revision_of(accounts, name)},
                          {"deleted", known != accounts.end() && known->second.tenant.is_deleted},
-                         {"widened", known != accounts.end() && !known->second.tenant.widenings.empty()},
+                         {"widened", known != accounts.end() && known->second.tenant.widenings_in_a_row > 0},
                          {"moment", now().to_json()}});
     });
   }

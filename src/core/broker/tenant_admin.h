@@ -7,7 +7,7 @@
 
 namespace weir {
 
-/// Whether the request would widen an entitlement, and so needs the streams' present offsets.
+/// Whether the request may entitle a tenant to further events, and so needs the streams' present offsets.
 bool needs_offsets(const boost::json::object& request, const Accounts& accounts);
 
 /// Answers {"op": "tenant", "action": ...}, which protocol/schema/README.md describes. Requests carry hashes and never

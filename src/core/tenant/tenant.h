@@ -55,11 +55,12 @@ inline constexpr Quotas kDefaultQuotas{.most = {.connections = 1000,
                                                 .filter_work = 2'000'000},
                                        .lookups_per_second = 200};
 
-/// An entitlement that a wider one has replaced.
+/// An entitlement that was replaced by one which may admit further events.
 struct Widening {
-  static constexpr int kFieldNumbers[] = {1, 2};
+  static constexpr int kFieldNumbers[] = {1, 2, 3};
   std::string before;
-  std::vector<Offset> at;  ///< For each stream, the last offset to which it applies.
+  std::vector<Offset> at;          ///< For each stream, the last offset to which it applies.
+  std::uint64_t next_version = 0;  ///< Of the one that replaced it. Format 5 has zero, and no gaps between versions.
 };
 
 /// What the directory holds about a tenant.
@@ -74,7 +75,7 @@ struct Tenant {
   std::vector<std::string> revoked_ids;   ///< Of the credentials that were revoked last, oldest first.
   bool is_deleted = false;  ///< The record stays, so that its revision and `entitlement_version` only ever rise.
   std::uint64_t widenings_in_a_row = 0;  ///< So many of the last changes of entitlement were widenings.
-  std::vector<Widening> widenings;       ///< The latest of those, oldest first.
+  std::vector<Widening> widenings;       ///< Oldest first. A change that ends the sessions keeps them too.
   std::uint64_t deletions = 0;           ///< How many tenants of this name have been deleted.
 
   /// Whether the entitlement may have become narrower since that version.

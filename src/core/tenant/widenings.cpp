@@ -2,33 +2,52 @@
 
 namespace weir {
 
-bool is_widening(const std::string& before, const std::string& after) {
-  const auto narrow = Restriction::parse(before, SelectorOrigin::stored), wide = Restriction::parse(after);
-  if (before == after || !narrow || !wide) return false;
+namespace {
+
+bool lies_within(const std::string& narrow, const std::string& wide) {
+  const auto inner = Restriction::parse(narrow, SelectorOrigin::stored);
+  const auto outer = Restriction::parse(wide, SelectorOrigin::stored);
+  if (!inner || !outer) return false;
   // Nothing binds more loosely than OR.
-  return wide->covers(*narrow) || after.starts_with(before + " OR ") || after.starts_with('(' + before + ") OR ");
+  return wide.starts_with(narrow + " OR ") || wide.starts_with('(' + narrow + ") OR ") || outer->covers(*inner);
+}
+
+std::vector<Widening> with_versions(const Tenant& tenant) {
+  std::vector<Widening> widenings = tenant.widenings;
+  for (std::size_t index = 0; index < widenings.size() && widenings[index].next_version == 0; ++index)
+    widenings[index].next_version = tenant.entitlement_version - (widenings.size() - 1 - index);
+  return widenings;
+}
+
+}  // namespace
+
+bool is_widening(const std::string& before, const std::string& after) {
+  return before != after && lies_within(before, after);
+}
+
+bool may_admit_more(const std::string& before, const std::string& after) {
+  return before != after && (lies_within(before, after) || !lies_within(after, before));
 }
 
 Error note_new_entitlement(Tenant& tenant, const std::string& before, const std::vector<Offset>& offsets) {
+  tenant.widenings = with_versions(tenant);
   ++tenant.entitlement_version;
-  if (!is_widening(before, tenant.entitlement)) {
-    tenant.widenings_in_a_row = 0;
-    tenant.widenings.clear();
-    return {};
-  }
-  if (offsets.empty()) return {Code::unavailable, "a wider entitlement needs an answer from every stream"};
-  ++tenant.widenings_in_a_row;
+  const bool is_wider = is_widening(before, tenant.entitlement);
+  tenant.widenings_in_a_row = is_wider ? tenant.widenings_in_a_row + 1 : 0;
+  // The present entitlement applies to every event, and so will this one to earlier events, once it is widened.
+  if (!is_wider && lies_within(tenant.entitlement, before)) return {};
+  if (offsets.empty())
+    return {Code::unavailable, "an entitlement that admits further events needs an answer from every stream"};
   if (tenant.widenings.size() == kMostWideningsKept) tenant.widenings.erase(tenant.widenings.begin());
-  tenant.widenings.push_back({before, offsets});
+  tenant.widenings.push_back({before, offsets, tenant.entitlement_version});
   return {};
 }
 
 EarlierEntitlements::EarlierEntitlements(const Tenant& tenant) {
-  std::uint64_t version = tenant.entitlement_version - tenant.widenings.size();
-  for (const auto& [before, at] : tenant.widenings)
+  for (const auto& [before, at, next_version] : with_versions(tenant))
     oldest_first_.push_back(
-        {version++, std::make_shared<const Result<Restriction>>(Restriction::parse(before, SelectorOrigin::stored)),
-         at});
+        {next_version - 1,
+         std::make_shared<const Result<Restriction>>(Restriction::parse(before, SelectorOrigin::stored)), at});
 }
 
 EarlierEntitlements::EarlierEntitlements(EarlierEntitlements of_tenant, const std::vector<WideningPoint>& points)

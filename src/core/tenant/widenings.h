@@ -12,7 +12,10 @@ namespace weir {
 /// True only if `after` differs from `before`, and accepts every event that it does. It may err toward false.
 bool is_widening(const std::string& before, const std::string& after);
 
-/// Call it when the tenant's entitlement has changed. A widening needs the streams' present offsets.
+/// False only if `before` accepts every event that `after` does, and the change is no widening.
+bool may_admit_more(const std::string& before, const std::string& after);
+
+/// Call it when the tenant's entitlement has changed. One that may admit more needs the streams' present offsets.
 [[nodiscard]] Error note_new_entitlement(Tenant& tenant, const std::string& before, const std::vector<Offset>& offsets);
 
 /// One session stayed under that version of its tenant's entitlement up to these offsets.

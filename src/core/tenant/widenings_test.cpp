@@ -53,5 +53,27 @@ TEST(Widenings, AnEventIsJudgedByTheEntitlementOfItsOffset) {
   EXPECT_EQ(set("n < 5", {}), Code::unavailable);
 }
 
+struct EntitlementHistory : testing::Test {
+  Code set(std::string selector, Offset at) {
+    return note_new_entitlement(tenant, std::exchange(tenant.entitlement, std::move(selector)), {at}).code;
+  }
+  bool admits(Offset offset, int n) const {
+    return EarlierEntitlements(tenant).accept(0, offset, Event().set("n", n).view());
+  }
+
+  Tenant tenant{.entitlement = "n = 1"};
+};
+
+TEST_F(EntitlementHistory, NoChangeOpensThePast) {
+  ASSERT_EQ(set("n IN (1, 2, 3)", 10), Code::ok);
+  ASSERT_EQ(set("n IN (1, 2)", 20), Code::ok);
+  EXPECT_FALSE(admits(10, 2));
+  EXPECT_TRUE(admits(11, 2));
+  ASSERT_EQ(set("n IN (2, 4)", 30), Code::ok);
+  EXPECT_FALSE(admits(10, 2));
+  EXPECT_FALSE(admits(30, 4));
+  EXPECT_TRUE(admits(31, 4));
+}
+
 }  // namespace
 }  // namespace weir

@@ -18,6 +18,10 @@ Error parse_both_readings(Bytes selector, Buffer& program) {
 
 }  // namespace
 
+Restriction::Parts::Parts(Bytes compiled) : filter(Filter::compile(compiled)), program(compiled) {
+  if (filter.terms_are_exact()) exact_terms = filter.terms();
+}
+
 Result<Restriction> Restriction::parse(Bytes selector, SelectorOrigin origin) {
   Restriction restriction;
   if (selector.empty()) return restriction;
@@ -28,9 +32,7 @@ Result<Restriction> Restriction::parse(Bytes selector, SelectorOrigin origin) {
     if (origin == SelectorOrigin::stored) error = parse_both_readings(selector, program);
     if (error.code != Code::ok) return error;
   }
-  Parts parts{Filter::compile(program.view()), std::string(program.view())};
-  if (parts.filter.terms_are_exact()) parts.exact_terms = parts.filter.terms();
-  restriction.parts_ = std::make_shared<const Parts>(std::move(parts));
+  restriction.parts_ = std::make_shared<const Parts>(program.view());
   return restriction;
 }
 
@@ -41,7 +43,10 @@ bool Restriction::covers(const std::vector<Term>& terms) const {
 }
 
 bool Restriction::covers(const Restriction& other) const {
-  return !parts_ || covers(other.parts_ ? other.parts_->filter.terms() : std::vector<Term>(1));
+  // This is enough for the largest selectors in any order, and takes about a tenth of a second.
+  constexpr std::size_t kMostWork = kMaxSelectorComparisons * kMaxSelectorComparisons;
+  return !parts_ || covers(other.parts_ ? other.parts_->filter.terms() : std::vector<Term>(1)) ||
+         parts_->conclusion.follows_from(other.parts_ ? Bytes(other.parts_->program) : Bytes(), kMostWork);
 }
 
 Result<Filter> Restriction::confine(Bytes selector, SelectorOrigin origin) const {
@@ -53,6 +58,9 @@ Result<Filter> Restriction::confine(Bytes selector, SelectorOrigin origin) const
   Buffer both;
   const std::size_t opened = Step{Op::all}.open(both);
   if (Error error = parse_selector(selector, both, origin); error.code != Code::ok) return error;
+  // The proof is given up once it has taken about as long as compiling the copy would.
+  if (parts_->conclusion.follows_from(both.view().substr(sizeof(StepHeader)), both.size() + parts_->program.size()))
+    return alone;
   both.append(parts_->program);
   Step::close(both, opened);
   return Filter::compile(both.view());

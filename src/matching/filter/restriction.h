@@ -3,6 +3,7 @@
 #include <string>
 
 #include "matching/filter/filter.h"
+#include "matching/filter/implication.h"
 
 namespace weir {
 
@@ -29,8 +30,11 @@ class Restriction {
   bool covers(const std::vector<Term>& terms) const;
 
   struct Parts {
+    explicit Parts(Bytes compiled);
+
     Filter filter;
     std::string program;
+    Conclusion conclusion{program};
     std::vector<Term> exact_terms;  ///< Empty if the terms accept more than the filter does.
   };
 

@@ -49,7 +49,7 @@ constexpr QuotaFlag kQuotaFlags[] = {
 
 struct TenantFlags : ClientFlags {
   std::string name, id, entitlement;
-  bool unrestricted = false;
+  bool unrestricted = false, ends_sessions = false;
   std::vector<std::string> rights;
   std::map<std::string_view, std::int64_t> quotas;  ///< By field.
 
@@ -57,6 +57,7 @@ struct TenantFlags : ClientFlags {
     json::object request{{"op", "tenant"}, {"action", action}, {"name", name}, {"id", id}};
     if (!rights.empty()) request["rights"] = json::array(rights.begin(), rights.end());
     if (unrestricted || !entitlement.empty()) request["entitlement"] = entitlement;
+    if (ends_sessions) request["end_sessions"] = true;
     for (const auto& [field, quota] : quotas)
       if (quota >= 0) request[field] = quota;
     return request;
@@ -323,6 +324,8 @@ void declare_set(Command command) {
   TenantFlags& flags = declare_tenant(command);
   declare_terms(command, flags);
   command.flag("--no-entitlement", flags.unrestricted, "Let it receive and publish anything");
+  command.flag("--end-sessions", flags.ends_sessions,
+               "Allow an entitlement that is not wider, which ends all its sessions and drops what they are owed");
   command.examples("weir tenant set acme --max-changes 2000");
   command.run([&] {
     if (flags.unrestricted && !flags.entitlement.empty())
@@ -362,8 +365,7 @@ const Registration registration("tenant", "Manage the tenants of a secure cluste
   declare_add(group.subcommand("add", "Add a tenant, and print its credential. By default it may only subscribe"));
   declare_list(group.subcommand("list", "Show every tenant's rights, entitlement and quotas"));
   declare_set(group.subcommand(
-      "set",
-      "Change a tenant's rights, entitlement or quotas. An entitlement that is not wider ends all its sessions"));
+      "set", "Change a tenant's rights, entitlement or quotas. An entitlement that is not wider needs --end-sessions"));
   declare_issue(group.subcommand("issue", "Print a further credential for a tenant"));
   declare_revoke(group.subcommand("revoke", "Revoke a tenant's credentials, and close the connections that use them"));
   declare_delete(group.subcommand("delete", "Revoke a tenant, and delete its sessions with all that they are owed"));

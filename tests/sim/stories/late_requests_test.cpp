@@ -184,10 +184,11 @@ TEST(LateTenantOrder, DoesNotUndoALaterOneEvenIfThatLeftTheTermsAsTheyWere) {
   Cluster& cluster = secure.cluster();
   Machine& broker = cluster.machine("a1");
   const std::string refresh = R"({"op":"tenant","action":"refresh","name":"acme"})";
-  const std::string widen = R"({"op":"tenant","action":"set","name":"acme","entitlement":"venue = 'south'"})";
+  const std::string widen =
+      R"({"op":"tenant","action":"set","name":"acme","end_sessions":true,"entitlement":"venue = 'south'"})";
   const std::string late = conditional(cluster, broker, refresh, widen);
 
-  secure.set_terms("acme", R"(,"entitlement":"venue = 'north'")");
+  secure.set_terms("acme", R"(,"end_sessions":true,"entitlement":"venue = 'north'")");
   EXPECT_THAT(cluster.ask(broker, late), HasSubstr("conflict"));
   EXPECT_THAT(cluster.ask(broker, R"({"op":"tenant","action":"list"})"), HasSubstr("north"));
   EXPECT_EQ(cluster.ask(broker, conditional(cluster, broker, refresh, widen)), "{}");
@@ -199,7 +200,8 @@ TEST(LateTenantOrder, ExpiresEvenIfTheTenantStaysTheSame) {
   Cluster& cluster = secure.cluster();
   Machine& broker = cluster.machine("a1");
   const std::string refresh = R"({"op":"tenant","action":"refresh","name":"acme"})";
-  const std::string widen = R"({"op":"tenant","action":"set","name":"acme","entitlement":"venue = 'south'"})";
+  const std::string widen =
+      R"({"op":"tenant","action":"set","name":"acme","end_sessions":true,"entitlement":"venue = 'south'"})";
   const std::string late = conditional(cluster, broker, refresh, widen, /*is_timed=*/true);
 
   cluster.world().run_for(kOrderLifetime);
