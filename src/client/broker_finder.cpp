@@ -116,6 +116,7 @@ void BrokerFinder::on_opened(Channel& channel, Link& link, const wire::Opened& o
   search.log = opened.log;
   search.claim = opened.claim;
   search.log_start = opened.log_start;
+  search.receipt = opened.receipt;
   search.ever_opened = true;
   search.loss_reported = false;
   search.host_answers_left = kHostAnswers;
@@ -142,6 +143,7 @@ void BrokerFinder::on_redirect(Channel& channel, Link& link, const wire::Redirec
   // It is destroyed when this turn ends. Another Open could take the name from the process that has replaced it.
   if (channel.intent() == Channel::Intent::release) return;
   if (redirect.log != kNoLog) search.log = redirect.log;
+  search.is_lost |= redirect.is_lost;
   if (!redirect.address.empty()) search.likely_address = redirect.address;
   if (search.likely_address.empty()) search.likely_address = link.address;
   if (was_open) {

@@ -39,7 +39,10 @@ wire::Open Channel::open_message() const {
           .answered = outbox_.answered(),
           .claim = search.claim,
           .rank = identity_.rank,
-          .log_start = search.log_start};
+          .log_start = search.log_start,
+          .receipt = search.receipt,
+          .is_lost = search.is_lost,
+          .takes_receipts = true};
 }
 
 bool Channel::on_opened(const wire::Opened& opened) {

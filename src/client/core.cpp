@@ -44,6 +44,10 @@ struct Core::Parts {
   bool handle(Link& link, const wire::StandingBy& standing_by);
   bool handle(Link& link, const wire::Redirect& redirect);
   bool handle(Link& link, const wire::Answered& answered);
+  bool handle(Link& link, const wire::Receipt& receipt) {
+    if (Channel* channel = channel_at(link, receipt.channel)) channel->search.receipt = receipt.receipt;
+    return true;
+  }
   bool handle(Link& link, const wire::Refused& refused);
   bool handle(Link& link, const wire::Checkpoint& checkpoint);
   bool handle(Link& link, const wire::Ended& ended);
@@ -140,10 +144,11 @@ bool Core::Parts::on_frame(Link& link, Bytes frame) {
     return inbox.deliver(link, frame.substr(1));
   }
   bool is_valid = false;
-  wire::dispatch<wire::Answered, wire::Checkpoint, wire::Heartbeat, wire::Refused, wire::Welcome, wire::Opened,
-                 wire::Redirect, wire::Ended, wire::Reply, wire::Part, wire::Pong, wire::StandingBy, wire::SnapshotRow,
-                 wire::SnapshotIncomplete, wire::Left, wire::Existed, wire::Listed, wire::CaughtUp, wire::Position,
-                 wire::BookmarkSaved>(frame, [&](const auto& message) { is_valid = handle(link, message); });
+  wire::dispatch<wire::Answered, wire::Receipt, wire::Checkpoint, wire::Heartbeat, wire::Refused, wire::Welcome,
+                 wire::Opened, wire::Redirect, wire::Ended, wire::Reply, wire::Part, wire::Pong, wire::StandingBy,
+                 wire::SnapshotRow, wire::SnapshotIncomplete, wire::Left, wire::Existed, wire::Listed, wire::CaughtUp,
+                 wire::Position, wire::BookmarkSaved>(frame,
+                                                      [&](const auto& message) { is_valid = handle(link, message); });
   return is_valid;
 }
 
@@ -182,6 +187,7 @@ bool Core::Parts::handle(Link& link, const wire::StandingBy& standing_by) {
   if (!channel || !channel->listening() || channel->search.ever_opened) return true;
   auto* publisher = dynamic_cast<PublisherChannel*>(channel);
   if (!publisher || !publisher->may_stand_by()) return false;
+  if (!standing_by.receipt.empty()) channel->search.receipt = standing_by.receipt;
   publisher->on_standing_by(standing_by.last_sequence);
   finder.on_standing_by(*channel, link);
   return true;

@@ -26,6 +26,8 @@ struct Search {
   LogId log = kNoLog;
   wire::Claim claim = wire::kUnclaimed;  ///< The name's claim as last heard, on which every Open is conditional.
   std::uint64_t log_start = 0;           ///< From the last Opened.
+  std::string receipt;                   ///< From the last Opened, Receipt or StandingBy.
+  bool is_lost = false;                  ///< A Redirect has said so.
   bool ever_opened = false;
   bool erasing = false;           ///< Every pending Open asks for the session to be deleted.
   bool found_no_session = false;  ///< There turned out to be nothing to delete.

@@ -88,9 +88,13 @@ void SessionChannel::on(const wire::SnapshotIncomplete& notice) {
 /// conflated away the first time, and it would then pass for its key's last.
 bool SessionChannel::is_of_an_older_series(const Delivery& delivery) {
   auto newest = newest_series_.find(delivery.publisher);
-  if (newest == newest_series_.end()) newest = newest_series_.emplace(delivery.publisher, 0).first;
-  newest->second = std::max(newest->second, wire::series_of(delivery.number));
-  return wire::series_of(delivery.number) < newest->second;
+  if (newest == newest_series_.end()) newest = newest_series_.emplace(delivery.publisher, Newest{}).first;
+  auto& [series, time] = newest->second;
+  // A restore can take the series back, and an event that was saved later is no older value.
+  if (wire::series_of(delivery.number) < series && delivery.time <= time) return true;
+  series = wire::series_of(delivery.number);
+  time = std::max(time, delivery.time);
+  return false;
 }
 
 OnDelivery SessionChannel::without_older_series(bool conflates, OnDelivery on_event) {

@@ -123,8 +123,9 @@ class SessionChannel final : public Channel {
   std::set<std::string, std::less<>> started_publishers_;  ///< Those whose events have reached `from_`.
   std::function<void(const Delivery&)> on_snapshot_, on_left_;
   std::function<void(SubscriptionId, const Error&)> on_snapshot_end_;
-  std::map<std::uint64_t, Snapshot> snapshots_;                      ///< By the numbers of unanswered changes.
-  std::map<std::string, std::uint16_t, std::less<>> newest_series_;  ///< By publisher, if it conflates.
+  std::map<std::uint64_t, Snapshot> snapshots_;  ///< By the numbers of unanswered changes.
+  using Newest = std::pair<std::uint16_t, Time>;
+  std::map<std::string, Newest, std::less<>> newest_series_;  ///< By publisher, if it conflates.
 };
 
 }  // namespace weir::client

@@ -44,6 +44,11 @@ constexpr bool is_later(Claim one, Claim other) {
          (!is_counted(one) || (one & kCountBits) > (other & kCountBits));
 }
 
+/// Whether the two were given to different processes as the same holder of one life, which no one history does.
+constexpr bool are_rivals(Claim one, Claim other) {
+  return is_counted(one) && is_counted(other) && one != other && ((one ^ other) & (kLifeBits | kCountBits)) == 0;
+}
+
 /// Returns the claim of the next process to hold a name.
 template <class Random>
 Claim next_claim(Claim present, Random& random) {

@@ -50,6 +50,7 @@ enum class ClientType : std::uint8_t {
   caught_up,
   position,
   bookmark_saved,
+  receipt = 60,
 };
 
 /// Chosen by the client, and not reused on a connection, not even when a channel is opened again after a Redirect.
@@ -57,7 +58,7 @@ using Channel = std::uint32_t;
 using SubscriptionId = std::int64_t;
 
 inline constexpr Bytes kClientMagic = "weir";
-inline constexpr std::size_t kMaxNameBytes = 128, kMaxPositionBytes = 1024;
+inline constexpr std::size_t kMaxNameBytes = 128, kMaxPositionBytes = 1024, kMaxReceiptBytes = 64;
 /// An administrator deletes another tenant's session as TENANT/NAME, and a tenant's name has up to 32 bytes.
 inline constexpr std::size_t kMaxQualifiedNameBytes = 32 + 1 + kMaxNameBytes;
 /// A session whose name starts with this is temporary. It is deleted when it expires, since no client will delete it.
@@ -175,6 +176,9 @@ struct Open {
   bool takes_existed = false;    ///< Its process understands Existed.
   bool takes_positions = false;  ///< The client understands Position.
   Bytes position;                ///< If it is resuming: the token of the last Position that held for this session.
+  Bytes receipt;                 ///< The last that an Opened, Receipt or StandingBy has brought.
+  bool is_lost = false;          ///< A Redirect has said so. The loss is recorded under the name, for its next process.
+  bool takes_receipts = false;   ///< The client understands Receipt.
 
   bool is_first_of_a_session() const { return role == Role::subscriber && !resuming && !erase; }
   bool must_be_new() const { return is_first_of_a_session() && mode == OpenMode::create; }
@@ -308,6 +312,7 @@ struct Opened {
   std::uint64_t log_start = 0;
   bool resumed = false;        ///< The session was made by an earlier process, not by this one.
   LastSequence last_sequence;  ///< Of a publisher's name. It is saved.
+  Bytes receipt;               ///< Proves to the brokers how far the log is saved. Only they can read it.
 };
 
 /// The Open of a standby is still waiting, because another process has the name. This comes a few times a second, until
@@ -317,6 +322,7 @@ struct StandingBy {
   static constexpr std::size_t kRequiredFields = 2;
   Channel channel = 0;
   LastSequence last_sequence;  ///< It is saved.
+  Bytes receipt;               ///< As in Opened.
 };
 
 /// The channel is closed, at any point in its life, and should be opened again at `address`. If that is empty, the
@@ -329,6 +335,7 @@ struct Redirect {
   Bytes address;
   /// If given, the Open did nothing because this is the name's claim now. The client may quote it here at once.
   Claim claim = kNoClaim;
+  bool is_lost = false;  ///< The log has lost the session. The client says that in its next Open.
 };
 
 /// Every request up to `through` that has no answer yet succeeded. For changes, this is where they take effect.
@@ -342,6 +349,14 @@ struct Answered {
   /// Asks for a Publish, if only an empty one, or else a standby will be given the name. Only a publisher that has a
   /// sequence or was a standby is asked.
   bool is_probe = false;
+};
+
+/// Comes just before a channel's answers, and replaces the receipt of its Opened.
+struct Receipt {
+  static constexpr auto kType = ClientType::receipt;
+  static constexpr std::size_t kRequiredFields = 2;
+  Channel channel = 0;
+  Bytes receipt;
 };
 
 /// Requests `first` to `last` were refused, and those before them that have no answer yet succeeded.

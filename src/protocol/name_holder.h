@@ -39,8 +39,11 @@ struct NameHolder {
     return open.resuming && open.instance == instance && wire::is_held(open.claim) && open.claim == stored_claim;
   }
 
-  /// Whether the sender was given the name after this holder, so that the log has lost the record of that.
-  bool has_forgotten(const wire::Open& open) const { return open.resuming && wire::is_later(open.claim, stored_claim); }
+  /// Whether the sender was given the name after this holder, or in its place, so that the log has lost the record of
+  /// that.
+  bool has_forgotten(const wire::Open& open) const {
+    return open.resuming && (wire::is_later(open.claim, stored_claim) || wire::are_rivals(open.claim, stored_claim));
+  }
 
   /// Returns the holder once the Open has been obeyed. The holder of a new name starts as NameHolder{}.
   template <class Random>

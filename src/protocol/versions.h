@@ -26,7 +26,7 @@ struct VersionRange {
 
 /// A broker of version 1 may skip every field of an Open after `log_start`, and of a Change after `selector`.
 inline constexpr VersionRange kClientVersions{1, 2};
-inline constexpr VersionRange kPeerVersions{3, 3};
+inline constexpr VersionRange kPeerVersions{4, 4};
 
 /// The version that two parties use: the highest that both speak. Each can work it out from the two ranges.
 constexpr std::optional<Version> highest_common(VersionRange one, VersionRange other) {

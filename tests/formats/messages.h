@@ -46,6 +46,8 @@ void for_each_message(Visit&& visit) {
   visit("weir.flow.ReadValues", flow::ReadValues{});
   visit("weir.flow.FindStart", flow::FindStart{});
   visit("weir.flow.QueryAnswer", flow::QueryAnswer{});
+  visit("weir.flow.ShowPosition", flow::ShowPosition{});
+  visit("weir.flow.PositionSeen", flow::PositionSeen{});
   visit("weir.flow.Pause", flow::Pause{});
   visit("weir.flow.Streams", flow::Streams{});
   visit("weir.flow.MoveStream", flow::MoveStream{});
@@ -59,6 +61,8 @@ void for_each_message(Visit&& visit) {
   visit("weir.flow.ShortOfRoom", flow::ShortOfRoom{});
   visit("weir.flow.FlowEnded", flow::FlowEnded{});
   visit("weir.session_log.SessionOpened", SessionTable::SessionOpened{});
+  visit("weir.session_log.Started", SessionTable::Started{});
+  visit("weir.session_log.ReadSince", SessionTable::ReadSince{});
   visit("weir.session_log.CurrentOffsets", SessionTable::CurrentOffsets{});
   visit("weir.session_log.OffsetsReached", SessionTable::OffsetsReached{});
   visit("weir.session_log.FilterPut", SessionTable::FilterPut{});
@@ -81,6 +85,7 @@ void for_each_message(Visit&& visit) {
   visit("weir.stream_log.PublisherState", PublisherTable::PublisherState{});
   visit("weir.stream_log.AppliedEntry", PublisherTable::AppliedEntry{});
   visit("weir.stream_log.EventsLost", PublisherTable::EventsLost{});
+  visit("weir.stream_log.Started", PublisherTable::Started{});
   visit("weir.stream_log.Takeover", PublisherTable::Takeover{});
   visit("weir.stream_log.Stamp", PublisherTable::Stamp{});
   visit("weir.stream_log.LastValue", PublisherTable::LastValue{});

@@ -51,6 +51,8 @@ std::vector<LogId> LedLogs::session_groups() const {
 
 void LedLogs::open(LogId log, ChannelKey key, const wire::Open& open, Account* account, NameResolver::Binding binding) {
   if (streams_.contains(log)) {
+    if (const auto position = replicas_.at(log)->read_receipt(open.receipt))
+      streams_.at(log).stream_sender.breaks().note(*position);
     streams_.at(log).stream_writer.open(key, open, account);
   } else {
     edge_.open(log, key, open, {binding.revision, binding.predates_loss, binding.may_be_lost});

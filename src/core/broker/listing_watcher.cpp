@@ -27,6 +27,14 @@ void ListingWatcher::on_keys(const directory::Guard::Revisions& keys) {
   const bool has_groups = !context_.listing.has_all_sessions() && awaited(/*streams=*/false).empty();
   const bool has_streams = !context_.listing.has_all_publishers() && awaited(/*streams=*/true).empty();
   if (!has_groups && !has_streams) return end_poll();
+  // A stream is recovered before it is listed, and no new publisher may get its IDs without knowing of that.
+  directory_.catch_up(std::string(kStreamKeys), [this](bool reached) {
+    if (!reached) return end_poll();
+    read_membership();
+  });
+}
+
+void ListingWatcher::read_membership() {
   membership_watcher_.refresh([this](bool reached) {
     NameListing& listing = context_.listing;
     if (reached && awaited(/*streams=*/false).empty()) listing.groups_listed_in = listing.generation;

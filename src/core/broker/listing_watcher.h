@@ -22,6 +22,7 @@ class ListingWatcher {
 
  private:
   void on_keys(const directory::Guard::Revisions& keys);
+  void read_membership();
   void end_poll();
   std::vector<std::string> awaited(bool streams) const;
 

@@ -6,6 +6,7 @@
 
 #include "base/offset.h"
 #include "core/cluster/cluster_view.h"
+#include "core/cluster/history.h"
 #include "core/cluster/recovery_record.h"
 #include "core/cluster/turn_clock.h"
 #include "ports/directory.h"
@@ -14,7 +15,7 @@ namespace weir {
 
 /// The directory's record of which brokers hold a log.
 struct Placement {
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 16, 17};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 16, 17, 18};
   Directory::Revision revision = 0;  ///< Zero: the directory has no record of the log, as far as we know.
   Epoch epoch = 0;
   BrokerId primary = kNoBroker, backup = kNoBroker;
@@ -38,6 +39,7 @@ struct Placement {
   /// A write that changes only this keeps the epoch, and leaves the holders paired unless it begins or ends an order.
   RecoveryRecord recovery = {};
   std::int64_t reset_at = 0;  ///< When `reset_count` last rose, in nanoseconds since 1970.
+  LogStart start = {};        ///< The one with which `recovered_in` began, without its offsets.
 
   /// False if the log has never been placed, as far as we know. An order to recover it may be recorded all the same.
   bool has_holders() const { return primary != kNoBroker; }

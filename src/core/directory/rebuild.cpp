@@ -75,7 +75,8 @@ void Rebuild::on_root(const Store::Value& stored) {
   if (!root || root->cluster != cluster) return owner_.on_foreign_root();
   if (root->generation < next) {
     const bool has_gone_back = !root->is_complete || root->generation + 1 < next;
-    const Root begun{cluster, next, false, {}, has_gone_back ? next : root->lost_writes_in, root->intact_rebuilds};
+    Root begun{cluster, next, false, {}, has_gone_back ? next : root->lost_writes_in, root->intact_rebuilds};
+    begun.emptied_in = stored.revision == 0 ? next : root->emptied_in;
     return swap(Root::kKey, stored.revision, encode_directory_value(begun),
                 [this](const Store::Answer& answer) { on_root(answer.value); });
   }
@@ -195,6 +196,7 @@ void Rebuild::wait_for_others(Membership membership, const Store::Value& stored,
     Root complete{local_.header().identity, attempt.generation, true, ideal_witnesses(membership)};
     complete.lost_writes_in = attempt.was_etcd_intact() ? attempt.root.lost_writes_in : attempt.generation;
     if (complete.lost_writes_in < attempt.generation) complete.intact_rebuilds = attempt.root.intact_rebuilds + 1;
+    complete.emptied_in = attempt.root.emptied_in;
     return carry_over(membership, [=, this] {
       swap(Root::kKey, root_revision, encode_directory_value(complete),
            [this](const Store::Answer& answer) { on_root(answer.value); });

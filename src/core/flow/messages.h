@@ -159,6 +159,10 @@ struct Batch {
   std::uint32_t count = 0;
   /// About how many events of the range were left out, on this flow or above it. It is only for the FloodPolicy.
   std::uint64_t withheld = 0;
+  /// Unless it is zero, this `lost` range is only the notice of an earlier loss. It concerns the sessions that have
+  /// read the stream since before that epoch. Relays pass this and the next on in replays only.
+  Epoch lost_before = 0;
+  bool is_loss_of_values = false;  ///< The notice concerns only those of them that want leaves.
 };
 
 struct QueryAnswer {
@@ -208,6 +212,24 @@ struct FlowEnded {
   Id flow;
   LogId stream = kNoLog;
   Placement placement;  ///< The stream's, so that the child can find the new primary even without the directory.
+};
+
+/// A subscriber has had the stream up to this LogPosition. If the stream lacks that, it has a break.
+struct ShowPosition {
+  static constexpr auto kType = PeerType::show_position;
+  static constexpr int kFieldNumbers[] = {1, 2, 3};
+  Stream stream;
+  std::uint64_t start;
+  Offset offset;
+};
+
+/// The stream has that position, or has saved the break. Until then it does not answer.
+struct PositionSeen {
+  static constexpr auto kType = PeerType::position_seen;
+  static constexpr int kFieldNumbers[] = {1, 2, 3};
+  Stream stream;
+  std::uint64_t start;
+  Offset offset;
 };
 
 /// A batch that has outlived its frame.

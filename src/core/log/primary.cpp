@@ -36,8 +36,13 @@ void Primary::start_epoch(std::unique_ptr<Replicator> backup, bool backup_was_co
   state.handover.reset();
   led_at_ = context_.clock.now;
   // The entries that we inherited may have been acknowledged, but we know them to be committed only once an entry of
-  // this epoch is. So we append an empty one.
-  append({});
+  // this epoch is. So we append one. If the log has started from disks, that entry says so, and nobody hears of
+  // the start before it is saved.
+  LogStart start = placement_.start;
+  start.previous = local_log_.head();
+  start.first = offset_at(placement_.epoch, count_of(start.previous) + 1);
+  const StateMachine& machine = storage_.state_machine();
+  append(start.id > machine.history().latest_id() ? machine.entry_for_start(start) : "");
   state.commits.begin_epoch(local_log_.head());
   const std::string_view what = was_leading ? "backup_replaced" : is_founded ? "log_founded" : "took_over";
   state_.notice(what, "the backup is " + context_.cluster.name_of(placement_.backup));

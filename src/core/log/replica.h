@@ -5,6 +5,7 @@
 #include "core/log/log_mover.h"
 #include "core/log/placement/recovery.h"
 #include "core/log/primary.h"
+#include "core/log/receipts.h"
 #include "core/log/standby.h"
 #include "core/log/third_copy.h"
 
@@ -57,10 +58,10 @@ class Replica {
   /// How far the log's two holders need it trimmed.
   Shortage shortage() const;
   /// For a stream, a count of the recoveries and rebuilds of etcd in which a publisher's record could have been lost.
-  /// Until etcd is first rebuilt, no publisher can have come from another stream.
+  /// A publisher can have come from another stream only if that has lost its record, and etcd its binding.
   std::uint64_t record_resets() const {
-    return context_.names_listed_in == 0 ? placement_.reset_count
-                                         : context_.names_listed_in + placements_.stream_resets();
+    const std::uint64_t resets = placements_.stream_resets();
+    return context_.names_listed_in == 0 || resets == 0 ? placement_.reset_count : context_.names_listed_in + resets;
   }
   /// For a stream, what the IDs of a publisher's next process must exceed, if its record was made after so many resets.
   std::uint64_t least_unused_id(std::uint64_t resets) const;
@@ -68,6 +69,9 @@ class Replica {
   void append(Bytes body, std::function<void()> saved = {}) { primary_.append(body, std::move(saved)); }
   /// Only the primary may call this or confirmed().
   Offset committed() const { return state_.leading().commits.committed(); }
+  /// What a client is given with its answers. It is valid until the next call.
+  Bytes receipt() { return receipts_.issue({placement_.start.id, committed()}); }
+  std::optional<LogPosition> read_receipt(Bytes receipt) const { return receipts_.read(receipt); }
   /// Begins a round of asking the backup whether we still lead. When confirmed() has reached the number returned,
   /// committed() is beyond every entry that any primary acknowledged before this call.
   std::uint64_t confirm() { return state_.confirm(); }
@@ -166,6 +170,7 @@ class Replica {
   Recovery recovery_{storage_, state_, backfill_, copy_, change_};
   CopyComparison comparison_{storage_, state_, backfill_, copy_, recovery_};
   Standby standby_{storage_, state_, backfill_, selector_, planner_, copy_, change_, recovery_, comparison_};
+  Receipts receipts_{context_, id()};
   ThirdCopy third_copy_{storage_, state_, selector_};
 };
 

@@ -11,7 +11,7 @@ namespace weir::disk {
 /// offsets alike, so without the label another cluster's journal could be mistaken for an old copy of ours.
 struct Label {
   /// Rises whenever an earlier build could not read what this one writes.
-  static constexpr std::uint32_t kFormat = 5, kOldestFormat = 4;
+  static constexpr std::uint32_t kFormat = 6, kOldestFormat = 4;
 
   std::uint32_t format = kFormat;
   std::uint64_t cluster = 0;  ///< Membership::identity

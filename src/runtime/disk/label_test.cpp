@@ -36,7 +36,7 @@ TEST_F(ALabel, OfAnotherFormatIsRefused) {
 TEST_F(ALabel, OfTheFormatBeforeIsAcceptedAndRaised) {
   ASSERT_FALSE(write_label(folder, {.format = 4, .cluster = 7, .broker = "a1"}));
   EXPECT_EQ(*check_label(folder, "a1"), 7);
-  EXPECT_THAT(*os::read_file(folder / "label"), HasSubstr("format 5"));
+  EXPECT_THAT(*os::read_file(folder / "label"), HasSubstr("format 6"));
 }
 
 TEST_F(ALabel, ThatCannotBeReadIsAnError) {

@@ -22,6 +22,7 @@ wire::Open NameResolver::Request::open() const {
   whole.key = key_attributes;
   whole.from_publisher = from_publisher;
   whole.position = position;
+  whole.receipt = receipt;
   return whole;
 }
 
@@ -42,8 +43,8 @@ void NameResolver::open(ConnectionId connection, const wire::Open& open) {
   const ChannelKey key{connection, open.channel};
   Channels& channels = channels_[connection];
   if (open.channel <= channels.last || open.role > wire::Role::subscriber || open.mode > wire::OpenMode::resume ||
-      open.instance == 0 || (open.erase && open.role == wire::Role::publisher) ||
-      channels.resolving.size() >= kMostResolving)
+      open.instance == 0 || ((open.erase || open.is_lost) && open.role == wire::Role::publisher) ||
+      (open.is_lost && !open.resuming) || channels.resolving.size() >= kMostResolving)
     return connections_.close_for_protocol_error(connection, "that channel cannot be opened");
   channels.last = open.channel;
   if (open.claim == wire::kNoClaim)
@@ -105,7 +106,8 @@ void NameResolver::route(ChannelKey key, const wire::Open& open, bool is_rank_ch
     return;
   }
   if (!limits_.allow_advertising(connections_.account_of(key.connection), open)) return redirect(key, log);
-  const bool is_known = log != kNoLog && (open.resuming || logs_.knows(log, open.name));
+  // The record of a loss needs a binding, as any other does.
+  const bool is_known = log != kNoLog && ((open.resuming && !open.is_lost) || logs_.knows(log, open.name));
   if (!is_rank_checked && needs_rank_checked(open, log, is_known))
     return check_rank({key, open, std::string(open.name)});
   if (is_known) {
@@ -116,7 +118,7 @@ void NameResolver::route(ChannelKey key, const wire::Open& open, bool is_rank_ch
   }
   if (log != kNoLog && accept_invitation(key, open)) return;
   // The name has been deleted since the client heard of it, so only a client that is still there may create it again.
-  if (log != kNoLog && !open.erase && wire::is_held(open.claim))
+  if (log != kNoLog && !open.erase && !open.resuming && wire::is_held(open.claim))
     return wire::write(network_.output(key.connection), wire::Redirect{key.channel, log, {}, wire::kUnclaimed});
   if (log != kNoLog && open.role == wire::Role::subscriber) channels_.at(key.connection).group = log;
   // A session has no use for an advertisement, so none is kept in memory while its request waits. Of one that is
@@ -205,7 +207,8 @@ bool NameResolver::accept_invitation(ChannelKey key, const wire::Open& open) {
 void NameResolver::open_new_name(ChannelKey key, const wire::Open& open, LogId log, Binding binding) {
   WEIR_CHECK(logs_.leads(log) && !logs_.knows(log, open.name));
   // No limit applies to these, because they create no name, or only a record that says that the name's log was lost.
-  if (open.erase || open.resuming || binding.predates_loss) return open_or_redirect(key, open, log, binding);
+  if (open.erase || (open.resuming && !open.is_lost) || binding.predates_loss)
+    return open_or_redirect(key, open, log, binding);
   Account* account = connections_.account_of(key.connection);
   if (const Error error = limits_.check_new_name(account, open.role, log); error.code != Code::ok)
     return refuse(key, error);

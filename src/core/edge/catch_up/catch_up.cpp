@@ -30,6 +30,14 @@ bool may_gap_grow(const Session::Progress& progress, const Offsets& until) {
   return false;
 }
 
+/// Whether the session has read past the loss of which this is the notice, and has not been told.
+bool is_concerned_by(const Session& session, const flow::Batch& notice) {
+  const SessionTable::Session& record = session.record();
+  const Offsets& since = record.read_since ? *record.read_since : *session.progress().sent;
+  return epoch_of(since[notice.stream]) < notice.lost_before &&
+         !(notice.is_loss_of_values && record.wanting_leaves.empty());
+}
+
 /// An earlier barrier may lie before what the client has been sent since.
 void note_ahead_of_sent(Session::Progress& progress) {
   progress.is_ahead_of_sent = true;
@@ -56,7 +64,7 @@ CatchUp::CatchUp(FlowTable& flows, const Upstream& upstream, SessionRegistry& se
 void CatchUp::expect(Session& session, bool is_resuming) {
   Session::Progress& progress = session.progress.edit();
   progress.sent = session.logged();
-  progress.has_gap = has_gap(progress.sent);
+  progress.has_gap = has_gap(progress.sent) || session.group->session_table().is_in_doubt(session.record());
   if (progress.has_gap) progress.beyond_gaps = progress.sent;
   progress.is_ahead_of_sent = is_resuming;
   const std::string token = std::exchange(session.options.position, {});
@@ -71,8 +79,8 @@ void CatchUp::expect(Session& session, bool is_resuming) {
 /// A session that starts from the past may have had a position while it was still live.
 void CatchUp::skip_to_position(Session& session, const std::string& token) {
   Session::Progress& progress = session.progress.edit();
+  const OffsetVector position = position_tokens_.read(token);
   if (!progress.sent || progress.has_gap || session.options.from_time != 0) return;
-  const OffsetVector position = position_cipher_.decrypt(token);
   if (!position || !is_short_of(*progress.sent, *position)) return;
   Offsets sent = *progress.sent;
   raise(sent, *position);
@@ -117,6 +125,7 @@ void CatchUp::make_live(Session& session) {
 
 /// Lost ranges that adjoin are one gap. A later gap is left for the process that accepts this one.
 void CatchUp::stop_at_gap(Session& session, const flow::Batch& lost) {
+  if (lost.lost_before != 0 && !is_concerned_by(session, lost)) return;
   Session::Progress& progress = session.progress.edit();
   Offsets sent = *progress.sent, beyond = progress.has_gap ? *progress.beyond_gaps : sent;
   const bool has_stopped = sent[lost.stream] == kStoppedAtGap;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/edge/catch_up/position_cipher.h"
+#include "core/edge/catch_up/position_tokens.h"
 #include "core/edge/catch_up/replay_admission.h"
 #include "core/edge/delivery/checkpoints.h"
 #include "core/edge/delivery/dispatcher.h"
@@ -86,6 +86,8 @@ class CatchUp {
   /// Advances each replay group. Every live batch so far must have been delivered.
   void work();
 
+  PositionTokens& position_tokens() { return position_tokens_; }
+
  private:
   void skip_to_position(Session& session, const std::string& token);
   void stop_at_gap(Session& session, const flow::Batch& lost);
@@ -136,7 +138,7 @@ class CatchUp {
   const OnProgress on_progress_;
   OffsetVector delivered_;  ///< The edge's offsets after the last delivery of live events.
   ReplayAdmission admission_{flows_.context.clock, backlogs_};
-  PositionCipher position_cipher_{flows_.context};
+  PositionTokens position_tokens_{flows_, offsets_};
   std::list<ReplayGroup> replay_groups_;
   Instant next_start_;
   CatchUpBuffer catch_up_buffer_;

@@ -101,7 +101,11 @@ void CatchUp::deliver(ReplayGroup& replay_group, flow::Stream stream, const Repl
       if (member->batch_size())
         drop_from_replay(*member);
       else
-        stop_at_gap(*member, {.stream = stream, .from = range.from, .to = range.to});
+        stop_at_gap(*member, {.stream = stream,
+                              .from = range.from,
+                              .to = range.to,
+                              .lost_before = range.lost_before,
+                              .is_loss_of_values = range.is_loss_of_values});
     }
   }
   if (replay_group.next_review == kNever) schedule_review(replay_group);

@@ -33,7 +33,7 @@ struct CatchUpTest : CatchUpFixture {
 TEST_F(CatchUpTest, AResumingProcessGoesOnFromItsPositionAndMustStillConfirmThat) {
   deliver(1);
   dispatcher.writer().take_unconfirmed(*session->connection);
-  session->options.position = PositionCipher(context).encrypt(*offsets.current());
+  session->options.position = catch_up.position_tokens().make();
   catch_up.expect(*session, /*is_resuming=*/true);
   EXPECT_EQ(*session->progress().sent, *offsets.current());
   EXPECT_TRUE(dispatcher.writer().take_unconfirmed(*session->connection));
@@ -41,9 +41,9 @@ TEST_F(CatchUpTest, AResumingProcessGoesOnFromItsPositionAndMustStillConfirmThat
 
 TEST_F(CatchUpTest, APositionIsIgnoredIfItIsAlteredOrAnotherClustersOrANewProcessBringsIt) {
   deliver(1);
-  const std::string foreign = PositionCipher(context).encrypt(*offsets.current());
+  const std::string foreign = catch_up.position_tokens().make();
   ++context.cluster.membership.identity;
-  const std::string own = PositionCipher(context).encrypt(*offsets.current());
+  const std::string own = catch_up.position_tokens().make();
   std::string altered = own;
   altered.back() ^= 1;
   for (const auto& [token, is_resuming] :

@@ -7,6 +7,7 @@ namespace weir {
 void PositionSender::after_round(std::span<ClientConnection* const> written) {
   // It is so many times as frequent as checkpoints are, by time and by bytes.
   constexpr int kFactorByTime = 8, kFactorByBytes = 32;
+  constexpr Duration kIntervalWhenQuiet = 5s;
   if (context_.clock.now < next_ || written.empty()) return;
   next_ = context_.clock.now + context_.settings[setting::checkpoint] / kFactorByTime;
   const std::size_t spacing = checkpoints_.spacing_bytes() / kFactorByBytes;
@@ -15,9 +16,11 @@ void PositionSender::after_round(std::span<ClientConnection* const> written) {
   for (ClientConnection* connection : written) {
     const std::uint32_t bytes = connection->output().bytes_since_routine;
     // If a routine checkpoint has reset the count since the last position, it is zero or the difference is large.
-    if (!connection->takes_positions || (bytes > 0 && bytes - connection->bytes_at_position() < spacing)) continue;
+    const bool is_quiet = bytes > 0 && bytes - connection->bytes_at_position() < spacing;
+    if (!connection->takes_positions || (is_quiet && context_.clock.now < connection->next_position())) continue;
+    connection->next_position.edit() = context_.clock.now + kIntervalWhenQuiet;
     connection->bytes_at_position.edit() = bytes;
-    if (token.empty()) position.token = token = PositionCipher(context_).encrypt(*offsets_.current());
+    if (token.empty()) position.token = token = tokens_.make();
     if (token.empty()) return;
     for (const auto& [channel, session] : connection->sessions()) prefetch(session.get());
     position.behind.clear();

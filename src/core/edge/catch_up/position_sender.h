@@ -2,18 +2,18 @@
 
 #include <span>
 
-#include "core/edge/catch_up/position_cipher.h"
+#include "core/edge/catch_up/position_tokens.h"
 #include "core/edge/delivery/checkpoints.h"
 
 namespace weir {
 
 /// Tells busy connections how far their sessions have been served, far more often than checkpoints log that. A process
-/// that resumes a session brings its latest position, so that a failover replays only what it has missed. A position
-/// is only a shortcut, and is never stored. The Edge owns it.
+/// that resumes a session brings its latest position, so that a failover replays only what it has missed. Quiet
+/// connections are sent one now and then too, as evidence against a restore. The Edge owns it.
 class PositionSender {
  public:
-  PositionSender(const Context& context, Network& network, LiveOffsets& offsets, const Checkpoints& checkpoints)
-      : context_(context), network_(network), offsets_(offsets), checkpoints_(checkpoints) {}
+  PositionSender(const Context& context, Network& network, const PositionTokens& tokens, const Checkpoints& checkpoints)
+      : context_(context), network_(network), tokens_(tokens), checkpoints_(checkpoints) {}
 
   /// Call it with the connections that a round has written to, once the sessions that missed events have fallen behind.
   void after_round(std::span<ClientConnection* const> written);
@@ -21,7 +21,7 @@ class PositionSender {
  private:
   const Context& context_;
   Network& network_;
-  LiveOffsets& offsets_;
+  const PositionTokens& tokens_;
   const Checkpoints& checkpoints_;
   Instant next_;
 };

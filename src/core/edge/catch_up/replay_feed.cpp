@@ -92,7 +92,9 @@ ReplayFeed::Range ReplayFeed::read(flow::Stream stream, Offset stop, flow::Event
       const flow::OwnedBatch owned = *replay->take();
       const flow::Batch batch = owned.get();
       events.add(batch);
-      range = {range.from, batch.to, batch.lost, range.bytes + batch.events.size()};
+      range = {range.from,        batch.to,
+               batch.lost,        range.bytes + batch.events.size(),
+               batch.lost_before, batch.is_loss_of_values};
     } while (!range.is_lost && range.bytes < enough && replay->has_batch() && !replay->peek().lost);
     if (replay->is_done()) replay.reset();
     return range;

@@ -28,6 +28,8 @@ class ReplayFeed {
     Offset from, to;
     bool is_lost;
     std::size_t bytes;
+    Epoch lost_before = 0;  ///< This and the next are as in flow::Batch.
+    bool is_loss_of_values = false;
   };
 
   /// The members must have joined the group. With `reads_before_fence`, a stream on which their fence has yet to pass

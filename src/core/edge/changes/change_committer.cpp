@@ -406,6 +406,9 @@ void ChangeCommitter::acknowledge(Session& session) {
   if (must_prove_refusals_heard(session)) changes.unheard_refusal_bytes = 0;
   for (const Refusal& refusal : outcomes.refusals) changes.unheard_refusal_bytes += refusal_bytes(refusal.message);
   if (!outcomes.refusals.empty()) checkpoints_.note_refusal(session);
+  if (session.options.takes_receipts)
+    wire::write(network_.output(session.connection->id),
+                wire::Receipt{session.channel, session.group->log().receipt()});
   outcomes.answer(network_.output(session.connection->id), session.channel, answered_before, changes.answered);
   changes.pending.erase(changes.pending.begin(), changes.pending.begin() + count);
   refund_saved_removals(session);

@@ -168,7 +168,7 @@ void StreamQueries::take_rows(Task& task, Query::Page& page, std::int64_t& budge
     for (Snapshot& snapshot : task.snapshots)
       mark_incomplete(
           task, snapshot,
-          {Code::data_lost, "a stream has been started afresh, and lacks the keys that have not been published since"});
+          {Code::data_lost, "a stream has lost entries, so keys that were not published since may be missing or old"});
   Reader in(page.rows.view());
   while (!in.empty() && budget > 0) {
     const std::uint64_t index = in.varint();

@@ -21,6 +21,8 @@ class LiveOffsets {
   /// The end of the last batch of each stream. All callers get the same object until a stream moves on.
   const OffsetVector& current();
   Offset cursor(flow::Stream stream) const;
+  /// The same, but it may be called during a round, whose batches then count.
+  Offset latest(flow::Stream stream) const { return cursors_[stream]; }
   /// The latest fence that had passed on every stream at current(). See Upstream::passed().
   flow::FenceNumber passed() const;
   /// The same for one stream.

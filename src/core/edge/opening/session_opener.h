@@ -37,6 +37,7 @@ class SessionOpener {
     std::uint64_t log_start;
   };
 
+  void report_loss(Session& session, const wire::Open& open);
   void erase(Session& session, const SessionTable::Session* record, const wire::Open& open, NameBinding binding);
   // If one of these three returns false, it has ended or redirected the session.
   bool may_open(Session& session, const SessionTable::Session& record, const wire::Open& open);

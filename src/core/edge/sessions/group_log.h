@@ -19,6 +19,8 @@ class GroupLog {
 
   // These are as in Replica.
   virtual bool was_forced() const { return false; }
+  virtual Bytes receipt() const { return {}; }
+  virtual std::optional<LogPosition> read_receipt(Bytes) const { return std::nullopt; }
   virtual bool can_append() const = 0;
   virtual bool is_stuck_without_backup() const = 0;
   virtual bool is_congested() const = 0;
@@ -46,6 +48,8 @@ class ReplicatedGroupLog final : public GroupLog {
   Offset head() const override { return replica_.local_log().head(); }
   Offset saved() const override { return replica_.local_log().saved(); }
   bool was_forced() const override { return replica_.was_forced(); }
+  Bytes receipt() const override { return replica_.receipt(); }
+  std::optional<LogPosition> read_receipt(Bytes receipt) const override { return replica_.read_receipt(receipt); }
   bool can_append() const override { return replica_.can_append(); }
   bool is_stuck_without_backup() const override { return replica_.is_stuck_without_backup(); }
   bool is_congested() const override { return replica_.is_congested(); }

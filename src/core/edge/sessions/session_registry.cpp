@@ -39,6 +39,13 @@ Error gap_reason(const Offsets& sent) {
                                "--accept-gap, or accept-gap:true in STOMP)"};
 }
 
+Error doubt_reason() {
+  return {Code::data_lost,
+          "both copies of the session's log have lost entries, so it may lack some changes to its filters; to go on "
+          "with those that it has, open it with accept_gap (weir sub --accept-gap, or accept-gap:true in STOMP), and "
+          "check them"};
+}
+
 SessionRegistry::SessionRegistry(Tenancy& tenants, Telemetry& telemetry, Network& network, OnStopping on_stopping,
                                  OnErased on_erased)
     : tenants_(tenants),
@@ -152,9 +159,10 @@ void SessionRegistry::remove(Session& session) {
   session.connection->sessions.edit().erase(session.channel);
 }
 
-void SessionRegistry::redirect(Session& session, wire::Claim claim) {
+void SessionRegistry::redirect(Session& session, wire::Claim claim, bool is_lost) {
   stop(session);  // No delivery may follow the redirect.
-  wire::write(network_.output(session.connection->id), wire::Redirect{session.channel, session.group->id(), {}, claim});
+  wire::write(network_.output(session.connection->id),
+              wire::Redirect{session.channel, session.group->id(), {}, claim, is_lost});
   remove(session);
 }
 
@@ -176,7 +184,18 @@ void SessionRegistry::stop_at_gap(Session& session, const OffsetVector& beyond) 
   telemetry_.notice(name_of(Code::data_lost), session.name);
   group.write_offsets(session, beyond);
   group.write(SessionTable::StoppedAtGap{session.number()});
-  end(session, gap_reason(*session.progress().sent));
+  const Offsets& sent = *session.progress().sent;
+  const SessionTable::Session& record = session.record();
+  Offsets read_since = record.read_since ? *record.read_since : *beyond;
+  for (std::size_t stream = 0; stream < sent.size(); ++stream)
+    if (sent[stream] == kStoppedAtGap) read_since[stream] = (*beyond)[stream];
+  group.write(SessionTable::ReadSince::at(session.number(), std::move(read_since)));
+  Error why = gap_reason(sent);
+  if (group.session_table().is_in_doubt(record)) {
+    why = doubt_reason();
+    if (has_gap(session.progress().sent)) why.message += "; some events that it may have been owed are lost too";
+  }
+  end(session, std::move(why));
 }
 
 void SessionRegistry::give_up(SessionGroup& group, const SessionTable::Session& record) {

@@ -38,6 +38,7 @@ void SessionTable::apply(const SessionOpened& note) {
   session.claim = note.claim;
   session.rank = note.rank;
   session.log_start = note.log_start;
+  session.sure_since = note.sure_since;
   // A new process numbers its changes from one again.
   if (std::exchange(session.instance, note.instance) != note.instance) session.outcomes = {};
 }
@@ -54,10 +55,18 @@ void SessionTable::apply(const AboutOne& note) {
 }
 
 void SessionTable::apply(Session& session, const OffsetsReached& note) {
+  if (!session.cursor || session.selectors.empty()) session.read_since = at_;
   session.cursor = at_;
   if (note.bookmark.empty()) return;
   std::string(note.bookmark).swap(session.bookmark);  // A longer one's room is freed.
   has_had_bookmarks_ = true;
+}
+
+void SessionTable::apply(Session& session, const ReadSince& note) {
+  Offsets offsets;
+  for (const Epoch epoch : note.epochs) offsets.push_back(offset_at(epoch, 0));
+  if (session.cursor) offsets.resize(session.cursor->size());
+  session.read_since = offset_vector_at(std::move(offsets));
 }
 
 void SessionTable::apply(Session& session, const FilterRun& note) {
@@ -88,7 +97,7 @@ void SessionTable::apply(Session& session, const Widened& note) {
 void SessionTable::apply(Session& session, const Ended& note) {
   ++turnover_;
   session.ended = note.code;
-  session.cursor = nullptr;
+  session.cursor = session.read_since = nullptr;
   session.outcomes = {};
   session.selectors = {};
   session.wanting_leaves.clear();
@@ -189,6 +198,12 @@ bool SessionTable::can_read(Bytes entry) const {
          !has_run;
 }
 
+std::string SessionTable::entry_for_start(const LogStart& start) const {
+  Buffer entry;
+  wire::write(entry, Started{start});
+  return std::string(entry.view());
+}
+
 bool SessionTable::adds_a_name(Bytes entry) const {
   bool adds = false;
   Notes::can_read(entry, [&]<class Kind>(const Kind& note) {
@@ -229,7 +244,7 @@ void SessionTable::restate(Buffer& out, const Session& session) {
   const Number number = session.number;
   wire::write(out, Erased{number});  // This discards whatever entries within the snapshot have built of it.
   wire::write(out, SessionOpened{number, session.name, session.instance, session.binding, session.entitlement,
-                                 session.claim, session.rank, session.log_start});
+                                 session.claim, session.rank, session.log_start, session.sure_since});
   wire::write(out, RequestsTaken{number, session.outcomes.taken, 0});
   for (const Refusal& refusal : session.outcomes.refusals) wire::write(out, Refused{number, refusal});
   wire::write(out, FilterCost{number, session.cost});
@@ -241,6 +256,8 @@ void SessionTable::restate(Buffer& out, const Session& session) {
   if (!session.cursor) return;
   wire::write(out, CurrentOffsets{*session.cursor});
   wire::write(out, OffsetsReached{number, session.bookmark});
+  if (!std::ranges::equal(*session.read_since, *session.cursor, {}, epoch_of, epoch_of))
+    wire::write(out, ReadSince::at(number, *session.read_since));
 }
 
 /// Entries that come between two parts put and remove filters by id, so they are right whether or not that id has been
@@ -255,6 +272,8 @@ std::optional<wire::SubscriptionId> SessionTable::restate_filters(Buffer& out, c
 
 bool SessionTable::write_snapshot_part(Buffer& out, Cursor& cursor) const {
   constexpr std::size_t kSessions = 8, kBytes = 32 << 10;
+  if (cursor.number == 0)
+    for (const LogStart& start : history().starts()) wire::write(out, Started{start});
   auto next = sessions().lower_bound(cursor.number);
   for (std::size_t count = 0, end = out.size() + kBytes; next != sessions_.end(); ++next) {
     if (cursor.number != next->first) cursor.item.reset();

@@ -47,7 +47,11 @@ class SessionTable : public StateMachine {
     std::optional<Incarnation> reported_by;  ///< The broker that has crashed or hung in one of its filters.
     wire::Claim claim = wire::kNoClaim;
     wire::Rank rank = wire::kNoRank;
-    std::uint64_t log_start = 0;  ///< The latest in which it was opened. See wire::Opened.
+    std::uint64_t log_start = 0;   ///< The latest in which it was opened. See wire::Opened.
+    std::uint64_t sure_since = 0;  ///< The latest start of this log before which it is known to have lost no change.
+    /// For each stream, where it began to be owed events, or the end of the last gap that it was told of. Only the
+    /// epochs count.
+    OffsetVector read_since;
     /// See wire::Close. A change drops it, since the offsets then cover all that earlier processes were sent.
     std::string bookmark;
     std::set<wire::SubscriptionId> wanting_leaves;
@@ -70,6 +74,8 @@ class SessionTable : public StateMachine {
     erased,
     leaves_wanted = 40,
     widened,
+    started = 50,
+    read_since,
     filter_cost = 32,
     load_attempts,
     crash_reported,
@@ -80,13 +86,31 @@ class SessionTable : public StateMachine {
   /// A process opened the session, which is made if it is new.
   struct SessionOpened {
     static constexpr auto kType = Note::session_opened;
-    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8};
+    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 20};
     Number session;
     Bytes name;
     std::uint64_t instance, binding, entitlement;
     wire::Claim claim = wire::kNoClaim;
     wire::Rank rank = wire::kNoRank;
     std::uint64_t log_start = 0;
+    std::uint64_t sure_since = 0;
+  };
+  /// See LogHistory::note().
+  struct Started {
+    static constexpr auto kType = Note::started;
+    static constexpr int kFieldNumbers[] = {1};
+    LogStart start;
+  };
+  struct ReadSince {
+    static constexpr auto kType = Note::read_since;
+    static constexpr int kFieldNumbers[] = {1, 2};
+    Number session;
+    std::vector<Epoch> epochs;
+
+    static ReadSince at(Number session, Offsets offsets) {
+      std::ranges::transform(offsets, offsets.begin(), epoch_of);
+      return {session, std::move(offsets)};
+    }
   };
   /// Sets the offsets that the following OffsetsReached notes refer to.
   struct CurrentOffsets {
@@ -189,6 +213,10 @@ class SessionTable : public StateMachine {
   const std::map<std::string_view, Session*>& by_name() const { return current().by_name_; }
   const Session& at(Number number) const { return *current().by_number_.at(number); }
   const Session* find(std::string_view name) const;
+  /// Whether the log has a break that may have taken some of the session's changes, and nobody has accepted that.
+  bool is_in_doubt(const Session& session) const {
+    return history().loss_since(session.sure_since) != LogStart::Loss::none;
+  }
   /// One more than the highest in use, or if there is no such number, the lowest that is free. It is never zero.
   Number unused_number() const;
   /// How often a session has been opened, ended or erased.
@@ -216,6 +244,8 @@ class SessionTable : public StateMachine {
   bool adds_a_name(Bytes entry) const override;
   void apply(Offset, Bytes entry) override;
   void work(Workers& workers) override;
+  const LogHistory& history() const override { return current().history_; }
+  std::string entry_for_start(const LogStart& start) const override;
   bool write_snapshot_part(Buffer& out, Cursor& cursor) const override;
   void write_snapshot_entry(Buffer& out, Offset, Bytes entry) const override { out.append(entry); }
   void read_snapshot(Bytes parts) override;
@@ -223,8 +253,8 @@ class SessionTable : public StateMachine {
 
  private:
   using Notes = wire::NoteReader<OffsetsReached, FilterPut, RequestsTaken, CurrentOffsets, FilterRemoved, FilterCost,
-                                 SessionOpened, Refused, Ended, Erased, LoadAttempts, CrashReported, StoppedAtGap,
-                                 FilterRun, LeavesWanted, Widened>;
+                                 SessionOpened, Started, ReadSince, Refused, Ended, Erased, LoadAttempts, CrashReported,
+                                 StoppedAtGap, FilterRun, LeavesWanted, Widened>;
 
   /// Writes the notes that rebuild all of a session except its filters.
   static void restate(Buffer& out, const Session& session);
@@ -235,6 +265,7 @@ class SessionTable : public StateMachine {
   void prefetch_sessions(Bytes notes) const;
   Session* find_number(Number number) const;
   void apply(const SessionOpened& note);
+  void apply(const Started& note) { history_.note(note.start); }
   void apply(const CurrentOffsets& note) { at_ = offset_vector_at(note.offset_vector); }
   template <class AboutOne>
   void apply(const AboutOne& note);
@@ -263,6 +294,7 @@ class SessionTable : public StateMachine {
     session.reported_by = note.is_reported ? std::optional(note.by) : std::nullopt;
   }
   void apply(Session& session, const StoppedAtGap&) { session.is_stopped_at_gap = true; }
+  static void apply(Session& session, const ReadSince& note);
   void apply(Session& session, const Widened& note);
   void apply(Session& session, const Ended& note);
   void apply(Session& session, const Erased&);

@@ -45,6 +45,20 @@ bool CopyInquiry::confirms(const CopyState& ours) const {
   return answers_.size() + 1 == context_.cluster.membership.members.size() && std::ranges::any_of(answers_, is_partner);
 }
 
+bool CopyInquiry::shows_nothing_beyond(const CopyState& ours, const Placement& placement) const {
+  const Membership& membership = context_.cluster.membership;
+  std::map<BrokerId, CopyState> copies = answers_;
+  copies[context_.cluster.self] = ours;
+  for (std::uint32_t id = 0; id < membership.members.size(); ++id)
+    if (const BrokerId broker{id}; !copies.contains(broker) && (placement.names(broker) || !membership[broker].retired))
+      return false;
+  return std::ranges::none_of(copies, [&](const auto& entry) {
+    const CopyState& copy = entry.second;
+    return copy.is_working || copy.is_fetching || copy.is_recoverable ||
+           std::max({copy.head, copy.saved, copy.newest}) > ours.head;
+  });
+}
+
 Error CopyInquiry::judge(const CopyState& ours, bool empty) const {
   std::map<BrokerId, CopyState> copies = answers_;
   copies[context_.cluster.self] = ours;

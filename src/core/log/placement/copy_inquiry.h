@@ -22,6 +22,8 @@ class CopyInquiry {
   void note_fetching_in_vain(BrokerId broker);
   /// Returns an error if going on from our own copy, or from nothing if `empty` is set, would give up a better one.
   Error judge(const replication::CopyState& ours, bool empty) const;
+  /// Whether every broker has answered, the log can go on from no copy in the usual way, and none has more than ours.
+  bool shows_nothing_beyond(const replication::CopyState& ours, const Placement& placement) const;
   /// Whether the copies alone show that the log never went on without ours: every broker has answered, and another has
   /// a whole copy of the same epoch.
   bool confirms(const replication::CopyState& ours) const;

@@ -72,6 +72,19 @@ Offset OwnCopy::last_needed() const {
                    local_log_.spoiled(), kFirstEntry});
 }
 
+bool OwnCopy::is_whole_as_of_a_restore() {
+  const NameListing& listing = context_.listing;
+  const RecoveryRecord& recovery = placement_.recovery;
+  const bool has_etcd_gone_back =
+      listing.lost_writes_in > std::max(listing.emptied_in, generation_of(placement_.revision));
+  if (!recovery.is_of_a_restore && (recovery.is_pending || !has_etcd_gone_back)) return false;
+  const LocalLog& ours = local_log_;
+  if (!ours.is_complete() || ours.withdrawn() || has_unfinished_recovery() ||
+      ours.head() < std::max({ours.saved(), ours.spoiled(), kFirstEntry}))
+    return false;
+  return (knows_saved_mark() || refresh_saved_mark(0)) && ours.head() >= saved_mark();
+}
+
 bool OwnCopy::has_better_copy() const {
   const RecoveryRecord& recovery = placement_.recovery;
   return recovery.is_pending && recovery.from != context_.cluster.self && !state_.is_trusted() &&

@@ -30,6 +30,10 @@ class OwnCopy {
   Offset saved_mark() const { return mark_reader_.under(placement_).value_or(0); }
   /// True only the first time, so that a log which ends before its mark is reported once.
   bool take_first_report_of_loss() { return mark_reader_.take_first_report(); }
+  /// Whether etcd has been restored to before the placement, and this copy is whole and has all that the restored etcd
+  /// knew to be saved.
+  bool is_whole_as_of_a_restore();
+
   /// Whether a pending order was given in the belief that this copy was gone.
   bool has_better_copy() const;
   /// Whether our head is a recovery's mark from which the log has not gone on, so that it says nothing of the log.

@@ -219,6 +219,7 @@ void PlacementChange::propose(BrokerId primary, const Replicator& partner) {
   if (state_.forced_reset_count() || (placement_.has_holders() && !state_.is_same_process)) {
     next.recovered_in = next.epoch;
     ++next.recovery_count;
+    next.start = next_start(next);
     if (context_.cluster.membership.is_stream(storage_.id()))
       next.id_floor = next_id_floor(next, placements_.highest_id_floor(), context_.read_time_of_day());
   }
@@ -228,6 +229,18 @@ void PlacementChange::propose(BrokerId primary, const Replicator& partner) {
   if (leaving != other && (!state_.is_leading() || state_.leading().backup_was_complete)) next.former = leaving;
   proposal_ = Proposal{next, peers_.incarnation_of(other), next.epoch};
   send_proposal();
+}
+
+LogStart PlacementChange::next_start(const Placement& next) const {
+  constexpr std::uint64_t kRandomRange = 1 << 20;  // It tells two histories apart even if a clock has stopped.
+  const std::uint64_t logged = storage_.state_machine().history().latest_id();
+  // A start that our copy lacks passes on what was known of it.
+  LogStart start = placement_.start.id > logged ? placement_.start : LogStart{};
+  const std::uint64_t now = std::max<std::int64_t>(context_.read_time_of_day() / 1ns, 0);
+  start.id = std::max({now, logged, placement_.start.id}) + 1 + next.replication_id % kRandomRange;
+  start.is_afresh |= next.reset_count > placement_.reset_count;
+  if (const auto* taking_over = state_.get_if<TakingOver>()) start.loss = std::max(start.loss, taking_over->loss);
+  return start;
 }
 
 void PlacementChange::send_proposal() {

@@ -65,6 +65,7 @@ class PlacementChange {
     Epoch first_epoch;                   ///< A rebuild of etcd raises the epoch, but an earlier attempt may have won.
   };
 
+  LogStart next_start(const Placement& next) const;
   void watch_transferee();
   void replace_slow_learner();
   void replace_stalled_learner();

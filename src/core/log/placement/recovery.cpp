@@ -81,6 +81,11 @@ std::map<BrokerId, CopyState> Recovery::all_copies(const CopyInquiry& inquiry) c
 Error Recovery::objection_to(UnrecordedOrder& waiting) {
   const bool empty = waiting.order.empty;
   if (is_stranded_learner()) waiting.copies.note_fetching_in_vain(state_.follower()->link().peer);
+  if (waiting.order.is_of_a_restore) {
+    const bool is_all_that_is_left = state_.is<Waiting>() && copy_.is_whole_as_of_a_restore() &&
+                                     waiting.copies.shows_nothing_beyond(copy_.copy_state(), placement_);
+    return is_all_that_is_left ? Error{} : Error{Code::conflict, "another broker may have more of this log"};
+  }
   Error objection = waiting.copies.judge(copy_.copy_state(), empty);
   if (objection.code == Code::unavailable && state_.is_passing_log_on() && change_.has_learner()) {
     const std::string transferee = context_.cluster.name_of(change_.learner());
@@ -134,6 +139,8 @@ RecoveryRecord Recovery::record_of(const UnrecordedOrder& waiting) const {
                                      !context_.listing.has_all_sessions() &&
                                      generation_of(placement_.revision) < context_.listing.intact_since;
   next.may_be_stale = (next.may_be_stale || is_placement_in_doubt) && !waiting.copies.confirms(copy_.copy_state());
+  next.is_of_a_restore = waiting.order.is_of_a_restore;
+  if (next.is_of_a_restore) next.may_be_stale = false;  // As after any restore, later names are simply gone.
   next.compared = 0;
   next.epoch = std::max(next.epoch, placement_.epoch);
   for (const auto& [broker, copy] : all_copies(waiting.copies)) {
@@ -161,7 +168,8 @@ Error Recovery::carry_out(UnrecordedOrder& waiting) {
     return state_.is_leading() ? Error{} : Error{Code::conflict, "the log has just moved, so nothing was done"};
   }
   if (Error objection = objection_to(waiting); objection.code != Code::ok) return objection;
-  const bool empty = waiting.order.empty, is_state_lost = empty || !copy_.flaw_in_copy().empty();
+  const bool empty = waiting.order.empty, is_of_a_restore = waiting.order.is_of_a_restore;
+  const bool is_state_lost = empty || (!is_of_a_restore && !copy_.flaw_in_copy().empty());
   const Offset newest = copy_.copy_state().newest;
   const Epoch epoch = placement_.recovery.epoch;
   Salvage salvage(storage_, placement_, all_copies(waiting.copies));
@@ -169,8 +177,9 @@ Error Recovery::carry_out(UnrecordedOrder& waiting) {
     return {Code::conflict, "a newer copy has just appeared, so nothing was done"};
 
   copy_.withdraw_abandoned_recovery();
-  state_.enter<TakingOver>(Cause::forced).forced_reset_count =
-      placement_.reset_count + (is_state_lost || placement_.recovery.may_be_stale);
+  TakingOver& taking_over = state_.enter<TakingOver>(Cause::forced);
+  if (is_of_a_restore) taking_over.loss = LogStart::Loss::since_backup;
+  taking_over.forced_reset_count = placement_.reset_count + (is_state_lost || placement_.recovery.may_be_stale);
   state_.are_names_in_doubt = context_.names_listed_in > 0;
   may_skip_lost_entries_ = !is_state_lost || salvage.is_possible();
   if (salvage.is_possible()) {
@@ -225,9 +234,15 @@ void Recovery::attend_to_recorded_order() {
   // given anew, so that the copies are compared again.
   const bool is_ours =
       recovery.is_pending && recovery.from != kNoBroker && (recovery.from == self || copy_.has_better_copy());
-  if (is_ours && orders_.empty() && context_.clock.due(next_resumption_)) {
-    next_resumption_ = context_.clock.now + context_.settings[setting::heartbeat_timeout];
-    recover({context_.random() | 1, placement_.revision, /*empty=*/false, [] { return Error{}; }, nullptr});
+  // A spare copy is soon discarded if the log is working, and a holder's that lacks nothing is compared as usual.
+  const Duration timeout = context_.settings[setting::heartbeat_timeout];
+  const bool is_of_a_restore = state_.is<Waiting>() && context_.clock.now > state_.changed_at + 2 * timeout &&
+                               copy_.is_whole_as_of_a_restore() && !copy_.flaw_in_copy().empty();
+  if ((is_ours || (is_of_a_restore && !recovery.is_pending)) && orders_.empty() &&
+      context_.clock.due(next_resumption_)) {
+    next_resumption_ = context_.clock.now + timeout;
+    recover({context_.random() | 1, placement_.revision, /*empty=*/false, [] { return Error{}; }, nullptr,
+             is_of_a_restore});
   }
   // A holder's restart from nothing that no placement recorded has erased what it knew to be saved. So it stays, and
   // keeps the other copy from going on unasked, since that may be an old one.

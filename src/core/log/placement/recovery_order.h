@@ -16,6 +16,9 @@ struct RecoveryOrder {
   std::function<Error()> check_expiry;
   /// Told that the order is recorded and has begun, or why not. After `unavailable` it may yet be.
   std::function<void(const Error&)> done;
+  /// No operator gave it. The cluster has been restored from backups of different ages, in which no copy is as new as
+  /// the placement. It holds only if every broker answers, and none has more of the log than the chosen one.
+  bool is_of_a_restore = false;
 };
 
 /// The lowest epoch that the placement after `present` may have.

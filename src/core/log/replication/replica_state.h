@@ -46,6 +46,7 @@ struct TakingOver {
   bool partner_restarted = false;  ///< The partner has said so, and will therefore not invite us.
   /// Set if we are trusted only on an operator's order. It is the `reset_count` of the placement that we will propose.
   std::optional<std::uint32_t> forced_reset_count;
+  LogStart::Loss loss = LogStart::Loss::none;  ///< What that order goes on without, though it keeps the state.
 };
 
 /// A source replicates to us, as its backup or as its learner.

@@ -6,6 +6,7 @@
 
 #include "base/buffer.h"
 #include "base/offset.h"
+#include "core/cluster/history.h"
 #include "ports/workers.h"
 
 namespace weir {
@@ -40,6 +41,9 @@ class StateMachine {
   virtual bool wants_third_copy() const { return false; }
   /// It is called in every turn, while nobody holds a reference into the state. A worker may then apply entries.
   virtual void work(Workers&) {}
+  virtual const LogHistory& history() const { return history_; }
+  /// Returns an entry that notes the start in history().
+  virtual std::string entry_for_start(const LogStart&) const { return {}; }
   /// The entry that stands in the log's history for one that no copy can supply. It is empty if there can be none.
   virtual Bytes placeholder() const { return {}; }
   /// The snapshot that a log goes on from if it keeps its history, although entries that its state needs are lost. Only
@@ -58,6 +62,9 @@ class StateMachine {
   /// Says where a large part may be split. Returns the length of the shortest prefix of `parts` that has at least
   /// `bytes` and that read_snapshot() could take by itself, or the whole length if there is none.
   virtual std::size_t divide_snapshot(Bytes parts, std::size_t /*bytes*/) const { return parts.size(); }
+
+ protected:
+  LogHistory history_;
 };
 
 }  // namespace weir

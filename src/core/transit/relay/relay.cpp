@@ -192,6 +192,7 @@ void Relay::forward(std::span<const flow::Batch> batches) {
     // A stream's batches come with no gap and no overlap.
     WEIR_CHECK(batch.from <= batch.to && (forwarded_to == 0 || batch.from == forwarded_to));
     forwarded_to = batch.to;
+    if (batch.lost) replays_.forget(batch.stream);
     const bool is_continued =
         place + 1 < batches.size() && batches[place + 1].stream == batch.stream && !batches[place + 1].lost;
     std::size_t bytes = 0;

@@ -103,7 +103,7 @@ void RelayReplays::serve(const ReplayCache::Chunk& chunk, ChildReplay& replay) {
   // send.
   if (lost || replay.cursor == replay.request.until || replay.events.size() >= chunk_bytes / 2 ||
       replay.scanned_bytes >= 8 * chunk_bytes)
-    send(replay, lost);
+    send(replay, chunk.head);
 }
 
 void RelayReplays::match(ReplayCache::Chunk& chunk) {
@@ -138,10 +138,11 @@ void RelayReplays::copy(const ReplayCache::Chunk& chunk, ChildReplay& replay) {
   budget_ -= (replay.events.size() - had) / kCopiesForEachMatch;
 }
 
-void RelayReplays::send(ChildReplay& replay, bool lost) {
+void RelayReplays::send(ChildReplay& replay, const flow::Batch& source) {
   WEIR_CHECK(replay.sent < replay.cursor && replay.cursor <= replay.request.until);
-  flows_.peers.send(replay.link, flow::Batch{replay.request.flow, replay.request.stream, replay.sent, replay.cursor, 0,
-                                             lost, replay.events.view()});
+  flows_.peers.send(replay.link,
+                    flow::Batch{replay.request.flow, replay.request.stream, replay.sent, replay.cursor, 0, source.lost,
+                                replay.events.view(), 0, 0, source.lost_before, source.is_loss_of_values});
   replay.events.clear();
   replay.sent = replay.cursor;
   replay.scanned_bytes = 0;

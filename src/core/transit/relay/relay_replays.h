@@ -22,6 +22,8 @@ class RelayReplays {
   bool receive(Link, const Other&) {
     return false;
   }
+  /// Call it when the stream tells of a loss. What is cached may hide that, or cut it into many gaps.
+  void forget(flow::Stream stream) { caches_.erase(stream); }
   void work();
 
  private:
@@ -52,7 +54,7 @@ class RelayReplays {
   void serve(const ReplayCache::Chunk& chunk, ChildReplay& replay);
   void match(ReplayCache::Chunk& chunk);
   void copy(const ReplayCache::Chunk& chunk, ChildReplay& replay);
-  void send(ChildReplay& replay, bool lost = false);
+  void send(ChildReplay& replay, const flow::Batch& source = {});
   void trim();
 
   FlowTable& flows_;

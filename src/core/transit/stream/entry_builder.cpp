@@ -54,7 +54,7 @@ void EntryBuilder::append(std::function<void()> saved) {
   append_queue_.append(entry_.view(), [this, answers = std::exchange(answers_, {}), saved = std::move(saved),
                                        began = context_.clock.now, events] {
     context_.telemetry.timings[metric::publish].record(context_.clock.now - began, events);
-    for (const PendingAnswer& pending : answers) channels_.answer(pending);
+    for (const PendingAnswer& pending : answers) channels_.answer(pending, replica_.receipt());
     if (saved) saved();
     // The stream may no longer be congested.
     if (!channels_.queue().empty()) context_.clock.wake_at(context_.clock.now);

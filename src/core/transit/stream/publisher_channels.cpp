@@ -25,18 +25,20 @@ std::size_t PublisherChannels::count_awaiting_room() const {
   return std::ranges::count_if(channels_, [](const auto& open) { return open.second.awaits_room; });
 }
 
-void PublisherChannels::answer(const PendingAnswer& saved) {
+void PublisherChannels::answer(const PendingAnswer& saved, Bytes receipt) {
   const auto [key, through, last_sequence] = saved;
   const auto found = channels_.find(key);
   if (found == channels_.end()) return;
   PublisherChannel& channel = found->second;
   const PublisherTable::Publisher* publisher = publisher_table_.find(channel.name);
   WEIR_CHECK(channel.is_open && publisher && through <= channel.taken);
+  if (channel.takes_receipts && through > channel.answered) send(key, wire::Receipt{key.channel, receipt});
   publisher->outcomes.answer(network_.output(key.connection), key.channel, channel.answered, through);
   if (channel.is_awaited && channel.is_ranked)
     wire::write(network_.output(key.connection), wire::Answered{key.channel, through, /*is_awaited=*/true});
   channel.answered = through;
   channel.last_saved = last_sequence;
+  channel.receipt = receipt;
   channel.answered_at = context_.clock.now;
 }
 

@@ -32,6 +32,8 @@ struct PublisherChannel {
   std::string sequence;                ///< The attribute that holds its sequence numbers, if it has any.
   /// Of the name, counting the events that have been taken, and those that have been saved.
   wire::LastSequence last_taken, last_saved;
+  bool takes_receipts = false;
+  std::string receipt;  ///< The one that it was last sent.
   KeyWriter::Key key;
   bool answers_probes = false;
   int silent_probes = 0;    ///< How often standbys have been served since its last frame.
@@ -72,7 +74,7 @@ class PublisherChannels {
   void send(ChannelKey key, const Message& message) {
     wire::write(network_.output(key.connection), message);
   }
-  void answer(const PendingAnswer& saved);
+  void answer(const PendingAnswer& saved, Bytes receipt);
 
   void enqueue(ChannelKey key, const PublisherChannel& channel, const wire::Publish& publish, bool is_over_rate);
   void resume_input();

@@ -32,6 +32,7 @@ void PublisherOpener::open(ChannelKey key, const wire::Open& open, Account* acco
   channel.answered = open.answered;
   channel.is_ranked = open.rank != wire::kNoRank;
   channel.sequence = open.sequence;
+  channel.takes_receipts = open.takes_receipts;
   channel.answers_probes = open.is_standby || !open.sequence.empty();
   if (!open.advertisement.empty()) {
     Stopwatch stopwatch(context_.work_clock);
@@ -107,13 +108,15 @@ void PublisherOpener::refuse_once_saved(ChannelKey key, Error why) {
   entry_.append([this, key, why = std::move(why)] { channels_.end(key, why); });
 }
 
-/// Whether the name may have got further than the table says. An operator's recovery can lose a whole record, or go on
+/// Whether the name may have got further than the table says. A recovery or a restore can lose a whole record, or go on
 /// from a copy that lacks the last entries. A process that resumes has shown by its answers that it lacks none.
 bool PublisherOpener::is_sequence_lost(const wire::Open& open) const {
   if (open.resume_after.is_known) return false;
-  if (!knows(open.name)) return replica_.record_resets() > 0;
+  const LogHistory& history = publisher_table_.history();
+  if (!knows(open.name)) return replica_.record_resets() > 0 || history.has_break_after(0);
   const PublisherTable::Publisher& known = *publisher_table_.find(open.name);
-  const bool was_recovered = replica_.placement().epoch >= known.claimed_in + kEpochsSkippedByForce;
+  const bool was_recovered = replica_.placement().epoch >= known.claimed_in + kEpochsSkippedByForce ||
+                             history.has_break_after(offset_at(known.claimed_in + 1, 0));
   return known.is_sequence_lost || (was_recovered && !open.resuming);
 }
 
@@ -195,8 +198,9 @@ void PublisherOpener::finish_opening(ChannelKey key) {
   channel.last_taken = publisher.last_sequence();
   wire::Opened opened{key.channel, replica_.id(), channel.taken, channel.id_base, channel.name, channel.claim};
   opened.last_sequence = channel.last_taken;
+  opened.receipt = replica_.receipt();
   channels_.send(key, opened);
-  channels_.answer({key, channel.taken, channel.last_taken});
+  channels_.answer({key, channel.taken, channel.last_taken}, opened.receipt);
 }
 
 }  // namespace weir

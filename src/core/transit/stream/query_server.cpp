@@ -92,7 +92,8 @@ QueryServer::Outcome QueryServer::advance_scan(Query& query, std::int64_t& budge
   peers_.send(query.link, flow::QueryAnswer{.flow = query.flow,
                                             .is_last = is_last,
                                             .rows = query.rows.view(),
-                                            .may_lack_values = replica_.placement().reset_count > 0});
+                                            .may_lack_values = replica_.placement().reset_count > 0 ||
+                                                               table_.history().has_break_after(0)});
   budget -= query.rows.size();
   query.rows.clear();
   --query.credit;

@@ -16,7 +16,8 @@ void StandbyService::stand_by(ChannelKey key, std::string_view name) {
 void StandbyService::tell_standby(ChannelKey key, std::string_view name) {
   const auto holder = channels_.holder_of(name);
   const auto saved = !holder ? wire::LastSequence{} : channels_.at(*holder).last_saved;
-  channels_.send(key, wire::StandingBy{key.channel, saved});
+  // The stream's latest receipt would show by its changes that others are publishing.
+  channels_.send(key, wire::StandingBy{key.channel, saved, holder ? Bytes(channels_.at(*holder).receipt) : Bytes()});
 }
 
 void StandbyService::work() {

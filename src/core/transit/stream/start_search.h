@@ -20,16 +20,27 @@ inline wire::EventTime time_of_last_event(const Replica& replica) {
 class StartSearch {
  public:
   StartSearch(const Replica& replica, wire::EventTime time)
-      : time_(time),
+      : history_(replica.state_machine().history()),
+        time_(time),
         previous_time_(time_of_last_event(replica)),
         search_(replica.local_log().head(), [this](Bytes entry) { return is_too_early(entry); }) {}
   StartSearch(const StartSearch&) = delete;
 
   LogSearch::Progress run(LocalLog& log, std::int64_t& budget) { return search_.run(log, budget); }
   /// If events of that time may be missing, it lies before the gap, or before what has been trimmed.
-  Offset start() const { return previous_time_ < time_ ? search_.before_the_rest() : search_.last_before(); }
+  Offset start() const {
+    return previous_time_ < time_ && !has_break_in_between() ? search_.before_the_rest() : search_.last_before();
+  }
 
  private:
+  /// The entry after a break knows nothing of the lost events, which may be of any time before that start.
+  bool has_break_in_between() const {
+    return std::ranges::any_of(history_.starts(), [this](const LogStart& start) {
+      return start.is_break() && start.first > search_.last_before() && start.first <= search_.before_the_rest() &&
+             (start.id == 0 ? search_.last_before() != 0 : std::cmp_greater_equal(start.id, time_));
+    });
+  }
+
   std::optional<bool> is_too_early(Bytes entry) {
     if (StreamEntry::read(entry).events.empty()) return std::nullopt;
     const PublisherTable::Stamp stamp = PublisherTable::stamp_of(entry);
@@ -37,6 +48,7 @@ class StartSearch {
     return stamp.time < time_;
   }
 
+  const LogHistory& history_;
   const wire::EventTime time_;
   wire::EventTime previous_time_;  ///< That of the event before the earliest entry that was found late enough.
   LogSearch search_;

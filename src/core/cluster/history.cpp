@@ -1,0 +1,51 @@
+#include "core/cluster/history.h"
+
+#include <algorithm>
+
+namespace weir {
+
+void LogHistory::note(const LogStart& start) {
+  const auto place = std::ranges::lower_bound(starts_, start.first, {}, &LogStart::first);
+  if (place != starts_.end() && place->first == start.first)
+    *place = start;
+  else
+    starts_.insert(place, start);
+}
+
+std::uint64_t LogHistory::latest_id() const {
+  return starts_.empty() ? 0 : std::ranges::max(starts_, {}, &LogStart::id).id;
+}
+
+const LogStart* LogHistory::at(Offset first) const {
+  const auto found = std::ranges::lower_bound(starts_, first, {}, &LogStart::first);
+  return found != starts_.end() && found->first == first ? &*found : nullptr;
+}
+
+const LogStart* LogHistory::found_at(Offset entry) const {
+  const auto found = std::ranges::find(starts_, entry, &LogStart::found_at);
+  return found != starts_.end() ? &*found : nullptr;
+}
+
+const LogStart* LogHistory::start_that_lacks(LogPosition position) const {
+  const auto is_later = [&](const LogStart& start) { return start.id > position.start; };
+  const auto next = std::ranges::find_if(starts_, is_later);
+  // The earlier starts are not known any more, and the recovery has told everybody of what it gave up.
+  if (std::ranges::any_of(next, starts_.end(), &LogStart::is_afresh)) return nullptr;
+  if (position.start == 0 || std::ranges::count(starts_, position.start, &LogStart::id) > 0)
+    return next != starts_.end() && position.offset > next->previous ? &*next : nullptr;
+  if (next != starts_.end()) return &*next;
+  return starts_.empty() ? nullptr : &starts_.back();  // A clock has been wrong.
+}
+
+bool LogHistory::has_break_after(Offset offset) const {
+  return std::ranges::any_of(starts_, [&](const LogStart& start) { return start.is_break() && start.first > offset; });
+}
+
+LogStart::Loss LogHistory::loss_since(std::uint64_t id) const {
+  LogStart::Loss worst = LogStart::Loss::none;
+  for (const LogStart& start : starts_)
+    if (start.id > id) worst = std::max(worst, start.loss);
+  return worst;
+}
+
+}  // namespace weir

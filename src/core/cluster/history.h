@@ -1,0 +1,65 @@
+// A log whose holders have all stopped goes on from what is on their disks, and those may be old ones. Epochs and
+// offsets are then used again, so an offset alone does not name an entry. Each such *start* therefore has an id that is
+// never used again, and whatever a client keeps names the start as well as the offset. tests/model/history.pml models
+// this.
+
+#pragma once
+
+#include <vector>
+
+#include "base/offset.h"
+
+namespace weir {
+
+/// A saved entry of a log, in whichever history.
+struct LogPosition {
+  std::uint64_t start = 0;  ///< The id of the latest start before it. That of the log's founding is zero.
+  Offset offset = 0;
+};
+
+/// A point at which a log went on from disks alone. It is a *break* if saved entries are missing before it.
+struct LogStart {
+  enum class Loss : std::uint8_t {
+    none,          ///< None is known.
+    since_backup,  ///< The cluster was restored, and some broker's backup is later than this log's.
+    last_entries,  ///< Somebody has had entries beyond `previous`.
+    holes,         ///< A session group has gone on without some entries before `previous`.
+  };
+
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6};
+  /// About the time of day, which no restore takes back. It rises from one start to the next. It is zero for a break at
+  /// a start that an earlier release made.
+  std::uint64_t id = 0;
+  Loss loss = Loss::none;
+  bool is_afresh = false;          ///< An operator has given up the log's state here, with its list of starts.
+  Offset previous = 0, first = 0;  ///< The entries just before and after it.
+  Offset found_at = 0;             ///< The entry that recorded the loss, if that is not `first`.
+
+  bool is_break() const { return loss != Loss::none; }
+};
+
+/// The starts that lead to a log's present state. Its state machine owns it, so it goes back with the disks. Whoever
+/// learns of a loss adds that here, and everybody who must be told is found from here.
+class LogHistory {
+ public:
+  /// Oldest first.
+  const std::vector<LogStart>& starts() const { return starts_; }
+  /// Adds the start, or replaces what was known of it.
+  void note(const LogStart& start);
+
+  std::uint64_t latest_id() const;
+  /// The start whose first entry that is, or null.
+  const LogStart* at(Offset first) const;
+  /// The break that was recorded by that later entry, or null.
+  const LogStart* found_at(Offset entry) const;
+  /// Returns null if the position is in this history. Otherwise it returns the start before which it was lost.
+  const LogStart* start_that_lacks(LogPosition position) const;
+  bool has_break_after(Offset offset) const;
+  /// The worst loss before any start that is later than the one with that id.
+  LogStart::Loss loss_since(std::uint64_t id) const;
+
+ private:
+  std::vector<LogStart> starts_;
+};
+
+}  // namespace weir

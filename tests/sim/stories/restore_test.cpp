@@ -1,0 +1,307 @@
+// Restores and recoveries with clients running. Whatever any of them knows of a loss must reach everybody who may have
+// needed what was lost, and nobody else. Whatever is intact must be kept.
+
+#include "core/transit/stream/settings.h"
+#include "tests/sim/stories/story.h"
+
+namespace weir::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr const char* kGroup = "sessions-b5-0";
+
+class Restore : public Story {
+ protected:
+  void back_up_all() {
+    pass(1s);
+    cluster->etcd().back_up();
+    for (Machine* machine : cluster->machines()) machine->drive().back_up();
+  }
+  void restart_all(const std::function<void()>& meanwhile = [] {}) {
+    pass(1s);
+    for (Machine* machine : cluster->machines()) machine->crash();
+    meanwhile();
+    for (Machine* machine : cluster->machines()) machine->start();
+    pass(10s);
+  }
+  void restore_all() {
+    restart_all([this] {
+      for (Machine* machine : cluster->machines()) machine->drive().damage(Damage::rolled_back);
+      cluster->etcd().restore();
+    });
+  }
+  void fail_over_and_back(Machine& machine) {
+    machine.crash();
+    pass(3s);
+    machine.start();
+    pass(15s);
+  }
+
+  /// The session is owed every event, and may be told of a loss.
+  Subscriber& reader(std::string name, Predicate filter = everything()) {
+    Subscriber& sub = subscriber(std::move(name));
+    sub.life().may_end_with = Code::data_lost;
+    acknowledged(sub.subscribe(1, std::move(filter)));
+    return sub;
+  }
+  Subscriber& absent_reader(std::string name = "absent") {
+    Subscriber& sub = reader(std::move(name));
+    sub.app().kill();
+    return sub;
+  }
+  Subscriber& accept_gap(Subscriber& earlier) {
+    return app_near("b2").subscriber(earlier.life(), OpenMode::either, /*accept_gap=*/true);
+  }
+  Publisher& feed(Sequencing sequencing = Sequencing::none, PublisherOptions options = {}) {
+    cluster->history().lost_publishers.insert("feed");
+    return app_near("a3").publisher("feed", {}, sequencing, std::move(options));
+  }
+  const Publication& publish_once(EventContent content = {"red"}, PublisherOptions options = {}) {
+    Publisher& pub = feed(Sequencing::none, std::move(options));
+    const Publication& event = acknowledged(pub.publish(std::move(content)));
+    pub.app().kill();
+    return event;
+  }
+  const Publication& quote(std::string topic, double level) {
+    return publish_once({std::move(topic), level}, {.key = "topic"});
+  }
+  /// Opens a session with a snapshot and leaves of the levels from five up.
+  Subscriber& screen(std::string name) {
+    SessionLife& life = cluster->new_session(std::move(name));
+    life.uses_keys = true;
+    Subscriber& sub = app_near("b5").subscriber(life);
+    acknowledged(sub.send({{}, ChangeOp::subscribe, 1, {{Clause{.at_least = 5}}}, false, {true, true}}));
+    return sub;
+  }
+  /// Returns the rows of a snapshot that says that it is incomplete, which the checkers do not allow.
+  std::set<std::uint64_t> incomplete_snapshot() {
+    Subscriber& sub = screen("snapshot");
+    sub.app().kill();
+    const Snapshot& snapshot = sub.record().snapshots.at(0);
+    EXPECT_EQ(snapshot.ending, Code::data_lost);
+    std::set<std::uint64_t> serials;
+    for (const Receipt& row : snapshot.rows) serials.insert(row.serial);
+    cluster->history().sessions.back().incarnations.back().snapshots.clear();
+    cluster->history().sessions.back().incarnations.back().changes.clear();
+    return serials;
+  }
+  /// Has the checkers take the event for one that was never acknowledged, once the test has seen its loss told.
+  void excuse(const Publication& lost) { cluster->history().events[lost.serial].answered = kNotYet; }
+};
+
+TEST_F(Restore, ARunningSessionSkipsNoLaterEventInSilence) {
+  begin();
+  Subscriber& sub = reader("desk");
+  back_up_all();
+  fail_over_and_back(primary());
+  Publisher& pub = feed();
+  publish_bulk(pub, "red", 50);
+  pub.app().kill();
+  pass(1s);
+  sub.app().pause_reading(true);
+  restore_all();
+  const Publication& later = publish_once();
+  sub.app().pause_reading(false);
+  EXPECT_EQ(ending_of(sub), Code::data_lost);
+  Subscriber& next = accept_gap(sub);
+  if (sub.received().back() != later.serial) until_received(next, later);
+}
+
+TEST_F(Restore, AQuietSubscribersPositionHasAnAbsentSessionOfAnotherGroupTold) {
+  begin();
+  Subscriber &absent = absent_reader(), &running = subscriber("running", "a4");
+  running.life().may_end_with = Code::data_lost;
+  acknowledged(running.subscribe(1, everything()));
+  back_up_all();
+  fail_over_and_back(primary());
+  until_received(running, publish_once());
+  restore_all();
+  EXPECT_EQ(ending_of(successor(absent)), Code::data_lost);
+}
+
+TEST_F(Restore, APublishersReceiptHasEachSessionToldOnceAndNoLaterSession) {
+  begin();
+  Subscriber &absent = absent_reader(), &early = absent_reader("early");
+  Publisher& pub = feed();
+  const Publication& kept = acknowledged(pub.publish({"red"}));
+  back_up_all();
+  const Publication& lost = acknowledged(pub.publish({"red"}));
+  pub.app().pause_reading(true);
+  restore_all();
+
+  Subscriber &past_it = successor(early), &fresh = subscriber("fresh");
+  acknowledged(fresh.subscribe(1, everything()));
+  Publisher& other = publisher("other");
+  const Publication& between = acknowledged(other.publish({"red"}));
+  until_received(past_it, between);
+  pub.app().pause_reading(false);
+  EXPECT_EQ(ending_of(pub), Code::data_lost);
+  EXPECT_EQ(ending_of(past_it), Code::data_lost);
+  Subscriber& back = successor(absent);
+  EXPECT_EQ(ending_of(back), Code::data_lost);
+  EXPECT_THAT(back.received(), ElementsAre(kept.serial));
+
+  excuse(lost);
+  const Publication& last = acknowledged(other.publish({"red"}));
+  for (Subscriber* sub : {&fresh, &accept_gap(absent), &accept_gap(early)}) {
+    until_received(*sub, last);
+    pass(1s);
+    EXPECT_FALSE(sub->ending()) << sub->name();
+  }
+}
+
+TEST_F(Restore, NobodyIsToldOfARestartThatLosesNothing) {
+  begin();
+  Subscriber &running = reader("running"), &absent = absent_reader(), &deleted = reader("deleted");
+  Publisher& pub = feed();
+  deleted.app().pause_reading(true);
+  deleted.life().may_end_with = Code::session_deleted;
+  for (int restart = 0; restart < 3; ++restart) {
+    publish_bulk(pub, "red", 20);
+    restart_all();
+  }
+  Subscriber& deletion = app_near("b4").subscriber(cluster->new_session("deleted"));
+  deletion.erase();
+  EXPECT_EQ(ending_of(deletion), Code::closed);
+  deleted.app().pause_reading(false);
+  EXPECT_EQ(ending_of(deleted), Code::session_deleted);
+  const Publication& last = acknowledged(pub.publish({"red"}));
+  for (Subscriber* sub : {&running, &successor(absent)}) {
+    until_received(*sub, last);
+    pass(1s);
+    EXPECT_FALSE(sub->ending()) << sub->name();
+  }
+}
+
+TEST_F(Restore, AStandbyDoesNotGoOnPastSequenceNumbersThatItSawSaved) {
+  begin();
+  Publisher& holder = feed(Sequencing::sequenced);
+  acknowledged(holder.publish({.topic = "red", .sequence = 1}));
+  Publisher& standby = feed(Sequencing::standby);
+  back_up_all();
+  acknowledged(holder.publish({.topic = "red", .sequence = 2}));
+  restart_all([&] {
+    holder.app().kill();
+    for (Machine* machine : cluster->machines()) machine->drive().damage(Damage::rolled_back);
+    cluster->etcd().restore();
+  });
+  EXPECT_EQ(ending_of(standby), Code::data_lost);
+  EXPECT_EQ(ending_of(feed(Sequencing::sequenced)), Code::data_lost);
+}
+
+TEST_F(Restore, SnapshotsAndReplaysHeedTheBreak) {
+  plan.settings[setting::keep] = 1h;
+  begin();
+  Publisher& pub = feed(Sequencing::none, {.key = "topic"});
+  const Publication& kept = acknowledged(pub.publish({"red", 6}));
+  back_up_all();
+  const Time start(1'800'000'000s + world.now());
+  acknowledged(pub.publish({"red", 7}));
+  restore_all();
+  EXPECT_EQ(ending_of(pub), Code::data_lost);
+  const Publication& later = quote("blue", 8);
+
+  SessionLife& life = cluster->new_session("replay");
+  life.may_end_with = Code::data_lost;
+  Subscriber& replay = app_near("b5").subscriber(life, SessionOptions{.from = ReplayStart{start}});
+  replay.subscribe(1, everything());
+  EXPECT_EQ(incomplete_snapshot(), (std::set{kept.serial, later.serial}));
+  EXPECT_EQ(ending_of(replay), Code::data_lost);
+}
+
+TEST_F(Restore, ASessionThatWasMadeSinceIsLostForItsNextProcessToo) {
+  begin();
+  back_up_all();
+  Subscriber& sub = reader("desk");
+  restore_all();
+  EXPECT_EQ(ending_of(sub), Code::data_lost);
+  EXPECT_EQ(ending_of(successor(sub)), Code::data_lost);
+}
+
+/// The parameter is the broker of the name's earlier session.
+class RestoreOfAnEarlierSession : public Restore, public testing::WithParamInterface<const char*> {};
+INSTANTIATE_TEST_SUITE_P(, RestoreOfAnEarlierSession, testing::Values("b5", "a3"));
+
+TEST_P(RestoreOfAnEarlierSession, DoesNotPassForTheLostOne) {
+  begin();
+  Subscriber& earlier = subscriber("desk", GetParam());
+  back_up_all();
+  earlier.erase();
+  EXPECT_EQ(ending_of(earlier), Code::closed);
+  pass(1s);
+  Subscriber& sub = reader("desk");
+  restore_all();
+  EXPECT_EQ(ending_of(sub), Code::data_lost);
+  EXPECT_EQ(ending_of(successor(sub)), Code::data_lost);
+}
+
+/// The parameter is how many processes take the session over before the forgotten one returns.
+class RestoreAndTakeovers : public Restore, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(, RestoreAndTakeovers, testing::Values(1, 2));
+
+TEST_P(RestoreAndTakeovers, DoNotHideALostChange) {
+  begin();
+  Subscriber& earlier = absent_reader();
+  back_up_all();
+  Subscriber& forgotten = successor(earlier);
+  acknowledged(forgotten.modify(1, topic_is("red")));
+  forgotten.app().pause_reading(true);
+  restore_all();
+  Subscriber* last = nullptr;
+  for (int takeover = 0; takeover < GetParam(); ++takeover) last = &successor(earlier);
+  forgotten.app().pause_reading(false);
+  EXPECT_EQ(ending_of(*last), Code::data_lost);
+  EXPECT_EQ(ending_of(successor(earlier)), Code::data_lost);
+}
+
+TEST_F(Restore, AForgottenProcessThatDeletesItsSessionIsToldOfTheLoss) {
+  begin();
+  Subscriber& earlier = absent_reader();
+  back_up_all();
+  Subscriber& forgotten = successor(earlier);
+  restart_all([&] {
+    forgotten.erase();
+    for (Machine* machine : cluster->machines()) machine->drive().damage(Damage::rolled_back);
+    cluster->etcd().restore();
+  });
+  EXPECT_EQ(ending_of(forgotten), Code::data_lost);
+  EXPECT_EQ(ending_of(successor(earlier)), Code::data_lost);
+}
+
+TEST_F(Restore, OneSessionsReceiptHasTheAbsentOnesOfItsGroupToldAndSparesThoseThatLackNothing) {
+  begin();
+  Subscriber &running = reader("running"), &unchanged = reader("unchanged"), &absent = absent_reader();
+  back_up_all();
+  acknowledged(running.modify(1, topic_is("red")));
+  restore_all();
+  EXPECT_EQ(ending_of(running), Code::data_lost);
+  const Publication& later = publish_once();
+  Subscriber& back = successor(absent);
+  EXPECT_EQ(ending_of(back), Code::data_lost);
+  EXPECT_THAT(back.received(), IsEmpty());
+  until_received(accept_gap(absent), later);
+  until_received(unchanged, later);
+}
+
+TEST_F(Restore, SnapshotsBetweenWhichLogsMovedStartUnaidedWithTheirSessionsAndEvents) {
+  begin();
+  Subscriber& absent = absent_reader();
+  const Publication& kept = publish_once();
+  pass(6s);
+  cluster->etcd().back_up();
+  for (Machine* machine : cluster->machines()) {
+    machine->drive().back_up();
+    fail_over_and_back(*machine);
+  }
+  restore_all();
+  until_replicated();
+  Subscriber& back = successor(absent);
+  EXPECT_EQ(ending_of(back), Code::data_lost);
+  EXPECT_THAT(back.received(), ElementsAre(kept.serial));
+  until_received(accept_gap(absent), publish_once());
+}
+
+}  // namespace
+}  // namespace weir::sim
