@@ -54,7 +54,8 @@ class Shedding(LoadTest):
         self.assertTrue(0 < self.report("a1")["gauges"]["memory_limit_bytes"] < machine / 2)
 
     def test_a_tenant_whose_filters_only_look_selective_is_unloaded_and_loses_nothing(self):
-        self.up_secure(2, 1, "--set", "failback_delay=8s")
+        # Only live events count against a tenant. If a slow broker were taken for dead, these would come in a replay.
+        self.up_secure(2, 1, "--set", "failback_delay=8s", "--set", "heartbeat_timeout=10s")
         sly = self.tenant("add", "sly")
         modest, dear = self.listen(sly, "modest", "n >= 0"), self.session(sly, "dear")
         self.assert_all_acknowledged(subscribe_all(dear, [f"n > -{n} AND s NOT LIKE '%a_%'" for n in range(1, 5001)]))
