@@ -5,6 +5,7 @@ import { call, html, showTab } from "./common.js";
 const OUTCOMES = {
   delivered: "Published now, the event would be delivered.",
   kept: "Published now, the event would be kept in the stream's log until the session catches up.",
+  refused: "Published now, the event would be refused: ",
   stopped: "Published now, the event would not be delivered.",
 };
 
@@ -29,9 +30,9 @@ export class Explainer {
   async ask(question) {
     showTab("explain");
     for (const [name, value] of Object.entries(question)) this.form.elements[name].value = value;
-    const { outcome, stream, hops = [], message } = await call("explain", question).catch((error) => error);
+    const { outcome, stream, hops = [], refusal = "", message } = await call("explain", question).catch((error) => error);
     this.status.className = outcome ? "" : "error";
-    this.status.textContent = OUTCOMES[outcome] ?? message;
+    this.status.textContent = outcome ? OUTCOMES[outcome] + refusal : message;
     this.list.replaceChildren(...hops.map((hop) => drawHop(hop, stream)));
     this.trace(hops.filter((hop) => hop.reached).map((hop) => hop.broker));
   }

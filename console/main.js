@@ -23,11 +23,12 @@ for (const tab of document.querySelectorAll('[role="tab"]')) {
   };
 }
 
-function showHeader({ brokers, logs, logs_in_sync, problems, total, has_rates }) {
+function showHeader({ brokers, logs, logs_in_sync, problems, warnings, total, has_rates }) {
   const up = brokers.filter((broker) => broker.state !== "down").length;
   const [verdict, detail] = part("health").children;
   part("health").className = problems.length ? "bad" : "good";
-  part("health").title = problems.slice(0, 20).join("\n");
+  part("findings").replaceChildren(...problems.map((text) => html("li", { class: "bad" }, text)),
+    ...warnings.map((text) => html("li", {}, `Warning: ${text}`)));
   verdict.textContent = problems.length ? "Not healthy" : "Healthy";
   detail.textContent = `${up} of ${brokers.length} brokers up · ${logs_in_sync} of ${logs} logs have two copies`;
   const rate = (value) => (has_rates ? value : "–");
@@ -36,7 +37,7 @@ function showHeader({ brokers, logs, logs_in_sync, problems, total, has_rates })
     "deliveries/s": rate(count(total.deliveries)),
     "changes/s": rate(count(total.changes)),
     sessions: count(total.sessions),
-    filters: count(total.subscriptions),
+    filters: count(total.stored_subscriptions),
     cores: rate(total.cores.toFixed(1)),
     memory: bytes(total.memory_bytes),
   };
@@ -48,6 +49,8 @@ function showLost(error, brokers) {
   const others = brokers.filter((broker) => broker.state === "up" && broker.http !== location.host).slice(0, 6);
   part("health").className = "";
   part("health").firstChild.textContent = "Unknown";
+  for (const stale of [part("health").lastChild, part("totals"), part("findings")]) stale.replaceChildren();
+  map.stopTraffic();
   part("lost").replaceChildren(
     `No answer from the broker that serves this page (${error.message.trim()}). Still trying.`,
     others.length ? " Every broker has the same console:" : "",

@@ -41,6 +41,11 @@ export class NetworkMap {
     this.choose({ overview });
   }
 
+  /** For when nothing is known any more. The next update brings the links back. */
+  stopTraffic() {
+    if (this.overview) this.choose({ overview: { ...this.overview, links: [] } });
+  }
+
   /** Picks out the links along a list of brokers. */
   trace(path) {
     this.choose({ path });
@@ -101,9 +106,11 @@ export class NetworkMap {
     return [...this.sites].flatMap(([number, { x, y, radius }]) => {
       const members = this.overview.brokers.filter(({ site }) => site === number);
       const sessions = sum(members, ({ figures }) => figures.sessions);
+      const answering = members.filter(({ state }) => state !== "down").length;
+      const caption = answering < members.length ? `${answering} of ${members.length} up` : plural(sessions, "session");
       return [svg("circle", { class: "site", cx: x, cy: y, r: radius }),
               svg("text", { class: "caption name", x, y: y - 8 }, `Site ${members[0]?.site_name ?? number}`),
-              svg("text", { class: "caption", x, y: y + 10 }, plural(sessions, "session"))];
+              svg("text", { class: "caption", x, y: y + 10 }, caption)];
     });
   }
 

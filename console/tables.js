@@ -21,7 +21,7 @@ export function showTables({ brokers, streams, slowest }) {
     limit: ({ limit, limit_busy }) => (limit ? `${limit} ${percent(limit_busy)}` : "–"),
     behind: (broker) => millis(broker.behind_ms),
     sessions: ({ figures }) => count(figures.sessions),
-    filters: ({ figures }) => count(figures.subscriptions),
+    filters: ({ figures }) => count(figures.stored_subscriptions),
     "events/s": ({ figures }) => count(figures.published),
     "delivered/s": ({ figures }) => count(figures.deliveries),
     backlog: ({ figures }) => bytes(figures.backlog_bytes),

@@ -7,7 +7,7 @@ const READ_EVERY_MS = 400, MAX_LINES = 300;
 export class Trial {
   /** `explain` is called with a question about an event that has been clicked. */
   constructor(root, explain) {
-    Object.assign(this, { explain, open: null, isSubscribed: false, requests: Promise.resolve() });
+    Object.assign(this, { explain, open: null, inForce: null, requests: Promise.resolve() });
     [this.form, this.status, this.error, this.list] = ["form", "output", ".error", "ol"].map((part) => root.querySelector(part));
     this.hint = this.status.textContent;
     this.form.onsubmit = (event) => {
@@ -31,14 +31,14 @@ export class Trial {
   stop(why = "") {
     // If this does not arrive, the broker gives up on the trial by itself.
     if (this.open) call("trial/close", { key: this.open.key }, { keepalive: true }).catch(() => {});
-    Object.assign(this, { open: null, isSubscribed: false });
+    Object.assign(this, { open: null, inForce: null });
     this.status.textContent = this.hint;
     this.showState(why);
   }
 
   showState(error) {
     Object.assign(this.error, { textContent: error, hidden: !error });
-    this.form.querySelector(".primary").textContent = this.isSubscribed ? "Modify" : "Subscribe";
+    this.form.querySelector(".primary").textContent = this.inForce ? "Modify" : "Subscribe";
     this.form.elements.stop.hidden = !this.open;
   }
 
@@ -49,7 +49,7 @@ export class Trial {
       total += read.events;
       for (const line of read.lines) this.take(line, open.session);
       while (this.list.children.length > MAX_LINES) this.list.lastChild.remove();
-      if (!this.isSubscribed) continue;
+      if (!this.inForce) continue;
       this.status.textContent = `${count(read.events / read.seconds)} a second, ${plural(total, "event")} so far, ` +
         `to session ${open.session}. A sample is shown: click one to see how it got here.`;
     }
@@ -57,11 +57,12 @@ export class Trial {
 
   take(line, session) {
     if (line.type === "event" || line.type === "last_value") return this.list.prepend(this.drawEvent(line, session));
-    if (line.type === "refusal") return this.showState(line.message);
+    if (line.type === "refusal")
+      return this.showState(line.message + (this.inForce ? `\nStill in force: ${this.inForce}` : ""));
     if (line.type === "waiting") return this.showState(`Waiting for ${line.message}`);
     const verb = line.type === "modify" ? "modified" : "subscribed";
     this.list.prepend(html("li", { class: "change" }, `↑ ${verb} in ${millis(line.took_ms)}: ${line.filter}`));
-    this.isSubscribed = true;
+    this.inForce = line.filter;
     this.showState("");
   }
 

@@ -1,10 +1,13 @@
 """The web console, in a real browser."""
 
 import json
+import os
+import signal
+import subprocess
 import unittest
 
 from browser import Browser
-from harness import WeirTest, connect, wait_until, weir
+from harness import WEIR, WeirTest, connect, stop, wait_until, weir
 from secure_harness import SecureTest
 
 FILTER = "#trial input"
@@ -81,6 +84,53 @@ class Console(WeirTest):
         self.kill("a3")
         page.await_text("#lost a", "a4")
         self.assertEqual(page.texts("#health b"), ["Unknown"])
+        self.assertEqual(page.texts("#totals dd, #findings li, .trunk .rate"), [])
+
+    def test_an_event_outside_its_publishers_advertisement_is_explained_as_refused(self):
+        self.up("--brokers", 3)
+        self.subscribe("a1", "all", "TRUE")
+        server = "--server", self.brokers["a1"]["client"]
+        hall = self.spawn(WEIR, "pub", *server, "--json", "--name", "hall", "--advertise", "room = 'hall'", stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        with hall.stdin, hall.stdout:
+            print('{"room": "hall"}', file=hall.stdin, flush=True)
+            self.assertIn("ack", hall.stdout.readline())
+            self.assertIn("would be refused", weir("explain", *server, "--session", "all", "--publisher", "hall", '{"room": "lab"}').stdout)
+            page = self.visit("a1")
+            page.click("[aria-controls=explain]")
+            for room, words in ("lab", "would be refused: the event does not satisfy"), ("hall", "would be delivered"):
+                for field, value in ("publisher", "hall"), ("session", "all"), ("event", json.dumps({"room": room})):
+                    page.enter(f"#explain [name={field}]", value)
+                page.await_text("#explain output", words)
+
+    def test_an_absent_sessions_filters_are_counted_and_warnings_are_shown(self):
+        self.up("--brokers", 2, "--sites", 1)
+        stop(self.subscribe("a1", "desk", "n > 0").process)
+        page = self.visit("a1")
+        page.await_text("#totals div", "filters1")
+        page.await_text("#findings li", "no third broker")
+
+    def test_a_stream_without_holders_is_shown_with_the_reasons(self):
+        self.up("--brokers", 6)
+        page = self.visit("a1")
+        for name in "c1", "c2":  # Or the first one's logs would leave the site.
+            os.kill(self.brokers[name]["pid"], signal.SIGSTOP)
+        for name in "c1", "c2":
+            self.kill(name)
+        page.await_text("#streams tr.bad", "no holder answers")
+        page.await_text(".caption", "0 of 2 up")
+        page.await_text("#findings li.bad", "site c is down")
+
+    def test_a_long_event_can_be_read_and_a_refusal_says_which_filter_stays(self):
+        self.up("--brokers", 3)
+        page = self.visit("a1")
+        page.resize(1280, 800)
+        page.enter(FILTER, "n > 0")
+        page.await_text("#trial li", "subscribed")
+        self.publish("a1", [{"n": 1, "note": "x" * 37, "order": 10**15, "more": "y" * 37}])
+        page.await_text("#trial .event", "y" * 37)
+        self.assertTrue(page.run("const line = document.querySelector('#trial .event'); return line.scrollWidth <= line.clientWidth"))
+        page.enter(FILTER, "n >>> 5")
+        page.await_text("#trial .error", "Still in force: n > 0")
 
     def test_a_subscribe_that_is_held_up_says_why(self):
         self.up("--brokers", 9)
@@ -108,6 +158,28 @@ class SecureConsole(SecureTest):
         page.await_text("#trial .event", "n 1")
         page.click("#trial .event")
         page.await_text("#explain output", "would be delivered")
+
+    def test_a_monitor_signs_in_after_a_wrong_credential_and_has_its_own_event_explained(self):
+        self.up_secure()
+        watcher = self.tenant("add", "watcher", "--rights", "monitor,subscribe")
+        page = Browser(self)
+        page.open(f"https://watcher:{watcher[:-4]}@{self.brokers['a1']['http']}/")
+        self.assertEqual(page.texts("#health"), [])
+        page.open(f"https://watcher:{watcher}@{self.brokers['a1']['http']}/")
+        page.await_text("#health", "Healthy")
+        page.enter(FILTER, "n = 1")
+        page.await_text("#trial li", "subscribed")
+        self.publish("a2", [{"n": 1}])
+        page.await_text("#trial .event", "n 1")
+        page.click("#trial .event")
+        page.await_text("#explain output", "would be delivered")
+
+    def test_an_event_outside_its_publishers_entitlement_is_explained_as_refused(self):
+        self.up_secure()
+        self.answers(self.tenant("add", "acme", "--rights", "publish", "--entitlement", "n < 5"), [{"n": 1}])
+        self.listen(self.operator, "all")
+        answer = self.post(self.operator, "/api/explain", session="operator/all", publisher="acme/feed", event='{"n": 7}')[1]
+        self.assertEqual(answer["outcome"], "refused")
 
     def test_it_gives_nobody_more_rights_than_they_have(self):
         self.up_secure()

@@ -4,6 +4,7 @@
 #include "admin/status/explain.h"
 #include "admin/status/fields.h"
 #include "admin/status/overview.h"
+#include "core/tenant/credential.h"
 
 namespace weir::console {
 namespace {
@@ -11,13 +12,15 @@ namespace {
 constexpr Duration kBrokerTimeout = 700ms, kOverviewMaxAge = 800ms, kViewIdleTimeout = 10s;
 constexpr std::size_t kMaxViews = 8;
 
-admin::Reply explain(admin::Observer& cluster, const boost::json::value& question) {
+admin::Reply explain(admin::Observer& cluster, const boost::json::value& question, const std::string& credential) {
   using admin::text;
   jsonl::EventReader reader(jsonl::EventReader::Repeats::are_second_values);
   const std::string written = text(question, "event");
   const Result<EventView> event = reader.read(written);
   if (!event) return event.error();
-  return admin::explain(cluster, {text(question, "session"), std::string(event->bytes()), text(question, "publisher")});
+  const std::string own_prefix = credential.empty() ? "" : std::string(tenant_of(credential)) + '/';
+  return admin::explain(
+      cluster, {text(question, "session"), std::string(event->bytes()), text(question, "publisher"), own_prefix});
 }
 
 }  // namespace
@@ -30,7 +33,7 @@ admin::Reply Monitor::answer(const Call& call) {
     return Error{Code::unavailable, "too many people are using this broker's console; try another's"};
   View& view = views_.try_emplace(call.cluster.credential, call.cluster).first->second;
   view.used_at = Instant::clock::now();
-  return call.path == "/api/overview" ? overview(view) : explain(view.observer, call.body);
+  return call.path == "/api/overview" ? overview(view) : explain(view.observer, call.body, call.cluster.credential);
 }
 
 admin::Reply Monitor::overview(View& view) {

@@ -21,6 +21,7 @@ constexpr std::size_t kMaxHops = 8;
 struct Ends {
   const BrokerHealth* edge = nullptr;
   std::optional<std::uint64_t> stream;
+  std::string refusal;  ///< Why the publisher could not publish it, if it could not.
 };
 
 Result<Ends> locate(Observer& cluster, const ExplainRequest& request, const json::object& question) {
@@ -34,6 +35,7 @@ Result<Ends> locate(Observer& cluster, const ExplainRequest& request, const json
     }
     if (flag(*reply, "has_session")) ends.edge = &cluster.membership().brokers[index];
     for (const json::value& stream : list(*reply, "streams")) {
+      if (flag(stream, "has_publisher")) ends.refusal = text(stream, "refusal");
       const std::pair rank(!flag(stream, "advertises"), number(stream, "stream"));
       if ((request.publisher.empty() || flag(stream, "has_publisher")) && (!best || rank < *best)) best = rank;
     }
@@ -188,7 +190,9 @@ json::value describe_path(std::vector<json::value> hops, const ExplainRequest& r
 }
 
 /// The summaries on the way hold other tenants' filters, so a tenant is shown only the last hop.
-Reply explain_to_tenant(Observer& cluster, const ExplainRequest& request, json::object question) {
+Reply explain_to_tenant(Observer& cluster, ExplainRequest request, json::object question) {
+  if (request.session.starts_with(request.own_prefix)) request.session.erase(0, request.own_prefix.size());
+  question["session"] = request.session;
   question["own"] = true;
   const auto edge = edge_of(cluster, request.session);
   if (!edge) return edge.error();
@@ -215,6 +219,9 @@ Reply explain(Observer& cluster, const ExplainRequest& request) {
   const Result<Ends> ends = locate(cluster, request, question);
   if (!ends && ends.error().code == Code::forbidden) return explain_to_tenant(cluster, request, question);
   if (!ends) return ends.error();
+  if (!ends->refusal.empty())
+    return json::value{
+        {"session", request.session}, {"outcome", "refused"}, {"refusal", ends->refusal}, {"hops", json::array()}};
   question["stream"] = *ends->stream;
   auto hops = ask_along_path(cluster, ends->edge, std::move(question));
   if (!hops) return hops.error();

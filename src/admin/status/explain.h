@@ -10,6 +10,7 @@ struct ExplainRequest {
   /// The publisher decides the stream, and so the path. If it is empty, the first stream that could carry the event is
   /// used.
   std::string publisher;
+  std::string own_prefix;  ///< "TENANT/", if the caller gives its own sessions with that in front.
 };
 
 /// Follows the flows up from the session's edge to a stream's primary, and asks each broker what it would do with the

@@ -25,6 +25,7 @@ constexpr Scalar kScalars[] = {
     {"gauges", "publishers", "publishers", "Publishers attached here."},
     {"gauges", "publishers_awaiting_room", "publishers_awaiting_room", "Publishers whose requests wait for room."},
     {"gauges", "subscriptions", "subscriptions", "Filters in this edge's index."},
+{"gauges", "stored_subscriptions", "stored_subscriptions", "Filters of the sessions that are led here, connected or not."},
     {"gauges", "edge_summary_entries", "edge_entries", "Summary entries that cover this edge's filters."},
     {"gauges", "summary_entries", "entries", "Entries in the summaries of this edge and its relays."},
     {"gauges", "relays", "relays", "Relays running here."},

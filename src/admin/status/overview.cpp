@@ -11,8 +11,8 @@ namespace weir::admin {
 BOOST_DESCRIBE_STRUCT(Latency, (), (p50_ms, p99_ms))
 BOOST_DESCRIBE_STRUCT(Figures, (),
                       (published, forwarded, withheld, pulled, wanted, replayed, deliveries, changes, summary_updates,
-                       bytes_between_sites, sessions, publishers, subscriptions, summary_entries, backlog_bytes,
-                       memory_bytes, cores, publish, change, fence, flush, round))
+                       bytes_between_sites, sessions, publishers, subscriptions, stored_subscriptions, summary_entries,
+                       backlog_bytes, memory_bytes, cores, publish, change, fence, flush, round))
 BOOST_DESCRIBE_STRUCT(BrokerOverview, (),
                       (name, state, http, site, site_name, streams, relays, groups, backups, lag_ms, busy, limit,
                        limit_busy, behind_ms, figures))
@@ -21,7 +21,8 @@ BOOST_DESCRIBE_STRUCT(StreamOverview, (), (name, primary, backup, state, epoch, 
 BOOST_DESCRIBE_STRUCT(SlowSession, (), (name, broker, state, lag_ms))
 BOOST_DESCRIBE_STRUCT(RecentNotice, (), (broker, what, detail, number, age_ms))
 BOOST_DESCRIBE_STRUCT(Overview, (),
-                      (has_rates, logs, logs_in_sync, problems, total, brokers, links, streams, slowest, notices))
+                      (has_rates, logs, logs_in_sync, problems, warnings, total, brokers, links, streams, slowest,
+                       notices))
 
 namespace {
 
@@ -44,6 +45,7 @@ constexpr std::pair<double Figures::*, std::string_view> kGauges[] = {
     {&Figures::sessions, "sessions"},
     {&Figures::publishers, "publishers"},
     {&Figures::subscriptions, "subscriptions"},
+    {&Figures::stored_subscriptions, "stored_subscriptions"},
     {&Figures::summary_entries, "edge_summary_entries"},
     {&Figures::backlog_bytes, "client_backlog_bytes"}};
 constexpr std::pair<Latency Figures::*, std::string_view> kTimings[] = {{&Figures::publish, "publish"},
@@ -169,6 +171,9 @@ std::vector<StreamOverview> streams_of(const Health& health) {
                copy.entries_kept};
     }
   }
+  for (const std::string& log : health.log_names)
+    if (is_stream(log))
+      streams.try_emplace({log.size(), log}, StreamOverview{.name = log, .state = "no holder answers"});
   std::vector<StreamOverview> ordered;
   for (auto& [key, stream] : streams) ordered.push_back(std::move(stream));
   return ordered;
@@ -187,7 +192,8 @@ void add_sessions_and_notices(Overview& overview, const BrokerHealth& broker) {
 }  // namespace
 
 Overview Overview::between(const Health& before, const Health& now) {
-  Overview overview{.logs = now.logs, .logs_in_sync = now.logs_in_sync, .streams = streams_of(now)};
+  Overview overview{
+      .logs = now.logs, .logs_in_sync = now.logs_in_sync, .warnings = now.warnings, .streams = streams_of(now)};
   for (const Problem& problem : now.problems) overview.problems.push_back(problem.text);
   std::vector<const BrokerHealth*> brokers;
   std::vector<Span> spans;

@@ -21,6 +21,7 @@ struct Figures {
   double changes = 0, summary_updates = 0, bytes_between_sites = 0;
   // These are present values.
   double sessions = 0, publishers = 0, subscriptions = 0, summary_entries = 0, backlog_bytes = 0, memory_bytes = 0;
+  double stored_subscriptions = 0;  ///< With those of absent sessions, which are in no index.
   double cores = 0;
   Latency publish, change, fence, flush, round;
 };
@@ -64,7 +65,7 @@ struct RecentNotice {
 struct Overview {
   bool has_rates = false;  ///< Some broker answered both times.
   std::uint64_t logs = 0, logs_in_sync = 0;
-  std::vector<std::string> problems;
+  std::vector<std::string> problems, warnings;
   Figures total;
   std::vector<BrokerOverview> brokers;  ///< Retired brokers are left out.
   std::vector<LinkOverview> links;

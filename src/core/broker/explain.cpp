@@ -106,9 +106,14 @@ const Child* find_child(Downstream& downstream, BrokerId broker, flow::Id flow) 
 
 json::object locate(Roles& roles, EventView event, std::string_view session, std::string_view publisher) {
   const std::string known_as = known_name(roles.services.context.tenants.accounts, publisher);
+  // The stream knows the tenant only of a publisher that is open.
+  const Account* named = roles.services.context.tenants.accounts.owner_of(publisher);
+  const bool is_entitled = !named || named->entitlement.accepts(event);
   json::array streams;
-  for (const auto& [log, stream] : roles.logs.streams()) {
+  for (auto& [log, stream] : roles.logs.streams()) {
     streams.push_back({{"stream", raw(log)},
+                       {"refusal", is_entitled ? stream.stream_writer.check_event_of(known_as, event.bytes()).message
+                                               : "the event is outside the tenant's entitlement"},
                        {"advertises", advertises(publisher_table_of(roles, log), event)},
                        {"has_publisher", stream.stream_writer.knows(known_as)}});
   }

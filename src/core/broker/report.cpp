@@ -87,7 +87,12 @@ std::set<std::string> quarantined_at(Roles& roles) {
 json::object gauges_of(Roles& roles) {
   const LoadShedder& shedder = roles.services.context.tenants.shedder;
   std::size_t sessions = 0, publishers = 0, awaiting_room = 0, entries = roles.edge.upstream().summary().entries();
-  for (const auto& [log, group] : roles.edge.groups()) sessions += group.session_table().sessions().size();
+  std::size_t stored_subscriptions = 0;
+  for (const auto& [log, group] : roles.edge.groups()) {
+    sessions += group.session_table().sessions().size();
+    for (const auto& [number, record] : group.session_table().sessions())
+      stored_subscriptions += record.selectors.size();
+  }
   for (const auto& [log, stream] : roles.logs.streams()) {
     publishers += stream.stream_writer.publishers();
     awaiting_room += stream.stream_writer.publishers_awaiting_room();
@@ -97,6 +102,7 @@ json::object gauges_of(Roles& roles) {
           {"publishers", publishers},
           {"publishers_awaiting_room", awaiting_room},
           {"subscriptions", roles.edge.filters()},
+          {"stored_subscriptions", stored_subscriptions},
           {"summary_entries", entries},
           {"edge_summary_entries", roles.edge.upstream().summary().entries()},
           {"relays", roles.relays.size()},

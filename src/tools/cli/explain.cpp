@@ -29,6 +29,8 @@ void print_reasons(const boost::json::value& hop) {
 /// are shown only if the session wants the event.
 void print_for_people(const boost::json::value& explanation) {
   const std::string outcome = text(explanation, "outcome");
+  if (outcome == "refused")
+    return fmt::print("Published now, the event would be refused: {}.\n", text(explanation, "refusal"));
   fmt::print("Published now, the event would {}.\n", outcome == "delivered" ? "be delivered"
                                                      : outcome == "kept"
                                                          ? "be kept in the stream's log until the session catches up"
