@@ -11,7 +11,7 @@ So the test assumed that no link would fail, and did nothing to ensure it. Its n
 **Fix.** It has that setting too. Its load, limits and assertions are unchanged. It then passed 30 times of 30 on the same five cores.
 
 **What is left in the product.** By the code, a costly tenant that is already behind when its events come is never unloaded. Its replay takes an eighth of `matching_per_turn` in each turn,
-and twice what the live events took. That delays the others for as long as it is behind, and may be what [left them seconds behind](../costly-tenants.md) on a busy machine. It is a known issue.
+and twice what the live events took. That delays the others for as long as it is behind, and may be what [left them seconds behind](../costly-tenants.md) on a busy machine. It is a known issue, and `AHeavyTenant.IsUnloadedEvenIfItIsBehindWhenItsEventsCome` is expected to fail.
 
 | Option | Why not |
 |---|---|

@@ -12,4 +12,6 @@ answer.
 **Cost.** None. It is a warning, like those for other clusters that are small on purpose, so status still exits 0. It cannot tell that two
 addresses lead to one machine.
 
+**Later.** A warning broke the promise that status exits 0 only if one more failure is safe. With brokers on three hosts or more it is now a risk: `test_status_fails_if_etcd_needs_one_host_of_three`.
+
 **Found by** an independent tester of the operator's tools.

@@ -1,5 +1,6 @@
 """The operator's commands and the brokers' advice lose nothing that could have been kept."""
 
+import json
 import os
 import shutil
 import signal
@@ -7,7 +8,7 @@ import unittest
 from pathlib import Path
 
 from etcd_harness import ALL, EtcdTest
-from harness import PATIENCE, WEIR, WeirTest, is_healthy, stop, wait_until, weir
+from harness import PATIENCE, WEIR, WeirTest, is_healthy, poll, stop, wait_until, weir
 from secure_harness import SecureTest
 
 
@@ -62,12 +63,12 @@ class ARestoreDrill(EtcdTest):
 
 
 class NewMachines(WeirTest):
-    def start_on(self, hosts, plan):
-        (self.folder / "sites.toml").write_text(f'site = [{{name = "a", brokers = {hosts}, etcd = ["127.6.0.9"]}}]')
+    def start_on(self, hosts, plan, etcd=("127.6.0.9",), program=WEIR):
+        (self.folder / "sites.toml").write_text(f'site = [{{name = "a", brokers = {hosts}, etcd = {list(etcd)}}}]')
         result = weir("plan", self.folder / "sites.toml", "--out", plan, "--base-port", self.port, "--data", self.folder / "data", "--insecure")
         self.assertEqual(result.returncode, 0, result.stderr)
         self.adopt(plan / "cluster.json")
-        return [self.spawn(WEIR, "node", "--plan", plan, "--host", host) for host in hosts]
+        return [self.spawn(program, "node", "--plan", plan, "--host", host) for host in hosts]
 
     def test_replaced_brokers_advise_keeping_their_folders_and_those_bring_a_log_back(self):
         old_plan, new_plan, data, kept = (self.folder / name for name in ("old", "new", "data", "kept"))
@@ -98,6 +99,40 @@ class NewMachines(WeirTest):
         self.start_on(new_hosts, new_plan)
         self.await_health()
         self.assertEqual(self.resume("a1", "desk").events(1), [{"n": 1}])
+
+    def test_a_node_restarts_its_own_version_after_the_file_was_replaced(self):
+        program, later = shutil.copy(WEIR, self.folder / "weir"), self.folder / "later"
+        host, plan = "127.6.0.1", self.folder / "plan"
+        node, _ = self.start_on([host, "127.6.0.2"], plan, etcd=["127.6.0.2"], program=program)
+        self.init(plan)
+        os.replace(shutil.copy("/bin/false", later), program)
+        children = Path(f"/proc/{node.pid}/task/{node.pid}/children")
+        first = children.read_text()
+        os.kill(int(first), signal.SIGKILL)
+        wait_until(lambda: children.read_text() != first, "the broker to die")
+        self.await_health()
+        self.assertEqual(Path(f"/proc/{int(children.read_text())}/comm").read_text(), "weir\n")
+
+    def test_status_fails_if_etcd_needs_one_host_of_three(self):
+        hosts, plan = ["127.6.0.1", "127.6.0.2", "127.6.0.3"], self.folder / "plan"
+        self.start_on(hosts, plan, etcd=[hosts[0], f"{hosts[0]}:{self.port + 10}", hosts[1]])
+        self.init(plan)
+
+        def problems():
+            return json.loads(weir("status", "--json", "--server", self.brokers["a1"]["client"]).stdout)["problems"]
+        wait_until(lambda: "a1: etcd has no majority without the host 127.6.0.1" in problems(), "the risk")
+
+    @unittest.expectedFailure
+    def test_a_backup_starts_on_machines_with_new_addresses(self):
+        old_plan = self.folder / "old"
+        nodes = self.start_on(["127.6.0.1", "127.6.0.2"], old_plan, etcd=["127.6.0.1"])
+        self.init(old_plan)
+        self.await_health()
+        for node in nodes:
+            stop(node)
+        shutil.rmtree(self.folder / "data" / "etcd-1")
+        self.start_on(["127.6.1.1", "127.6.1.2"], self.folder / "new", etcd=["127.6.1.1"])
+        self.assertTrue(poll(lambda: is_healthy(WEIR, self.brokers["a1"]["client"], PATIENCE), 20, 0.5))
 
 
 if __name__ == "__main__":

@@ -72,7 +72,7 @@ void judge_room_to_fail_over(Health& health) {
         fmt::format("no third broker has room to fail over to: the disk is nearly full on {}", fmt::join(full, ", "));
     health.problems.push_back({Problem::About::risk, "", text});
   }
-  for (const std::string& text : losses_without_room(health.brokers))
+  for (const std::string& text : losses_without_room(health.brokers, health.has_copies_in_two_sites))
     health.problems.push_back({Problem::About::risk, "", text});
 }
 

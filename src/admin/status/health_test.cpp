@@ -129,6 +129,19 @@ TEST_F(RoomToFailOver, MustBeEnoughForTheLogsOfAWholeHost) {
   EXPECT_THAT(first_problem(), HasSubstr("if the host rack were lost, no broker would have room"));
 }
 
+TEST_F(RoomToFailOver, MustBeEnoughForAWholeSiteIfCopiesAreInTwo) {
+  membership.as_object()["copies"] = "two-sites";
+  const int sites[] = {0, 1, 0, 1, 2, 1};
+  for (int n = 0; n < 6; ++n) membership.at("members").at(n).as_object()["site"] = sites[n];
+  place("stream-0", "a", "b");
+  place("stream-1", "c", "d");
+  reports["e"]["room_for_history"] = 2000;
+  EXPECT_TRUE(judged().healthy());
+  reports["e"]["room_for_history"] = 1000;
+  ASSERT_FALSE(judged().healthy());
+  EXPECT_THAT(first_problem(), HasSubstr("if site 0 were lost, no broker would have room"));
+}
+
 TEST_F(ClusterHealth, WithoutEtcdNothingIsHealthy) {
   EXPECT_FALSE(Health::from_membership(Error{Code::unavailable, "etcd has no quorum"}).healthy());
   EXPECT_FALSE(Health::from_membership(json::parse("{}")).healthy());

@@ -332,8 +332,14 @@ void HealthCheck::add_etcd_members(Number check, Findings& findings) const {
     findings.risks.push_back("not every etcd member has answered it yet");
   if (!members_.empty() && members_.size() < 3)
     findings.warnings.push_back("it knows fewer than three etcd members, so failover would wait if one were lost");
-  if (const std::string_view host = host_that_etcd_needs(members_); !host.empty())
-    findings.warnings.push_back(fmt::format("etcd has no majority without the host {}", host));
+  const std::string_view host = host_that_etcd_needs(members_);
+  if (host.empty()) return;
+  // A cluster of fewer than three hosts is small on purpose, and could do no better.
+  std::set<std::string_view> hosts;
+  for (const Member& member : context_.cluster.membership.members)
+    if (!member.retired) hosts.insert(member.machine.empty() ? member.name : member.machine);
+  std::vector<std::string>& list = hosts.size() < 3 ? findings.warnings : findings.risks;
+  list.push_back(fmt::format("etcd has no majority without the host {}", host));
 }
 
 }  // namespace weir

@@ -18,7 +18,7 @@ namespace {
 constexpr Duration kGrace = 1s;
 
 /// Runs between fork and exec, where only system calls are safe.
-[[noreturn]] void become(char* const* arguments, pid_t parent, int log, Children::Stopped stopped) {
+[[noreturn]] void become(int program, char* const* arguments, pid_t parent, int log, Children::Stopped stopped) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != parent) _exit(1);
   // Ctrl-C goes to a whole process group, and would stop it too early.
@@ -32,7 +32,7 @@ constexpr Duration kGrace = 1s;
     dup2(log, STDOUT_FILENO);
     dup2(log, STDERR_FILENO);
   }
-  execv(arguments[0], arguments);
+  fexecve(program, arguments, environ);
   _exit(127);
 }
 
@@ -74,6 +74,9 @@ std::optional<Error> Children::start(const std::string& name, const std::vector<
                                      const std::filesystem::path& log) {
   const auto program = os::find_program(command.front());
   if (!program) return Error{Code::invalid_config, fmt::format("cannot find the program '{}'", command.front())};
+  os::Descriptor& file = programs_[*program];
+  if (!file) file = os::Descriptor(open(program->c_str(), O_PATH | O_CLOEXEC));
+  if (!file) return os::last_error("cannot open " + program->string());
   std::vector<const char*> arguments{program->c_str()};
   for (std::size_t n = 1; n < command.size(); ++n) arguments.push_back(command[n].c_str());
   arguments.push_back(nullptr);
@@ -82,7 +85,7 @@ std::optional<Error> Children::start(const std::string& name, const std::vector<
   if (!log.empty() && !output) return os::last_error("cannot open " + log.string());
   const pid_t parent = getpid(), child = fork();
   if (child < 0) return os::last_error("cannot start " + name);
-  if (child == 0) become(const_cast<char* const*>(arguments.data()), parent, *output, stopped);
+  if (child == 0) become(*file, const_cast<char* const*>(arguments.data()), parent, *output, stopped);
   pids_[name] = child;
   kinds_[name] = stopped;
   return std::nullopt;

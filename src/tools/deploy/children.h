@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "runtime/os/descriptor.h"
 #include "weir/error.h"
 
 namespace weir::deploy {
@@ -46,6 +47,8 @@ class Children {
 
   const OnHangUp on_hang_up_;
   sigset_t signals_;
+  /// Kept open, so that a child is restarted as the same version even if a package has replaced the file.
+  std::map<std::filesystem::path, os::Descriptor> programs_;
   std::map<std::string, int> pids_;
   std::map<std::string, Stopped> kinds_;
   bool told_to_stop_ = false;

@@ -6,6 +6,7 @@
 
 #include "core/cluster/settings.h"
 #include "tests/sim/stories/secure_cluster.h"
+#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -68,6 +69,21 @@ TEST_F(AHeavyTenant, IsUnloadedIfItsFiltersHoldAnotherUp) {
   subscribe_to_patterns(2000);
   publish_many("rival");
   EXPECT_GT(notices["tenant_unloaded"], 0);
+}
+
+TEST_F(AHeavyTenant, IsUnloadedEvenIfItIsBehindWhenItsEventsCome) {
+  subscribe_to_patterns(2000);
+  run_out_of_memory();  // This keeps its session away while the first events come.
+  publish_many("rival");
+  secure.world().run_for(60s);
+  notices.clear();
+  RawChannel pub = open("rival", Role::publisher, "steady");
+  open("acme", Role::subscriber, "desk");
+  const Event event = Event().set("n", std::int64_t{1}).set("s", std::string(kAssumedStringBytes, 'a'));
+  pub.publish(std::vector(4000, event));
+  secure.world().run_for(5s);
+  ASSERT_GT(notices["catch_up_started"], 0);
+  EXPECTED_TO_FAIL(EXPECT_GT(notices["tenant_unloaded"], 0));
 }
 
 /// The first burst leaves the tenant behind but is within its share, so nobody is blamed. The second begins to arrive
