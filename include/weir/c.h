@@ -147,8 +147,9 @@ void weir_subscriptions(weir_channel* session, weir_context,
                                          size_t count));
 /// Stops delivering, and ends the session once the brokers have stored what has been confirmed.
 void weir_stop(weir_channel* session);
-/// Deletes the session from the brokers, and then ends it.
-void weir_erase(weir_channel* session);
+/// Deletes the session from the brokers, and then ends it. If it had ended already, this does nothing and returns
+/// false.
+bool weir_erase(weir_channel* session);
 
 /// Fills in at most `room` attributes, and returns how many. They and the payload point into `event`.
 size_t weir_read_event(weir_bytes event, weir_attribute* attributes, size_t room, weir_bytes* payload);

@@ -227,7 +227,9 @@ extern "C" void weir_subscriptions(weir_channel* session, weir_context given,
 }
 
 extern "C" void weir_stop(weir_channel* session) { session->session.stop(Timeout::zero()); }
-extern "C" void weir_erase(weir_channel* session) { session->session.erase(Timeout::zero()); }
+extern "C" bool weir_erase(weir_channel* session) {
+  return session->session.erase(Timeout::zero()).code == Code::unavailable;
+}
 
 extern "C" std::size_t weir_read_event(weir_bytes encoded, weir_attribute* attributes, std::size_t room,
                                        weir_bytes* payload) {

@@ -188,7 +188,7 @@ bool Core::Parts::handle(Link& link, const wire::StandingBy& standing_by) {
   auto* publisher = dynamic_cast<PublisherChannel*>(channel);
   if (!publisher || !publisher->may_stand_by()) return false;
   if (!standing_by.receipt.empty()) channel->search.receipt = standing_by.receipt;
-  publisher->on_standing_by(standing_by.last_sequence);
+  publisher->on_standing_by(standing_by);
   finder.on_standing_by(*channel, link);
   return true;
 }

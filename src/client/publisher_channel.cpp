@@ -35,11 +35,22 @@ void PublisherChannel::keep_alive() {
   mark_dirty();
 }
 
-void PublisherChannel::on_standing_by(wire::LastSequence saved) {
+void PublisherChannel::on_standing_by(const wire::StandingBy& standing_by) {
+  const wire::LastSequence saved = standing_by.last_sequence;
+  if (standing_by.has_entitlement)
+    if (auto parsed = Restriction::parse(standing_by.entitlement, SelectorOrigin::stored))
+      standby_entitlement_ = std::move(*parsed);
   has_stood_by_ = true;
   last_sequence_.raise_to(saved);
   if (saved.covers(resume_after_.number)) resume_after_ = {};
   mark_dirty();
+}
+
+Error PublisherChannel::answer_of_standby(EventView event) const {
+  if (!standby_entitlement_.accepts(event)) return {Code::forbidden, "the event is outside the tenant's entitlement"};
+  if (!standby_advertisement_.accepts(event))
+    return {Code::outside_advertisement, "the event does not satisfy the publisher's advertisement"};
+  return {Code::duplicate};
 }
 
 /// Otherwise a standby that publishes the same feed as the holder would soon fill its window.
@@ -47,9 +58,8 @@ void PublisherChannel::complete_local_refusals() {
   Channel::complete_local_refusals();
   while (!search.ever_opened && !sequence_.empty() && listening() && outbox_.has_requests() &&
          last_sequence_.covers(outbox_.request(1).id)) {
-    const bool is_advertised = standby_advertisement_.accepts(Reader(outbox_.first_bytes()).sized_bytes());
-    give_answer(outbox_.withdraw(), 0, is_advertised ? Code::duplicate : Code::outside_advertisement,
-                is_advertised ? Bytes() : "the event does not satisfy the publisher's advertisement");
+    const Error outcome = answer_of_standby(Reader(outbox_.first_bytes()).sized_bytes());
+    give_answer(outbox_.withdraw(), 0, outcome.code, outcome.message);
     Channel::complete_local_refusals();
   }
 }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client/channel.h"
-#include "matching/filter/filter.h"
+#include "matching/filter/restriction.h"
 
 namespace weir::client {
 
@@ -32,7 +32,7 @@ class PublisherChannel final : public Channel {
   }
   /// Whether a broker may say that this publisher is standing by.
   bool may_stand_by() const { return is_standby_; }
-  void on_standing_by(wire::LastSequence saved);
+  void on_standing_by(const wire::StandingBy& standing_by);
   /// A standby also answers the events at the front of its queue that the holder of the name has got beyond.
   void complete_local_refusals() override;
   void report(ConnectionStatus status) override;
@@ -52,11 +52,14 @@ class PublisherChannel final : public Channel {
   bool can_send_events() const {
     return outbox_.can_send(wire::kMaxUnansweredEvents) && outbox_.sent_bytes() < wire::kPublishWindowBytes;
   }
+  Error answer_of_standby(EventView event) const;
   void answer(const Request& request, std::uint64_t number, Code code, Bytes message) override;
 
   std::string advertisement_, sequence_, key_, id_name_;
   bool is_standby_, has_stood_by_ = false, needs_open_answered_ = true;
-  Filter standby_advertisement_;  ///< For the events that a standby answers by itself.
+  /// These two are for the events that a standby answers by itself.
+  Filter standby_advertisement_;
+  Restriction standby_entitlement_;
   wire::LastSequence last_sequence_, resume_after_;
   std::uint64_t id_base_ = 0;
   std::uint64_t last_refused_ = 0, reported_ = 0;  ///< The latter is the `answered` of the last Publish.

@@ -323,6 +323,9 @@ struct StandingBy {
   Channel channel = 0;
   LastSequence last_sequence;  ///< It is saved.
   Bytes receipt;               ///< As in Opened.
+  /// The first for each Open has the tenant's entitlement, so that the client can refuse what the broker would.
+  bool has_entitlement = false;
+  Bytes entitlement;
 };
 
 /// The channel is closed, at any point in its life, and should be opened again at `address`. If that is empty, the

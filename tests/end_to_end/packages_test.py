@@ -8,6 +8,7 @@ import unittest
 from pathlib import Path
 from unittest import mock
 
+from client_rules import ClientRules
 from harness import PATIENCE, WEIR
 from secure_harness import SecureTest
 
@@ -33,7 +34,7 @@ def built(pattern):
 
 
 @unittest.skipIf("san.so" in run("ldd", WEIR), "packages are made without sanitizers")
-class Packages(SecureTest):
+class Packages(ClientRules, SecureTest):
     @classmethod
     def setUpClass(cls):
         run(ROOT / "packaging" / "build", BUILD)
@@ -43,6 +44,7 @@ class Packages(SecureTest):
         cls.jar = cls.root / "weir.jar"
         cls.jar.write_bytes(built("weir-*[0-9].jar").read_bytes())
         run("javac", "-Xlint:all,-try", "-Werror", "-cp", cls.jar, "-d", cls.root, PROGRAMS / "Cases.java")
+        cls.build_drivers(cls.root, cls.jar, built("weir-*.whl"))
 
     def use_cluster(self, brokers=2):
         self.up_secure(brokers, 1, "--set", "keep=1h")
@@ -88,7 +90,8 @@ class Packages(SecureTest):
         output = run("java", "-cp", self.jar, ROOT / "clients/java/examples/Thermometer.java", timeout=PATIENCE)
         self.assertRegex(output, r"^saved as \S+:\d+\ngot 34.5\n$")
         for case in ("values", "refusals", "handlerThatThrows", "cleanCloseRepeatsNothing", "unconfirmedEventsComeAgain",
-                     "callbacksChangeFiltersButCannotWait", "standby", "keys"):
+                     "callbacksChangeFiltersButCannotWait", "standby", "keys", "erasingAfterClosingFails",
+                     "handlersPublishWhileTheClientCloses"):
             with self.subTest(case):
                 self.assertEqual(run(*self.java(case), timeout=PATIENCE), "")  # -Xcheck:jni prints its warnings there.
 

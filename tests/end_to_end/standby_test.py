@@ -84,6 +84,25 @@ class Standby(WeirTest):
         self.expect(range(1, 4))
 
 
+class OfATenant(SecureTest):
+    def handler(self, credential: str, name: str, state: str) -> Subscriber:
+        process = self.spawn(WEIR, "pub", "--server", self.server, "--credential", credential, "--name", name, "--sequence", "tick",
+                             "--standby", "--json", stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        self.addCleanup(process.stdin.close)
+        handler = Subscriber(process)
+        while handler.lines.get(timeout=PATIENCE)["state"] != state:
+            pass
+        return handler
+
+    def test_a_standby_refuses_what_the_entitlement_forbids_as_the_holder_does(self) -> None:
+        self.up_secure()
+        acme = self.tenant("add", "acme", "--rights", "publish", "--entitlement", "venue = 'north'")
+        for state in "connected", "standby":
+            handler = self.handler(acme, "exchange", state)
+            print('{"tick": 1, "venue": "south"}\n{"tick": 2, "venue": "north"}', file=handler.process.stdin, flush=True)
+            self.assertEqual([handler.next().get("code", "ok") for _ in range(2)], ["forbidden", "ok"], state)
+
+
 class OverStomp(SecureTest):
     def test_a_later_connection_repeats_nothing(self) -> None:
         def call(via: str, headers: dict[str, str]) -> StompSocket:

@@ -277,7 +277,7 @@ jbyteArray Java_weir_Native_name(JNIEnv* env, jclass, jlong channel) {
 
 void Java_weir_Native_close(JNIEnv*, jclass, jlong channel) { weir_channel_close(channel_of(channel)); }
 void Java_weir_Native_abandon(JNIEnv*, jclass, jlong channel) { weir_channel_abandon(channel_of(channel)); }
-void Java_weir_Native_erase(JNIEnv*, jclass, jlong session) { weir_erase(channel_of(session)); }
+jboolean Java_weir_Native_erase(JNIEnv*, jclass, jlong session) { return weir_erase(channel_of(session)); }
 
 void Java_weir_Native_list(JNIEnv* env, jclass, jlong session, jobject listener) {
   weir_subscriptions(channel_of(session), context_for(env, listener), tell_held);

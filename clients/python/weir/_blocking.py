@@ -124,8 +124,12 @@ class Session(SessionChannel):
         return request.filters
 
     def flush(self, handle: Handler, *, timeout: float | None = None) -> None:
-        """Waits until all changes are answered, giving `handle` the events that come first. Raises as `next_event`."""
+        """Waits until it is open and all changes are answered, giving `handle` the events that come first. Raises as `next_event`.
+
+        Waiting for an answer is reading on, and so confirms the event that was taken last.
+        """
         deadline = _deadline(timeout)
+        _wait(self, self._has_opened, deadline)
         while self._awaits_answers:
             if isinstance(item := self._await_item(deadline), (Answer, CaughtUp)):
                 self._take_answer(item)

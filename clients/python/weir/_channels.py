@@ -369,6 +369,12 @@ class SessionChannel(Channel[_native.Session]):
                 self._peeked, self._peeked_at = item, position
                 return item
 
+    def _has_opened(self) -> bool:
+        """It takes nothing, and until it is true there is nothing to confirm."""
+        if not self._is_open_answered:
+            self._peek()
+        return self._is_open_answered
+
     def _peek_event(self) -> Event | None:
         """Like `_peek`, but it takes the answers on the way, and raises if one is a refusal."""
         while isinstance(item := self._peek(), (Answer, CaughtUp)):

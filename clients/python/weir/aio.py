@@ -164,6 +164,7 @@ class Session(SessionChannel):
         return request.filters
 
     async def flush(self, handle: Handler) -> None:
+        await self._waiters.until(self, self._has_opened)
         while self._awaits_answers:
             if isinstance(item := await self._await_item(), (Answer, CaughtUp)):
                 self._take_answer(item)

@@ -69,7 +69,27 @@ public class Cases {
         same(delivery.event().get("absent"), null);
         publisher.publish(delivery.event());
         same(got.take().event(), sent);
+        same(Event.builder().set("side", 'B').set("price", 101.1f).set("whole", 0x1p40f).set("size", 5).build().attributes(),
+             Map.of("side", "B", "price", 101.1, "whole", 0x1p40, "size", 5L));
         same(thrownBy(() -> Event.builder().set("half", "\ud83d")).getClass(), IllegalArgumentException.class);
+    }
+
+    static void erasingAfterClosingFails(Client client) {
+        Session session = client.session("closed-first").open(got::add);
+        session.close();
+        same(codeOf(() -> session.erase().join()), "Ended closed");
+    }
+
+    static void handlersPublishWhileTheClientCloses(Client client) throws Exception {
+        Publisher publisher = client.publisher("").open();
+        try (Session first = client.session("republishing").open(got::add)) {
+            first.subscribe(1, "n >= 0");
+        }
+        for (int n = 0; n < 100; n++) publisher.publish(numbered(n));
+        publisher.flush();
+        Session session = client.session("republishing").open(delivery -> publisher.publish(numbered(-1)));
+        session.unsubscribe(1);  // Its answer comes after every event that is owed.
+        client.close();
     }
 
     static void refusals(Client client) {

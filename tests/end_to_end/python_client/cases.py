@@ -3,6 +3,7 @@
 import asyncio
 import os
 import re
+import socket
 import ssl  # Loaded beside the client's own OpenSSL, as in many real programs.
 import subprocess
 import sys
@@ -14,6 +15,7 @@ from contextlib import closing, contextmanager, suppress
 from itertools import cycle
 from pathlib import Path
 
+import numpy
 import weir
 import weir.aio
 from gap_harness import GapTest
@@ -91,6 +93,49 @@ class OneCluster(WeirTest):
             publisher.publish(attributes | {"none": None, "leg": {"price": Decimal("101.10"), "at": at}})
             self.assertEqual(session.receive(timeout=60).attributes, attributes | {"leg.price": 101.1, "leg.at": 1_000_005_000})
             self.assertRaises(OverflowError, publisher.publish, {"x": 2**63})
+
+    def check_that_other_kinds_of_number_arrive_unaltered_or_are_refused(self):
+        with weir.Session(self.server) as session, weir.Publisher(self.server) as publisher:
+            session.subscribe(1, "topic = 'numpy'")
+            session.flush(self.fail)
+            publisher.publish({"topic": "numpy", "halted": numpy.bool_(True), "size": numpy.int32(1), "big": Decimal(2**53 + 2)})
+            self.assertEqual(repr(session.next_event(timeout=PATIENCE).attributes),
+                             repr({"topic": "numpy", "halted": True, "size": 1, "big": 2.0**53 + 2}))
+            for value in Decimal("1700000000123456800"), numpy.array(True), numpy.timedelta64(1, "s"), numpy.uint64(2**63):
+                self.assertRaisesRegex((TypeError, ValueError, OverflowError), "'x'", publisher.publish, {"x": value})
+
+    def check_that_a_cancelled_deletion_hangs_up(self):
+        async def scenario(listener):
+            deleting = asyncio.create_task(weir.aio.delete_session("127.0.0.1:%d" % listener.getsockname()[1], "s", timeout=3 * PATIENCE))
+            with (await asyncio.get_running_loop().sock_accept(listener))[0] as connection:
+                deleting.cancel()
+                while await asyncio.get_running_loop().sock_recv(connection, 4096):
+                    pass
+
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            listener.setblocking(False)
+            asyncio.run(asyncio.wait_for(scenario(listener), PATIENCE))
+
+    def check_that_marks_which_a_flush_has_passed_are_still_received(self):
+        self.owe("marks", [1])
+        with weir.Session(self.server, "marks", mark_caught_up=True) as session:
+            session.subscribe(2, "FALSE", snapshot=True)
+            session.subscribe(3, "FALSE")
+            session.flush(lambda event: None, timeout=PATIENCE)
+            self.assertCountEqual([session.receive(timeout=PATIENCE) for _ in range(2)], [weir.CaughtUp(), weir.SnapshotEnd("subscribe", 2, None)])
+
+    def check_that_an_incomplete_snapshot_is_no_refusal(self):
+        with weir.Publisher(self.server, "news", key="ticker") as news, weir.Session(self.server) as session:
+            news.wait(news.publish({"ticker": "AAB", "story": "word " * 100_000}))
+            session.subscribe(1, " OR ".join(f"story LIKE '%profit_warning%{n}%'" for n in range(8)), snapshot=True)
+            self.assertRaises(weir.Incomplete, session.next_event, timeout=PATIENCE)
+            self.assertEqual(list(session.subscriptions(timeout=PATIENCE)), [1])
+
+    def check_that_exiting_with_success_saves_what_is_queued(self):
+        with self.assertRaises(SystemExit), weir.Publisher(self.server) as publisher:
+            receipt = publisher.publish({"topic": "exit"})
+            sys.exit(0)
+        self.assertTrue(receipt.id)
 
     def check_that_a_session_is_created_or_resumed_only_as_asked(self):
         def is_resumed(mode):

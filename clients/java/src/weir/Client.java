@@ -3,6 +3,7 @@ package weir;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -80,15 +81,18 @@ public final class Client implements AutoCloseable {
         if (!failure[0].isEmpty()) throw new WeirException.Refused(failure[0], failure[1]);
     }
 
-    /** Closes each publisher and session that has not been closed or abandoned, and throws what the first of them does. */
+    /**
+     * Closes each publisher and session that has not been closed or abandoned, and throws what the first of them does.
+     * Sessions end first, since their handlers may publish until then.
+     */
     @Override
     public void close() {
         Native.checkMayWait();
         synchronized (lock) {
             isClosing = true;
         }
-        List<Channel<?>> open = List.copyOf(channels);
-        open.forEach(Channel::closeAsync);
+        List<Channel<?>> open = channels.stream().sorted(Comparator.comparing(Publisher.class::isInstance)).toList();
+        open.stream().filter(Session.class::isInstance).forEach(Channel::closeAsync);
         WeirException first = null;
         for (Channel<?> channel : open) {
             try {

@@ -55,5 +55,5 @@ final class Native {
     static native int publish(long publisher, byte[] bytes, long[] layout);
     static native int change(long session, int op, long id, byte[] filter, int flags);
     static native void list(long session, Session listener);
-    static native void erase(long session);
+    static native boolean erase(long session);
 }

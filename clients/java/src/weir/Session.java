@@ -48,6 +48,7 @@ public final class Session extends Channel<Void> {
     private final Answer<Void> caughtUp = new Answer<>();
     private final Queue<Answer<SortedMap<Long, String>>> listings = new ConcurrentLinkedQueue<>();
     private SortedMap<Long, String> held = new TreeMap<>();
+    private volatile boolean endsByDeletion;
     private String lastPublisher;
     /** The native library's. It may be read only at the start of onEvent(). */
     private ByteBuffer memory;
@@ -56,6 +57,7 @@ public final class Session extends Channel<Void> {
         super(options.client, options.statusListener);
         this.handler = Objects.requireNonNull(handler);
         snapshotEndListener = options.snapshotEndListener;
+        endsByDeletion = options.name.length == 0;
     }
 
     /** Adds a subscription, under an id that the application chooses. */
@@ -96,10 +98,12 @@ public final class Session extends Channel<Void> {
     /**
      * Stops delivering at once, and deletes the session from the brokers.
      *
-     * @return what {@link #ended()} does
+     * @return what {@link #ended()} does, except that it fails if the session had been closed already, and so still exists
      */
     public CompletableFuture<Void> erase() {
-        return beginClosing(Native::erase);
+        return beginClosing(handle -> endsByDeletion |= Native.erase(handle)).thenRun(() -> {
+            if (!endsByDeletion) throw new WeirException.Ended("closed", "it was closed, so use Client.deleteSession", null);
+        });
     }
 
     /** {@return the text as a string literal, for use in a filter} */

@@ -36,8 +36,9 @@ struct PublisherChannel {
   std::string receipt;  ///< The one that it was last sent.
   KeyWriter::Key key;
   bool answers_probes = false;
-  int silent_probes = 0;    ///< How often standbys have been served since its last frame.
-  std::string wanted_name;  ///< If it is a standby. It then has no `name`.
+  Instant next_free_sign_of_life;  ///< An empty Publish before this counts as an event.
+  int silent_probes = 0;           ///< How often standbys have been served since its last frame.
+  std::string wanted_name;         ///< If it is a standby. It then has no `name`.
 };
 
 /// What a publisher is told once its requests have been saved.

@@ -58,7 +58,7 @@ void PublisherOpener::open(ChannelKey key, const wire::Open& open, Account* acco
   const NameHolder::Verdict verdict = known ? present.judge(open) : NameHolder::Verdict::obey;
   if (open.is_standby && !open.resuming && known && known->instance != open.instance &&
       standby_service_.is_held(open.name))
-    return standby_service_.stand_by(key, open.name);
+    return standby_service_.stand_by(key, open.name, account ? account->tenant.entitlement : Bytes());
   if (!open.resuming && !channels_.handovers().may_take(open.name, open.rank, {present.rank, active_until(open.name)},
                                                         context_.clock.now)) {
     if (const auto holder = channels_.holder_of(open.name)) channels_.at(*holder).is_awaited = true;

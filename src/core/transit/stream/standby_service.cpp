@@ -6,18 +6,19 @@ bool StandbyService::is_held(std::string_view name) const {
   return channels_.holder_of(name) || context_.clock.now < standbys_.kept_until(name);
 }
 
-void StandbyService::stand_by(ChannelKey key, std::string_view name) {
+void StandbyService::stand_by(ChannelKey key, std::string_view name, Bytes entitlement) {
   if (!standbys_.add(name, key)) return channels_.redirect(key);
   channels_.add(key).wanted_name = name;
-  tell_standby(key, name);
+  tell_standby(key, name, entitlement);
 }
 
 /// Only an open holder's channel knows what is saved, as opposed to appended.
-void StandbyService::tell_standby(ChannelKey key, std::string_view name) {
+void StandbyService::tell_standby(ChannelKey key, std::string_view name, std::optional<Bytes> entitlement) {
   const auto holder = channels_.holder_of(name);
   const auto saved = !holder ? wire::LastSequence{} : channels_.at(*holder).last_saved;
   // The stream's latest receipt would show by its changes that others are publishing.
-  channels_.send(key, wire::StandingBy{key.channel, saved, holder ? Bytes(channels_.at(*holder).receipt) : Bytes()});
+  channels_.send(key, wire::StandingBy{key.channel, saved, holder ? Bytes(channels_.at(*holder).receipt) : Bytes(),
+                                       entitlement.has_value(), entitlement.value_or(Bytes())});
 }
 
 void StandbyService::work() {

@@ -13,12 +13,12 @@ class StandbyService {
 
   /// Whether a standby must wait for the name.
   bool is_held(std::string_view name) const;
-  void stand_by(ChannelKey key, std::string_view name);
+  void stand_by(ChannelKey key, std::string_view name, Bytes entitlement);
   void work();
 
  private:
   void probe_holder(std::string_view name);
-  void tell_standby(ChannelKey key, std::string_view name);
+  void tell_standby(ChannelKey key, std::string_view name, std::optional<Bytes> entitlement = {});
 
   Context& context_;
   const LogId stream_;

@@ -153,8 +153,12 @@ void StreamWriter::take_queued() {
 void StreamWriter::take_frame(ChannelKey key, const wire::Publish& publish) {
   PublisherChannel& channel = channels_.at(key);
   WEIR_CHECK(channel.is_open);
+  // The stream asks for signs of life itself, so they are free unless they come far more often than it asks.
+  const bool is_free =
+      channel.answers_probes && publish.events.empty() && context_.clock.now >= channel.next_free_sign_of_life;
+  if (is_free) channel.next_free_sign_of_life = context_.clock.now + Standbys::kProbeInterval / 5;
   // This frame is taken whatever it costs. If it puts the tenant over its rate, the next frame waits.
-  if (Account* account = channel.account; account && account->tenant.quotas.limits_publishing()) {
+  if (Account* account = channel.account; !is_free && account && account->tenant.quotas.limits_publishing()) {
     account->spend_on_publishing(std::max<std::size_t>(publish.count(), 1), publish.events.size(), context_.clock.now);
     context_.tenants.accounts.has_unreported_usage = true;
     context_.telemetry.counters[metric::publishers_throttled] += account->publishing.allowed_at() > context_.clock.now;

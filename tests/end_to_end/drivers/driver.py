@@ -1,0 +1,50 @@
+"""The steps of client_rules.py, through the blocking or the asyncio classes, as its first argument says."""
+
+import asyncio
+import inspect
+import sys
+from contextlib import suppress
+
+import weir
+import weir.aio
+
+kind, step, name, number = {"blocking": weir, "asyncio": weir.aio}[sys.argv[1]], sys.argv[2], sys.argv[3], int(sys.argv[4])
+
+
+async def done(result):
+    return await result if inspect.isawaitable(result) else result
+
+
+async def take():
+    session = kind.Session(name=name)
+    events = [await done(session.next_event()) for _ in range(number)]
+    session.confirm()
+    await done(session.close())
+    return events
+
+
+async def main():
+    if step == "raise":
+        await done(kind.Publisher(name=name, sequence="n", resume_after=number).close())
+    elif step == "resume":
+        await done(kind.Session(name=name, mode="resume").flush(print))
+    elif step == "take":
+        print(*[event["n"] for event in await take()])
+    elif step == "relay":
+        publisher = kind.Publisher(name=name)
+        for event in await take():
+            await done(publisher.publish(event.attributes, event.payload))
+        await done(publisher.close())
+    else:
+        session = kind.Session(name=name)
+        with suppress(TimeoutError):
+            await asyncio.wait_for(session.subscriptions(timeout=0.01 if kind is weir else 1000), 0.01)
+        sys.stdin.readline()
+        session.abandon()
+        sys.stdin.readline()
+
+
+try:
+    asyncio.run(main())
+except weir.WeirError as failure:
+    print(failure.code)
