@@ -109,6 +109,20 @@ class Certificates(SecureTest):
         status = json.loads(weir("status", "--json", "--server", self.brokers["a1"]["client"]).stdout)
         self.assertLessEqual(status["brokers"][0]["report"]["certificates"]["seconds_left"], 3 * 86400)
 
+    def test_a_new_authority_is_brought_in_one_machine_at_a_time(self):
+        self.start()
+        weir("plan", self.folder / "sites.toml", "--out", self.folder / "scratch")
+        private, scratch = self.plan / "private", self.folder / "scratch" / "private"
+        old, new = (private / "ca.pem").read_text(), (scratch / "ca.pem").read_text()
+        for authorities, signer in (old + new, private), (new + old, scratch), (new, scratch):
+            (private / "ca.pem").write_text(authorities)
+            (private / "ca.key").write_text((signer / "ca.key").read_text())
+            self.make_plan()
+            for index, host in enumerate(HOSTS):
+                stop(self.nodes[index])
+                self.nodes[index] = self.spawn(WEIR, "node", "--plan", self.plan, "--host", host)
+                self.await_health()
+
     def test_a_key_that_does_not_fit_is_refused_at_a_check_and_at_a_reload(self):
         self.start()
         openssl("genrsa", "-out", self.files / "a1.key", 2048)

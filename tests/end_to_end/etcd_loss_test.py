@@ -190,6 +190,9 @@ class ASiteIsLostWithEtcd(EtcdDisks, WeirTest):
         result = self.order(*words)
         self.assertEqual(result.returncode, 0, result.stdout + result.stderr)
 
+    def test_explain_does_not_deny_its_sessions(self):
+        self.assertIn("no leader that answers", self.order("explain", "--session", "lost", "{}").stderr)
+
     def is_site_c_self_contained(self):
         return all(log["log"].startswith("sessions-c") == broker["name"].startswith("c")
                    for broker in json.loads(self.order("status", "--json").stdout)["brokers"]

@@ -63,12 +63,12 @@ class ARestoreDrill(EtcdTest):
 
 
 class NewMachines(WeirTest):
-    def start_on(self, hosts, plan, etcd=("127.6.0.9",), program=WEIR):
+    def start_on(self, hosts, plan, etcd=("127.6.0.9",), program=WEIR, options=(), first=0):
         (self.folder / "sites.toml").write_text(f'site = [{{name = "a", brokers = {hosts}, etcd = {list(etcd)}}}]')
-        result = weir("plan", self.folder / "sites.toml", "--out", plan, "--base-port", self.port, "--data", self.folder / "data", "--insecure")
+        result = weir("plan", self.folder / "sites.toml", "--out", plan, "--base-port", self.port, "--data", self.folder / "data", "--insecure", *options)
         self.assertEqual(result.returncode, 0, result.stderr)
         self.adopt(plan / "cluster.json")
-        return [self.spawn(program, "node", "--plan", plan, "--host", host) for host in hosts]
+        return [self.spawn(program, "node", "--plan", plan, "--host", host) for host in hosts[first:]]
 
     def test_replaced_brokers_advise_keeping_their_folders_and_those_bring_a_log_back(self):
         old_plan, new_plan, data, kept = (self.folder / name for name in ("old", "new", "data", "kept"))
@@ -112,6 +112,21 @@ class NewMachines(WeirTest):
         wait_until(lambda: children.read_text() != first, "the broker to die")
         self.await_health()
         self.assertEqual(Path(f"/proc/{int(children.read_text())}/comm").read_text(), "weir\n")
+
+    def test_a_broker_that_restarts_as_another_joins_gives_it_sessions(self):
+        plan, hosts = self.folder / "plan", ["127.6.0.1", "127.6.0.2"]
+        nodes = self.start_on(hosts, plan, etcd=hosts[1:], options=["--set", "session_imbalance=1"])
+        self.init(plan)
+        self.await_health()
+        for number in range(10):
+            stop(self.subscribe("a1", f"desk-{number}", "n > 0").process)
+        stop(nodes[0])
+        nodes[0] = self.start_on(hosts + ["127.6.0.3"], plan, etcd=hosts[1:], first=2)[0]
+        wait_until(lambda: "a3" in weir("status", "--server", self.brokers["a2"]["client"]).stdout, "the newcomer")
+        for node in nodes:
+            stop(node)
+        self.start_on(hosts + ["127.6.0.3"], plan, etcd=hosts[1:])
+        wait_until(lambda: "group_given_away" in (self.folder / "processes.log").read_text(), "a group to be given")
 
     def test_status_fails_if_etcd_needs_one_host_of_three(self):
         hosts, plan = ["127.6.0.1", "127.6.0.2", "127.6.0.3"], self.folder / "plan"

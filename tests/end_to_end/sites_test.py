@@ -5,7 +5,7 @@ import os
 import signal
 import unittest
 
-from harness import PATIENCE, WeirTest, wait_until, weir
+from harness import PATIENCE, WeirTest, poll, stop, wait_until, weir
 
 
 class SiteTest(WeirTest):
@@ -69,6 +69,19 @@ class OneSite(SiteTest):
         self.kill("b3")
         self.lose_first_site()
         wait_until(lambda: weir("drain", "b3", "--retire", "--timeout", 5, *server).returncode == 0, "b3 to be retired")
+
+    @unittest.expectedFailure
+    def test_a_drained_brokers_session_takes_a_new_process_while_another_site_is_down(self):
+        self.up("--brokers", 9)
+        self.await_health()
+        stop(self.subscribe("b1", "desk", "n > 0").process)
+        self.lose_first_site()
+        server = ("--server", self.brokers["b2"]["client"])
+        weir("drain", "b1", "--timeout", 0, *server)
+        wait_until(lambda: not self.logs_of(server, "b1"), "the logs to move")
+        desk = self.resume("b2", "desk")
+        self.publish("b2", [{"n": 1}])
+        self.assertTrue(poll(lambda: any(line["type"] == "event" for line in list(desk.lines.queue)), 10, 0.1))
 
 
 class TwoSites(SiteTest):

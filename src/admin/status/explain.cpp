@@ -5,6 +5,8 @@
 #include <boost/algorithm/hex.hpp>
 #include <boost/json/serialize.hpp>
 #include <cmath>
+#include <set>
+#include <utility>
 
 #include "admin/status/fields.h"
 #include "admin/status/sessions.h"
@@ -28,6 +30,7 @@ Result<Ends> locate(Observer& cluster, const ExplainRequest& request, const json
   Ends ends;
   std::optional<std::pair<bool, std::uint64_t>> best;  // Streams that advertise the event come first.
   Error trouble;
+  std::set<std::uint64_t> streams_seen;
   cluster.ask_all(question, [&](std::size_t index, const Reply& reply) {
     if (!reply) {
       trouble = reply.error();
@@ -36,6 +39,7 @@ Result<Ends> locate(Observer& cluster, const ExplainRequest& request, const json
     if (flag(*reply, "has_session")) ends.edge = &cluster.membership().brokers[index];
     for (const json::value& stream : list(*reply, "streams")) {
       if (flag(stream, "has_publisher")) ends.refusal = text(stream, "refusal");
+      streams_seen.insert(number(stream, "stream"));
       const std::pair rank(!flag(stream, "advertises"), number(stream, "stream"));
       if ((request.publisher.empty() || flag(stream, "has_publisher")) && (!best || rank < *best)) best = rank;
     }
@@ -48,6 +52,15 @@ Result<Ends> locate(Observer& cluster, const ExplainRequest& request, const json
   const std::string missing = !ends.edge                  ? fmt::format("session \"{}\"", request.session)
                               : request.publisher.empty() ? "stream"
                                                           : fmt::format("publisher \"{}\"", request.publisher);
+  // Every broker in service may answer while some log has no leader.
+  if (!ends.edge) {
+    const auto edge = edge_of(cluster, request.session);
+    if (!edge && edge.error().code == Code::unavailable) trouble = edge.error();
+  } else if (std::cmp_less(streams_seen.size(),
+                           std::ranges::count_if(cluster.membership().log_names,
+                                                 [](const std::string& log) { return log.starts_with("stream-"); }))) {
+    trouble = {Code::unavailable, "some stream has no leader that answers"};
+  }
   if (trouble.code == Code::ok) return Error{Code::invalid_name, "there is no " + missing};
   return Error{Code::unavailable,
                fmt::format("found no {}, but not every broker answered: {}", missing, trouble.message)};

@@ -67,6 +67,9 @@ Result<std::vector<std::string>> brokers_to_give_up(const Health& health, std::s
     if (broker.site == of_site->site && broker.up)
       return Error{Code::invalid_request,
                    fmt::format("{} of site {} is running, so nothing was done", broker.name, site)};
+    if (std::ranges::count(list(broker.report, "sites_heard"), boost::json::value(of_site->site)) > 0)
+      return Error{Code::invalid_request,
+                   fmt::format("{} still hears site {}, so nothing was done", broker.name, site)};
     if (broker.site != of_site->site && !broker.up)
       return Error{Code::unavailable, fmt::format("{0} of site {1} does not answer either, so nothing was done; start "
                                                   "it, or retire it with weir drain {0} --retire",

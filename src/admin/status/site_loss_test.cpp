@@ -27,6 +27,12 @@ TEST_F(GivingUpASite, TouchesOnlyTheLogsThatItHeld) {
   EXPECT_EQ(verdict({}, "b1"), "left");
 }
 
+TEST_F(GivingUpASite, IsRefusedWhileABrokerHearsItThoughTheOperatorCannot) {
+  health.brokers[0].report = boost::json::object{{"sites_heard", boost::json::array{0, 2}}};
+  EXPECT_FALSE(brokers_to_give_up(health, "c"));
+  EXPECT_TRUE(brokers_to_give_up(health, "b"));
+}
+
 TEST_F(GivingUpASite, SparesALogThatAnAbsentBrokerOfAnotherSiteMayHave) {
   EXPECT_EQ(verdict({"c1", "b1"}, "c1"), "refused");
   EXPECT_EQ(verdict({}, "c1"), "refused");

@@ -24,6 +24,10 @@ std::optional<GroupBalancer::Move> GroupBalancer::choose_move() {
   for (const auto& [id, group] : edge_.groups())
     if (cluster.layout.home_of(id) == cluster.self)
       own += groups.emplace_back(group.session_table().sessions().size(), id).first;
+  // A restart forgets who has joined, but one that has no session at all must be new.
+  for (const auto& [broker, load] : peers_.gossip().loads_in_site())
+    if (load.takes_sessions && load.sessions == 0)
+      first_newcomer_ = std::min<std::size_t>(first_newcomer_, raw(broker));
   if (own <= margin) first_newcomer_ = cluster.membership.members.size();
   if (first_newcomer_ == cluster.membership.members.size() || groups.size() < 2) return std::nullopt;
 

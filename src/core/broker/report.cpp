@@ -84,6 +84,18 @@ std::set<std::string> quarantined_at(Roles& roles) {
   return names;
 }
 
+/// The sites in which some broker that is not retired has just been heard from.
+json::value sites_heard_by(Roles& roles) {
+  const Context& context = roles.services.context;
+  const Instant since = context.clock.now - context.settings[setting::heartbeat_timeout];
+  const std::vector<Member>& members = context.cluster.membership.members;
+  std::set<std::uint32_t> sites;
+  for (std::uint32_t id = 0; id < members.size(); ++id)
+    if (!members[id].retired && roles.services.peers.has_heard_from(BrokerId{id}, since))
+      sites.insert(members[id].site);
+  return json::value_from(sites);
+}
+
 json::object gauges_of(Roles& roles) {
   const LoadShedder& shedder = roles.services.context.tenants.shedder;
   std::size_t sessions = 0, publishers = 0, awaiting_room = 0, entries = roles.edge.upstream().summary().entries();
@@ -365,6 +377,7 @@ json::object report_of(Roles& roles, HealthCheck::Number check) {
           {"warnings", json::value_from(findings.warnings)},
           {"logs", logs_of(roles)},
           {"links", links_of(roles)},
+          {"sites_heard", sites_heard_by(roles)},
           {"unreachable", unreachable_of(roles)},
           {"counters", counters_of(context)},
           {"gauges", gauges_of(roles)},
