@@ -17,6 +17,17 @@ def reconnect_before(judge: Judge, event: Event) -> None:
     judge.processes = dict(sorted((judge.processes | {old.number: old, new.number: new}).items()))
 
 
+def restart_before(judge: Judge, whole: Process, place: int, first_line: dict) -> Process:
+    """Parts a session's process in two, and returns the second. That prints `first_line`, and then goes on from the place."""
+    old, new = copy.copy(whole), copy.copy(whole)
+    new.number, new.began = whole.number + .5, whole.got[place][0]
+    old.got, new.got = whole.got[:place], [(new.began, first_line), *whole.got[place:]]
+    count = len(old.answers())
+    old.sent, new.sent = whole.sent[:count], [(max(time, new.began), change) for time, change in whole.sent[count:]]
+    judge.processes = dict(sorted((judge.processes | {old.number: old, new.number: new}).items()))
+    return new
+
+
 def forgeries(judge):
     """Yields (the forgery, the rule, the session to judge) after making each."""
     def pick(role, is_fit):
@@ -83,6 +94,23 @@ def forgeries(judge):
     yield "a change has no answer", "answer state exact", life
     sub.got.append((sub.got[-1][0], {"type": "fatal", "code": "session_expired", "message": ""}))
     yield "a session is ended for nothing", "needless_end", life
+    sub.got.insert(0, (sub.began, {"type": "subscriptions", "subscriptions": [{"id": 77, "filter": "TRUE"}]}))
+    yield "a listing has a subscription too many", "listing", life
+    sub.got[:0] = [(sub.began, {"type": "caught_up"})] * 2
+    yield "a process is told twice that it has caught up", "caught_up", life
+    sub.got.insert(0, (sub.began, {"type": "status", "state": "connected", "resumed": True}))
+    yield "a new session is called resumed", "resumed", life
+    restart_before(judge, sub, owed[0], {"type": "subscriptions", "subscriptions": []})
+    yield "a listing lacks the acknowledged subscriptions", "listing", life
+    restart_before(judge, sub, owed[0], {"type": "status", "state": "connected", "resumed": False})
+    yield "a resumed session is called new", "resumed", life
+    restart_before(judge, sub, owed[0], {"type": "caught_up"}).began = event_at(sub, owed[0]).acked + 1e-6
+    yield "a process is told too soon that it has caught up", "caught_up", life
+    for step, said, rule in (("create", "session_exists", "deleted_tenant"), ("resume_before", "connected", "deleted_tenant"),
+                             ("old_credential", "connected", "deleted_tenant"), ("create_again", "connected", "open_mode"),
+                             ("holder", "fenced", "open_mode"), ("resume", "no_such_session", "open_mode")):
+        judge.notes["turnover"].append({"step": step, "said": said, "time": 1})
+        yield f"the step {step} of a tenant's turnover is told {said}", rule, life
     first, second = places(pub, "ack")[:2]
     alter(pub, second, id=pub.got[first][1]["id"])
     yield "two events have one ID", "ids", life

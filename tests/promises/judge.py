@@ -7,6 +7,7 @@ import math
 from keyed_judge import KeyedJudge
 from selector import accepts, number_of, view
 from sequenced_judge import SequencedJudge
+from tenant_turnover import judge_turnover
 
 NEVER = math.inf
 # Each rule, and the promises of PROMISES.md that a breach of it breaks.
@@ -61,6 +62,11 @@ RULES = {
     "gap": "D15 D59 D69",
     "java": "D66",
     "upgrade": "B15 D70",
+    "listing": "D13 D71",
+    "caught_up": "D71",
+    "resumed": "D59",
+    "open_mode": "D59",
+    "deleted_tenant": "D30 D64",
 }
 
 
@@ -144,6 +150,7 @@ class Judge:
             "widens" in order and self.widenings[order["widens"]].append(order)
             self.counts["widenings"] += "widens" in order and order["code"] == 0
         self.judge_publishers(), self.judge_ends(), self.judge_cluster(), KeyedJudge(self).run(only_lives), SequencedJudge(self).run()
+        judge_turnover(self)
         ids = {}
         for breaches, admitted, counts, seen_ids in (Life(self, life).run() for life in list(self.lives) if not only_lives or life in only_lives):
             self.breaches += breaches
@@ -401,6 +408,7 @@ class Life(Judge):
         self.changes = []     # (subscription, filter or None, when it was sent, when it was answered, the answer's place, key if unanswered)
         self.lossy = []       # STOMP connections with ack:auto that broke, each with the newest events that had come by then.
         self.widened = {}     # For each wider entitlement and publisher, the rank of the first event that came and needed it.
+        self.caught_up = []   # For each process that was told so, when it began and the place of that line.
 
     def note_widening(self, base, event):
         if self.judge.widenings[base] and not accepts(base)(*event.view):
@@ -427,6 +435,8 @@ class Life(Judge):
         for index, process in enumerate(self.processes):
             answered, latest, had, count = 0, {}, {}, sum(line["type"] == "event" for _, line in process.got)
             self.counts.update({"deliveries": count, f"deliveries through {process.client}": count})
+            inherited = worlds
+            self.check_resumed(index)
             replaced = min((later.opened for later in self.processes[index + 1:]), default=NEVER) if process.opened < NEVER else NEVER
             revoked = judge.revoked.get(process.credential, NEVER)
             outdated = min((order["time"] for order in judge.notes["order"] if order.get("tenant") == first.tenant and order["code"] == 0
@@ -493,6 +503,13 @@ class Life(Judge):
                     if before and len(worlds) == 1:
                         self.find_hole(process, time, before, event, worlds[0])
                     latest[event.source] = event, worlds[0] if len(worlds) == 1 else None, len(self.changes)
+                elif line["type"] == "subscriptions":
+                    self.check_listing(process, time, line, inherited)
+                elif line["type"] == "caught_up":
+                    if any(began == process.began for began, _ in self.caught_up):
+                        self.broke("caught_up", time, "was told twice that it had caught up", process)
+                    self.caught_up.append((process.began, place))
+                    self.counts["processes caught up"] += 1
                 elif line["type"] in ("ack", "error"):
                     if answered == len(process.sent):
                         return self.broke("answer", time, "more answers than changes", process)
@@ -538,6 +555,28 @@ class Life(Judge):
                 ending = process.fatal[1]["code"]
         self.worlds = worlds
         return True
+
+    def check_resumed(self, index):
+        process, notes = self.processes[index], self.judge.notes
+        for time, line in process.got:
+            if "resumed" not in line:
+                continue
+            may_be_gone = any(order.get("deletes") == process.life and order["began"] < time for order in notes["order"]) \
+                or any(allow["code"] == "data_lost" and allow["time"] < time for allow in notes["allow"])
+            exists = any(earlier.opened < process.began for earlier in self.processes[:index]) and not may_be_gone
+            if (index == 0 if line["resumed"] else exists):
+                return self.broke("resumed", time, f"was told resumed={line['resumed']}, after {index} earlier processes", process)
+
+    def check_listing(self, process, time, line, inherited):
+        """It is asked for before the process's own changes. After a reconnection it may show some of those too."""
+        possible = reached = inherited
+        for change in (change for sent, change in process.sent if sent < time):
+            reached = merged([world if world.refusals(change) else world.after(change) for world in reached] + reached * (process.tenant == "tight"))
+            possible = possible + reached
+        listed = {item["id"]: item["filter"] for item in line["subscriptions"]}
+        self.counts["listings"] += 1
+        if all(world.filters != listed for world in possible):
+            self.broke("listing", time, f"lists {listed}, not {inherited[0].filters} ({len(possible)} possible)", process)
 
     def find_hole(self, process, time, before, event, world):
         """Between two deliveries from one publisher, whatever a subscription accepted throughout must have come too."""
@@ -595,3 +634,5 @@ class Life(Judge):
             faults["killed" if is_killed else "lost_with_auto" if broken else "missing"].append((event, id))
         elif self.first_seen[event.u] > deadline:
             faults["late"].append((event, id))
+        elif any(event.acked < began and place < self.first_seen[event.u] for began, place in self.caught_up):
+            faults["caught_up"].append((event, id))

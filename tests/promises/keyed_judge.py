@@ -199,6 +199,7 @@ class Screen:
                     self.read(process, place, time, line)
                 except Breach as breach:
                     return self.judge.broke(breach.args[0], time, breach.args[1], process)
+            self.judge.counts["processes ended with a snapshot unanswered"] += any(change.get("snapshot") for _, change in self.changes)
             for cursor in self.cursors.values():
                 cursor.restart()
 

@@ -10,11 +10,18 @@ from load import Actor, Process
 
 OPTIONAL = [f"opt{n}" for n in range(40)]  # Nearly every event has a shape of its own.
 INTERVAL = 0.2                             # Of conflation, in seconds.
+IDS = [1, 2, 3, -1, 2**63 - 1, -2**63]     # Of subscriptions. A replay begins with the first three.
+
+
+def long_name(ending):
+    """As long as a name may be, and like the others until its end. It has the marks that divide IDs and tenants' names."""
+    return ending.rjust(128, "q").replace("qqq", "q/:", 1)
 
 
 def make_key(rng):
-    """A few keys are far busier than the rest."""
-    return f"K{int(60 * rng.random() ** 3)}"
+    """A few keys are far busier than the rest. Some differ only beyond the bytes that an index keeps of them."""
+    number = int(60 * rng.random() ** 3)
+    return f"K{number}" if number % 3 else f"K1{'-' * (10 if number < 54 else 300)}{number:02}"
 
 
 def make_filter(rng):
@@ -36,7 +43,7 @@ class KeyedActor:
         self.thread = load.cluster.record.spawn(self.run)
 
     def await_answers(self):
-        """A process is ended only when it has all its answers, so that the judge knows what took effect."""
+        """A process is ended only when all that alters anything is answered, so that the judge knows what took effect."""
         process = self.process
         if not wait(lambda: process.answered >= process.sent or not process.is_alive(), 240):
             self.load.cluster.record.note("finished", process.number, ok=False)
@@ -81,7 +88,7 @@ class Screen(KeyedActor):
     role = "screen"
 
     def __init__(self, *arguments, replays=False):
-        self.replays, self.live = replays, set()
+        self.replays, self.live = replays, {}  # The filter of each subscription, and whether it wants leaves.
         super().__init__(*arguments)
 
     def run(self):
@@ -103,7 +110,10 @@ class Screen(KeyedActor):
             process.is_paused, process.deaf_until = True, now() + rng.uniform(1, 7)
             self.work(process.deaf_until - now(), 1, 10, 0, self.next_change), process.signal(signal.SIGCONT)
         elif self.await_answers() and how == "restart":
-            sleep(rng.random()), process.signal(rng.choice([signal.SIGKILL, signal.SIGTERM])), process.reader.join(15), process.kill()
+            sleep(rng.random())
+            if self.live and rng.random() < .4:
+                self.die_in_a_snapshot()
+            process.signal(rng.choice([signal.SIGKILL, signal.SIGTERM])), process.reader.join(15), process.kill()
             wait(lambda: self.load.is_ending, rng.choice([0, 0, 1, 4, 15]), 0.1)
             self.process = Process(self)
         else:
@@ -113,14 +123,21 @@ class Screen(KeyedActor):
             self.name = f"{self.name.split('.')[0]}.{self.life}"
             sleep(0.3), self.begin_session()
 
+    def die_in_a_snapshot(self):
+        """The change leaves its subscription as it is, so the judge need not know whether it took effect."""
+        number, (text, leaves) = self.rng.choice(list(self.live.items()))
+        self.process.send({"op": "modify", "id": number, "filter": text, "snapshot": True, "leaves": leaves})
+        sleep(self.rng.expovariate(1 / 0.02)), self.process.kill()
+
     def delete(self, name):
         wait(lambda: self.load.cluster.order("session", "delete", name, credential=self.load.credentials[self.tenant]).returncode == 0, 30, 5)
 
     def begin_session(self):
         start = self.replays and self.choose_start()
         filters = [make_filter(self.rng) for _ in range(self.rng.randint(1, 3))] if start else []
-        self.live = set(range(1, len(filters) + 1))
-        self.process = Process(self, {"from": start, "filters": filters, "leaves": self.rng.random() < .5} if start else {})
+        leaves = self.rng.random() < .5
+        self.live = {number: (text, leaves) for number, text in enumerate(filters, 1)}
+        self.process = Process(self, {"from": start, "filters": filters, "leaves": leaves} if start else {})
         self.process.sent += len(filters)
 
     def choose_start(self):
@@ -132,19 +149,19 @@ class Screen(KeyedActor):
         return datetime.datetime.fromtimestamp(time.time() - rng.uniform(0, rng.choice([1, 15, 15, 60])), datetime.UTC).isoformat()
 
     def next_change(self):
-        rng, number = self.rng, self.rng.randint(1, 4)
+        rng, number = self.rng, self.rng.choice(IDS)
         if number in self.live and rng.random() < .15:
-            self.live.remove(number)
+            del self.live[number]
             return {"op": "unsubscribe", "id": number}
         op = "modify" if number in self.live else "subscribe"
-        self.live.add(number)
-        return {"op": op, "id": number, "filter": make_filter(rng), "snapshot": rng.random() < .7, "leaves": rng.random() < .7}
+        text, leaves = self.live[number] = make_filter(rng), rng.random() < .7
+        return {"op": op, "id": number, "filter": text, "snapshot": rng.random() < .7, "leaves": leaves}
 
 
 def start_keyed_clients(load):
     python = "python" if load.python else "cli"
     for n, (kind, key) in enumerate([("cli", "code"), ("cli", "venue,code"), (python, "code,venue")]):
-        Quoter(load, kind, "private" if n == 1 else "feeds", f"quotes{n}", {"key": key})
+        Quoter(load, kind, "private" if n == 1 else "feeds", long_name(f"quotes{n}"), {"key": key})
     for n, (tenant, conflate, replays) in enumerate(itertools.product(["main", "tiered"], [0, INTERVAL], [False, False, True])):
         Screen(load, python if n in (1, 8, 10) else "cli", tenant, f"screen{n}", {"conflate": conflate}, replays=replays)
     if load.java:

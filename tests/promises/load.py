@@ -71,7 +71,7 @@ def make_filter(rng):
 def flags(options):
     """The words for `weir pub` or `weir sub` that stand for those options."""
     words = [f"--{name}={options[name]}" for name in ("key", "from", "sequence", "resume-after") if name in options]
-    words += [f"--{name}" for name in ("leaves", "standby", "create", "resume", "accept-gap") if options.get(name)]
+    words += [f"--{name}" for name in ("leaves", "standby", "create", "resume", "accept-gap", "list", "caught-up") if options.get(name)]
     return words + ([f"--conflate={options['conflate'] * 1000:.0f}ms"] if options.get("conflate") else []) + options.get("filters", [])
 
 
@@ -181,7 +181,8 @@ class Actor:
     def begin(self):
         if self.kind == "stomp-plain":
             self.life, self.live = next(self.lives), set()
-        self.process = Process(self)
+        takes_stock = self.kind == "cli" and self.role == "sub" and not self.load.cluster.is_released
+        self.process = Process(self, {"list": True, "caught-up": True} if takes_stock else {})
         if self.is_stomp and self.role == "sub":
             self.request()
 
