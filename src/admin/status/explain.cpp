@@ -172,7 +172,8 @@ void describe_edge(json::value& hop, std::string_view session, json::array& reas
     reasons.emplace_back(fmt::format("only {} of its selectors were read", number(hop, "examined")));
 }
 
-json::value describe_path(std::vector<json::value> hops, const ExplainRequest& request, std::uint64_t stream) {
+json::value describe_path(std::vector<json::value> hops, const ExplainRequest& request, std::uint64_t stream,
+                          const std::string& refusal = "") {
   json::value stopped_at;
   std::ranges::reverse(hops);
   // A parent has no entries for an event that its stream does not advertise. But nobody can publish that event until
@@ -187,7 +188,7 @@ json::value describe_path(std::vector<json::value> hops, const ExplainRequest& r
     else
       describe_edge(hops[n], request.session, reasons);
     hops[n].as_object()["reasons"] = std::move(reasons);
-    hops[n].as_object()["reached"] = stopped_at.is_null();
+    hops[n].as_object()["reached"] = stopped_at.is_null() && refusal.empty();
     if (stopped_at.is_null() && !flag(hops[n], "passes")) stopped_at = n;
   }
   const json::value& edge = hops.back();
@@ -195,7 +196,9 @@ json::value describe_path(std::vector<json::value> hops, const ExplainRequest& r
   const bool is_owed = flag(edge, "passes") && text(edge, "state") != "live";
   return {{"session", request.session},
           {"stream", fmt::format("stream-{}", stream)},
-          {"outcome", is_owed                ? "kept"
+          {"refusal", refusal},
+          {"outcome", !refusal.empty()       ? "refused"
+                      : is_owed              ? "kept"
                       : stopped_at.is_null() ? "delivered"
                                              : "stopped"},
           {"stopped_at", is_owed ? json::value() : stopped_at},
@@ -232,13 +235,10 @@ Reply explain(Observer& cluster, const ExplainRequest& request) {
   const Result<Ends> ends = locate(cluster, request, question);
   if (!ends && ends.error().code == Code::forbidden) return explain_to_tenant(cluster, request, question);
   if (!ends) return ends.error();
-  if (!ends->refusal.empty())
-    return json::value{
-        {"session", request.session}, {"outcome", "refused"}, {"refusal", ends->refusal}, {"hops", json::array()}};
   question["stream"] = *ends->stream;
   auto hops = ask_along_path(cluster, ends->edge, std::move(question));
   if (!hops) return hops.error();
-  return describe_path(std::move(*hops), request, *ends->stream);
+  return describe_path(std::move(*hops), request, *ends->stream, ends->refusal);
 }
 
 }  // namespace weir::admin
