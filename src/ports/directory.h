@@ -57,7 +57,8 @@ class Directory {
   /// The key must be one that is never deleted.
   virtual void remember(const std::string& /*key*/, const Value&) {}
 
-  /// Revisions below this are from before etcd was last rebuilt, and their writes may have been lost.
+  /// Revisions below this are from before etcd was last rebuilt without some broker's disk, so even the writes that
+  /// were remembered may have been lost.
   virtual Revision rebuilt_at() const { return 0; }
 
   /// Says whether the key's latest value is one that this build cannot decode, so that operators can be told.

@@ -380,7 +380,14 @@ class BrokerProcess final : public loop::Protocol {
                       "copy, stop that one, and start it on a copy of this folder"};
       loop_.stop();
     };
-    return {labelled, label, refuse, restart, give_way};
+    const auto stay_out = [this, &config] {
+      failure_ = {Code::invalid_config, "the data folder " + config.data.string() +
+                                            " is newer than the backup from which the cluster was restored, and the "
+                                            "cluster has gone on without it; move it aside and start this broker on an "
+                                            "empty one, or see 'After a restore from backups' in the runbooks"};
+      loop_.stop();
+    };
+    return {labelled, label, refuse, restart, give_way, stay_out};
   }
 
   const Tls& tls_;

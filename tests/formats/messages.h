@@ -39,6 +39,7 @@ void for_each_message(Visit&& visit) {
   visit("weir.replication.PlacementUpdate", replication::PlacementUpdate{});
   visit("weir.replication.CopyReport", replication::CopyReport{});
   visit("weir.replication.DiscardCopy", replication::DiscardCopy{});
+  visit("weir.replication.KeptMark", replication::KeptMark{});
   visit("weir.replication.Fetch", replication::Fetch{});
   visit("weir.replication.Fetched", replication::Fetched{});
   visit("weir.flow.Attach", flow::Attach{});

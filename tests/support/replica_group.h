@@ -116,8 +116,13 @@ class ReplicaGroup {
       const Buffer input = std::exchange(other->ends_.at(end.far).unsent, {});
       Bytes frames = input.view(), frame;
       while (ends_.contains(connection) && wire::split_frame(frames, frame, frames.size()) == wire::Split::frame) {
-        if (const Link from = peers_.on_frame(connection, frame))
-          WEIR_CHECK(replication::dispatch(frame, [&](const auto& message) { replica->receive(from, message); }));
+        if (const Link from = peers_.on_frame(connection, frame)) {
+          const auto keep_no_mark = [&](const replication::KeptMark& asked) {
+            peers_.send(from, replication::KeptMark{.log = asked.log, .answer = asked.question});
+          };
+          WEIR_CHECK(replication::dispatch(frame, [&](const auto& message) { replica->receive(from, message); }) ||
+                     wire::dispatch<replication::KeptMark>(frame, keep_no_mark));
+        }
         note_state();
       }
     }

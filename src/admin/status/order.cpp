@@ -7,6 +7,7 @@
 
 #include "admin/status/fields.h"
 #include "base/time.h"
+#include "protocol/order_lifetime.h"
 
 namespace weir::admin {
 namespace {
@@ -85,9 +86,17 @@ Error order_recovery(const ClientOptions& cluster, const std::string& address, s
   // Any reader of JSON can hold such a number.
   const std::uint64_t id = std::uniform_int_distribution<std::uint64_t>(1, std::uint64_t{1} << 53)(random);
   const std::uint64_t revision = number(placement, "revision");
-  const json::object order{{"op", "recover"}, {"log", log},           {"empty", empty},
-                           {"order", id},     {"revision", revision}, {"moment", field(*fresh, "moment")}};
-  const Reply reply = ask(chosen, order, timeout);
+  json::object order{{"op", "recover"}, {"log", log},           {"empty", empty},
+                     {"order", id},     {"revision", revision}, {"moment", field(*fresh, "moment")}};
+  Reply reply = ask(chosen, order, timeout);
+  // The broker waits a while for the holders each time, which paces this.
+  for (bool has_told = false; !reply && reply.error().message == kHoldersMayBeCutOff; has_told = true) {
+    if (!has_told) on_doubt(reply.error());
+    reply = ask(chosen, {{"op", "placement"}, {"log", log}}, timeout);
+    if (!reply) break;
+    order["moment"] = field(*reply, "moment");
+    reply = ask(chosen, order, timeout);
+  }
   if (reply) return {};
 
   // Even a refusal speaks only for one copy of the order.

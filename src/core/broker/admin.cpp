@@ -104,9 +104,11 @@ void clear_names_lost(const json::object& request, const Roles& roles, Membershi
   Error outdated = check_revision(request, roles.services.context.cluster.membership_revision, "the membership");
   if (outdated.code == Code::ok) outdated = check_moment(request, moment_of(roles));
   if (outdated.code != Code::ok) return reply(outcome(outdated));
-  membership_watcher.set_names_lost_in(0, [reply = std::move(reply)](bool is_set) {
+  const auto done = [reply = std::move(reply)](bool is_set) {
     reply(outcome(is_set ? Error{} : Error{Code::unavailable, "etcd did not take the change"}));
-  });
+  };
+  const KnownWrite& newest = roles.services.peers.gossip().known_write();
+  membership_watcher.set_names_lost_in(0, done, directory::revision_of(newest.generation, newest.write.revision));
 }
 
 /// Reads the placement of the log that the request names afresh, and then calls `then`, or replies with an error.

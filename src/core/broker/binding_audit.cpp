@@ -119,7 +119,10 @@ bool BindingAudit::has_lost_names(const Replica& replica, const Pass& pass) cons
   const Membership& membership = context_.cluster.membership;
   const std::uint64_t listed_in =
       std::max(generation_of(pass.key_revision), membership.first_generation_of(replica.id()));
-  return !membership.is_stream(replica.id()) && replica.placement().reset_count > 0 &&
+  // Version 0.1.0 founded some groups with a count of one. A real reset skips many epochs.
+  const Placement& placement = replica.placement();
+  const bool was_reset = placement.reset_count > 0 && placement.epoch > kEpochsSkippedByForce;
+  return !membership.is_stream(replica.id()) && was_reset && placement.reset_revision >= membership.names_cleared_at &&
          listed_in < context_.listing.lost_writes_in;
 }
 

@@ -135,7 +135,8 @@ struct Broker::Parts {
   MembershipWatcher membership_watcher;
   Placements placements;
   LogServices services{context, peers, placements, journal, directory};
-  MarkWriter mark_writer{context, directory, placements, [this] { return roles->logs.saved_offsets_of_led(); }};
+  MarkWriter mark_writer{context, directory, placements, [this] { return roles->logs.saved_offsets_of_led(); },
+                         [this](const MarkWriter::Offsets& marks) { roles->logs.give_to_keepers(marks); }};
   bool is_stopping = false;
   AddToReport add_to_report;
   InspectDirectory inspect_directory;

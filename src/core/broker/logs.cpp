@@ -77,6 +77,12 @@ MarkWriter::Offsets Logs::saved_offsets_of_led() const {
   return offsets;
 }
 
+void Logs::give_to_keepers(const MarkWriter::Offsets& marks) {
+  for (const auto& [log, replica] : replicas_)
+    if (replica->is_leading() && marks.contains(log))
+      replica->mark_keepers().give(std::min(marks.at(log), replica->committed()));
+}
+
 void Logs::keep_warm_backups() {
   for (const auto& [log, replica] : replicas_) {
     if (services_.context.cluster.membership.is_stream(log) || replica->is_leading()) continue;

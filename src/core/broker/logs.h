@@ -33,6 +33,7 @@ class Logs {
   /// The streams that this broker leads.
   std::map<LogId, Stream>& streams() { return streams_; }
   MarkWriter::Offsets saved_offsets_of_led() const;
+  void give_to_keepers(const MarkWriter::Offsets& marks);
   void work();
 
  private:

@@ -44,6 +44,7 @@ struct Roles {
                          services.context.clock.now};
 
  private:
+  void on_mark(Link from, const replication::KeptMark& mark);
   void attach(Link from, const flow::Attach& attach);
   void attach(Link from, const flow::RelayReplay& relay_replay);
   template <class Message>

@@ -5,6 +5,7 @@
 
 #pragma once
 
+#include <compare>
 #include <vector>
 
 #include "base/offset.h"
@@ -13,8 +14,11 @@ namespace weir {
 
 /// A saved entry of a log, in whichever history.
 struct LogPosition {
+  static constexpr int kFieldNumbers[] = {1, 2};
   std::uint64_t start = 0;  ///< The id of the latest start before it. That of the log's founding is zero.
   Offset offset = 0;
+
+  friend auto operator<=>(const LogPosition&, const LogPosition&) = default;
 };
 
 /// A point at which a log went on from disks alone. It is a *break* if saved entries are missing before it.

@@ -75,7 +75,7 @@ struct Shape {
 /// Who is in the cluster. A BrokerId is an index into `members`, which only grows.
 struct Membership {
   static constexpr const char* kKey = "membership";  ///< In the directory.
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 10};
 
   Shape shape;
   std::vector<Member> members;
@@ -86,6 +86,7 @@ struct Membership {
   /// unknown name may be one of those, so it is not taken for a new one unless its client says so. An operator clears
   /// it.
   std::uint64_t names_lost_in = 0;
+  std::uint64_t names_cleared_at = 0;  ///< The revision of the directory when that was last done.
 
   const Member& operator[](BrokerId id) const { return members[raw(id)]; }
   bool has(BrokerId id) const { return raw(id) < members.size(); }

@@ -234,13 +234,15 @@ void MembershipWatcher::apply(const Directory::Value& value) {
   context_.cluster.layout = Layout(context_.cluster.membership, context_.settings[setting::relay_fanout]);
 }
 
-void MembershipWatcher::set_names_lost_in(std::uint64_t generation, std::function<void(bool)> done) {
+void MembershipWatcher::set_names_lost_in(std::uint64_t generation, std::function<void(bool)> done,
+                                          Directory::Revision cleared_at) {
   const ClusterView& cluster = context_.cluster;
   const auto finish = [=, this, &cluster](const Directory::Answer& answer) {
     if (answer.reached) apply(answer.value);
     done(answer.reached && cluster.membership.names_lost_in == generation);
   };
   Membership membership = cluster.membership;
+  membership.names_cleared_at = std::max(membership.names_cleared_at, cleared_at);
   if (std::exchange(membership.names_lost_in, generation) == generation)
     return directory_.get(Membership::kKey, finish);
   directory_.swap(Membership::kKey, cluster.membership_revision,

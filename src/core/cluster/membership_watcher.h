@@ -47,7 +47,8 @@ class MembershipWatcher {
   /// Changes one member's entry, unless `change` returns an error. The ClusterView is up to date when that is called.
   void update(std::string name, std::function<Error(Member&)> change, std::function<void(Error)> done);
   /// Sets Membership::names_lost_in. It fails unless the directory still has the membership of the ClusterView.
-  void set_names_lost_in(std::uint64_t generation, std::function<void(bool is_set)> done);
+  void set_names_lost_in(std::uint64_t generation, std::function<void(bool is_set)> done,
+                         Directory::Revision cleared_at = 0);
 
  private:
   void apply(const Directory::Value& value);

@@ -15,7 +15,7 @@ namespace weir {
 
 /// The directory's record of which brokers hold a log.
 struct Placement {
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 16, 17, 18};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 16, 17, 18, 19};
   Directory::Revision revision = 0;  ///< Zero: the directory has no record of the log, as far as we know.
   Epoch epoch = 0;
   BrokerId primary = kNoBroker, backup = kNoBroker;
@@ -38,8 +38,9 @@ struct Placement {
   std::uint64_t id_floor = 0;
   /// A write that changes only this keeps the epoch, and leaves the holders paired unless it begins or ends an order.
   RecoveryRecord recovery = {};
-  std::int64_t reset_at = 0;  ///< When `reset_count` last rose, in nanoseconds since 1970.
-  LogStart start = {};        ///< The one with which `recovered_in` began, without its offsets.
+  std::int64_t reset_at = 0;               ///< When `reset_count` last rose, in nanoseconds since 1970.
+  LogStart start = {};                     ///< The one with which `recovered_in` began, without its offsets.
+  Directory::Revision reset_revision = 0;  ///< That of the placement after which `reset_count` last rose.
 
   /// False if the log has never been placed, as far as we know. An order to recover it may be recorded all the same.
   bool has_holders() const { return primary != kNoBroker; }

@@ -17,6 +17,12 @@ void BrokerLifetime::stop_as_replaced(const std::string& by) {
   runtime_.on_replaced(why);
 }
 
+void BrokerLifetime::stop_as_left_behind() {
+  if (std::exchange(must_restart_, true)) return;
+  context_.telemetry.notice("folder_missed_a_restore");
+  runtime_.on_left_behind();
+}
+
 void BrokerLifetime::step_aside() {
   is_stepping_aside_ = true;
   Enrolment enrolment = last_enrolment();

@@ -19,6 +19,8 @@ struct Runtime {
   std::function<void()> on_must_restart = [] {};
   /// Another process has taken this broker's name. This one does nothing more, and must exit.
   std::function<void(std::string why)> on_replaced = [](std::string) {};
+  /// The cluster has been restored to before this disk's contents, and has gone on. The broker must exit.
+  std::function<void()> on_left_behind = [] {};
 };
 
 /// Tells the runtime when this broker has joined a cluster, and when it must start again or exit. The Guard owns it.
@@ -35,6 +37,7 @@ class BrokerLifetime {
   void restart_broker(std::string_view why);
   /// `by` finishes the sentence "This broker has been replaced by ...".
   void stop_as_replaced(const std::string& by);
+  void stop_as_left_behind();
   /// Another process seems to run as this broker, in the same tenure. This one records that on its disk and starts
   /// again, as a challenger (see MembershipWatcher).
   void step_aside();

@@ -33,7 +33,7 @@ class EtcdState final : private Rebuild::Owner {
             Names names, std::function<void(State)> on_entered);
 
   State state() const { return state_; }
-  bool has_been_in_use() const { return has_been_in_use_; }
+  bool has_been_in_use() const override { return has_been_in_use_; }
   bool is_enrolled() const { return context_.cluster.self != kNoBroker; }
   std::uint64_t generation() const { return local_.header().newest.generation; }
   Store::Writes required() const;
@@ -69,6 +69,7 @@ class EtcdState final : private Rebuild::Owner {
   std::optional<Entries> names() override { return names_(); }
   bool is_out_of_reach(const std::string& broker) override;
   void on_foreign_root() override;
+  void on_left_behind() override { lifetime_.stop_as_left_behind(); }
   void on_generation(std::uint64_t generation) override;
   void on_rebuild_joined() override;
   void on_membership(const Directory::Value& membership) override;

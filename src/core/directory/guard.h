@@ -43,7 +43,7 @@ class Guard final : public Directory {
   /// Calls `done` once every value that is remembered now is on this broker's disk, or with false if that takes long.
   void await_flush(std::function<void(bool is_flushed)> done);
   void expect_change() override;
-  Revision rebuilt_at() const override { return revision_of(generation(), 0); }
+  Revision rebuilt_at() const override { return revision_of(context_.listing.remembered_since, 0); }
   void set_unreadable(const std::string& key, bool is_unreadable) override;
 
   /// Does for one key what a rebuild does: it writes the value, with its revision, unless the key has one at least as

@@ -16,10 +16,14 @@ constexpr std::uint64_t kLeastGain = 64, kLeastGainWhenFull = 2;
 void LocalCopy::restore(const Record& record, Location location) {
   auto update = proto::decoded<Update>(record.body);
   if (!update) throw UnreadableRecord("the journal's copy of the directory");
-  if (update->is_snapshot) values_.clear();
+  if (update->is_snapshot) {
+    values_.clear();
+    marks_.clear();
+  }
   header_ = update->header;
   add_unconfirmed(header_.newest.generation, {header_.newest.write});
   for (Update::Entry& entry : update->entries) values_[entry.key] = std::move(entry.value);
+  for (const auto& [log, saved] : update->marks) marks_[log] = saved;
   note_record(*update, location);
 }
 
@@ -38,6 +42,7 @@ void LocalCopy::set_cluster(std::uint64_t identity) {
 
 void LocalCopy::forget_cluster() {
   header_ = {.enrolment = header_.enrolment};
+  marks_.clear();
   forget_values();
 }
 
@@ -103,6 +108,12 @@ bool LocalCopy::remember(const std::string& key, const Directory::Value& value) 
   return true;
 }
 
+void LocalCopy::keep_mark(LogId log, LogPosition saved) {
+  if (saved <= mark_of(log)) return;
+  marks_[log] = saved;
+  if (!journal_.is_exhausted()) write({.header = header_, .marks = {{log, saved}}});
+}
+
 bool LocalCopy::is_any_membership_on_disk() const {
   return values_.contains(Membership::kKey) && is_on_disk(first_membership_mark_);
 }
@@ -126,6 +137,7 @@ void LocalCopy::compact(std::uint64_t segment_bytes) {
 void LocalCopy::write_snapshot() {
   Update snapshot{.is_snapshot = true, .header = header_};
   for (const auto& [key, value] : values_) snapshot.entries.push_back({key, value});
+  for (const auto& [log, saved] : marks_) snapshot.marks.push_back({log, saved});
   write(snapshot);
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "core/cluster/history.h"
 #include "core/cluster/known_write.h"
 #include "core/cluster/membership.h"
 #include "core/log/journal/journal.h"
@@ -37,10 +38,16 @@ class LocalCopy {
       std::string key;
       Directory::Value value;
     };
-    static constexpr int kFieldNumbers[] = {1, 2, 3};
+    struct Mark {
+      static constexpr int kFieldNumbers[] = {1, 2};
+      LogId log{};
+      LogPosition saved;
+    };
+    static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
     bool is_snapshot = false;  ///< It replaces all earlier records.
     Header header;
     std::vector<Entry> entries;
+    std::vector<Mark> marks = {};
   };
   using Values = std::map<std::string, Directory::Value, std::less<>>;
 
@@ -80,6 +87,9 @@ class LocalCopy {
   /// Keeps the value unless one at least as new is here already. Returns whether it did.
   bool remember(const std::string& key, const Directory::Value& value);
   void forget_values();
+  /// The saved marks of other brokers' logs (core/log/placement/mark_keepers.h). Only the highest of each is kept.
+  void keep_mark(LogId log, LogPosition saved);
+  LogPosition mark_of(LogId log) const { return marks_.contains(log) ? marks_.at(log) : LogPosition{}; }
   /// Whether a restart would find a membership here, even if not the newest.
   bool is_any_membership_on_disk() const;
 
@@ -94,6 +104,7 @@ class LocalCopy {
   Journal& journal_;
   Header header_;
   Values values_;
+  std::map<LogId, LogPosition> marks_;
   std::vector<Location> records_;  ///< The last snapshot, if any, and the updates since.
   std::size_t snapshot_bytes_ = 0;
   Journal::Mark contribution_mark_ = 0, newest_write_mark_ = 0, first_membership_mark_ = 0, enrolment_mark_ = 0;

@@ -1,8 +1,10 @@
 #include "core/directory/rebuild.h"
 
 #include "base/check.h"
+#include "core/cluster/placements.h"
 #include "core/cluster/routine_interval.h"
 #include "core/cluster/settings.h"
+#include "ports/name_keys.h"
 #include "protocol/directory_value.h"
 
 namespace weir::directory {
@@ -74,9 +76,12 @@ void Rebuild::on_root(const Store::Value& stored) {
   const std::optional<Root> root = stored.revision ? decode_directory_value<Root>(stored.bytes) : Root{cluster};
   if (!root || root->cluster != cluster) return owner_.on_foreign_root();
   if (root->generation < next) {
+    if (root->is_complete && !owner_.has_been_in_use() && attempt_->checked_root != stored.revision)
+      return check_for_another_history(*root, stored);
     const bool has_gone_back = !root->is_complete || root->generation + 1 < next;
     Root begun{cluster, next, false, {}, has_gone_back ? next : root->lost_writes_in, root->intact_rebuilds};
     begun.emptied_in = stored.revision == 0 ? next : root->emptied_in;
+    begun.full_rebuilds = has_gone_back ? 0 : root->full_rebuilds;
     return swap(Root::kKey, stored.revision, encode_directory_value(begun),
                 [this](const Store::Answer& answer) { on_root(answer.value); });
   }
@@ -86,6 +91,41 @@ void Rebuild::on_root(const Store::Value& stored) {
   if (!has_joined()) return join(next);
   get(prefix_of(next) + Membership::kKey,
       [this, stored](const Store::Answer& answer) { on_membership(answer.value, stored.revision); });
+}
+
+/// A broker whose folder missed a restore knows of confirmed writes that no witness does. If a stream has started since
+/// all that it knows, the cluster has gone on without those, and a rebuild would put them in the place of newer ones.
+void Rebuild::check_for_another_history(const Root& root, const Store::Value& stored) {
+  const auto start_in = [](Bytes value) {
+    return decode_directory_value<Placement>(value).value_or(Placement{}).start.id;
+  };
+  std::uint64_t known_start = 0;
+  for (const auto& [key, value] : local_.values())
+    if (key.starts_with(kStreamKeys)) known_start = std::max(known_start, start_in(value.bytes));
+
+  const auto go_on = [this, stored] {
+    attempt_->checked_root = stored.revision;
+    on_root(stored);
+  };
+  const auto on_confirmed_write = [=, this, weak = std::weak_ptr(attempt_)](const Store::Answer& answer) {
+    if (weak.expired()) return;
+    --attempt_->in_flight;
+    if (!answer.reached) return;
+    if (answer.lacks_required || root.generation < local_.header().newest.generation) return owner_.on_left_behind();
+    go_on();
+  };
+  const std::string first = prefix_of(root.generation) + std::string(kStreamKeys);
+  ++attempt_->in_flight;
+  store_.list(first, first + '~', [=, this, weak = std::weak_ptr(attempt_)](const Store::Page& page) {
+    if (weak.expired()) return;
+    const auto is_later = [&](const auto& one) {
+      return start_in(value_from(root.generation, one.second).bytes) > known_start;
+    };
+    if (std::ranges::any_of(page.values, is_later))
+      return store_.get(Root::kKey, {local_.header().confirmed}, on_confirmed_write);
+    --attempt_->in_flight;
+    if (page.reached) go_on();
+  });
 }
 
 void Rebuild::join(std::uint64_t generation) {
@@ -197,6 +237,8 @@ void Rebuild::wait_for_others(Membership membership, const Store::Value& stored,
     complete.lost_writes_in = attempt.was_etcd_intact() ? attempt.root.lost_writes_in : attempt.generation;
     if (complete.lost_writes_in < attempt.generation) complete.intact_rebuilds = attempt.root.intact_rebuilds + 1;
     complete.emptied_in = attempt.root.emptied_in;
+    if (!attempt.has_an_empty_disk && std::ranges::none_of(membership.members, &Member::retired))
+      complete.full_rebuilds = attempt.root.full_rebuilds + 1;
     return carry_over(membership, [=, this] {
       swap(Root::kKey, root_revision, encode_directory_value(complete),
            [this](const Store::Answer& answer) { on_root(answer.value); });
@@ -220,6 +262,7 @@ void Rebuild::wait_for_others(Membership membership, const Store::Value& stored,
       attempt_->done.insert(key);
       attempt_->has_lost_writes |= answer.value.bytes != kDoneAndIntact && answer.value.bytes != kDoneAndUnsure;
       attempt_->has_kept_a_write |= answer.value.bytes == kDoneAndIntact;
+      attempt_->has_an_empty_disk |= answer.value.bytes == kDoneAndUnsure;
     });
   }
 }

@@ -37,6 +37,9 @@ class Rebuild {
     /// Dials the broker of that name, unless it is linked, and returns whether the last call failed.
     virtual bool is_out_of_reach(const std::string& broker) = 0;
     virtual void on_foreign_root() = 0;
+    /// The cluster has been restored to before what this broker knows, and has gone on from there.
+    virtual void on_left_behind() = 0;
+    virtual bool has_been_in_use() const = 0;
     /// etcd has no root. Returns whether this broker has enough of its cluster to begin a rebuild.
     virtual bool on_empty_etcd() = 0;
     /// A later generation than this broker's has been completed.
@@ -77,8 +80,10 @@ class Rebuild {
     Instant disk_deadline = kNever;  ///< Until when step 3 waits for this broker's own disk.
     std::set<std::string> done;      ///< The "done" keys that have been seen.
     std::vector<std::string> waiting_for;
-    bool has_lost_writes = false;   ///< Some "done" key says so.
-    bool has_kept_a_write = false;  ///< Some broker found the newest write that it knew of.
+    bool has_lost_writes = false;      ///< Some "done" key says so.
+    bool has_kept_a_write = false;     ///< Some broker found the newest write that it knew of.
+    Store::Revision checked_root = 0;  ///< The root under which check_for_another_history() has found none.
+    bool has_an_empty_disk = false;    ///< Some broker knew of no write, and so may have lost its disk.
     std::deque<Entries::value_type> uncarried;
     std::string carried_to;         ///< The last key of the old generation that this broker has queued.
     std::string others_carried_to;  ///< The same for all brokers, when this one last looked.
@@ -94,6 +99,7 @@ class Rebuild {
   void swap(std::string key, Store::Revision expected, std::string bytes, Then then);
 
   void on_root(const Store::Value& stored);
+  void check_for_another_history(const Root& root, const Store::Value& stored);
   void join(std::uint64_t generation);
   void write_entry(Entries::value_type entry, bool is_carried);
   void on_membership(const Store::Value& stored, Store::Revision root_revision);

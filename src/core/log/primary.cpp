@@ -35,6 +35,7 @@ void Primary::start_epoch(std::unique_ptr<Replicator> backup, bool backup_was_co
   state.declined_since = kNever;
   state.handover.reset();
   led_at_ = context_.clock.now;
+  lease_.renew();
   // The entries that we inherited may have been acknowledged, but we know them to be committed only once an entry of
   // this epoch is. So we append one. If the log has started from disks, that entry says so, and nobody hears of
   // the start before it is saved.
@@ -62,7 +63,7 @@ void Primary::lead() {
   keep_backup();
   if (local_log_.unreadable()) backfill_.work({placement_.backup, placement_.former});
   if (change_.proposal() && change_.has_learner() && state_.backup()) change_.keep_proposed_learner();
-  if (!is_checking_after_a_pause()) commit();
+  if (!is_checking_after_a_pause() && lease_.check()) commit();
   if (change_.has_learner()) change_.learners_replicator()->probe(state_.round);
   if (!state_.backup()) return;
   state_.backup()->probe(state_.round);

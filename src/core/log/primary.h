@@ -2,6 +2,7 @@
 
 #include "core/log/placement/holder_selector.h"
 #include "core/log/placement/placement_change.h"
+#include "core/log/placement/site_lease.h"
 #include "core/log/replication/backfill.h"
 #include "core/log/replication/replica_state.h"
 
@@ -18,6 +19,7 @@ class Primary {
   /// Calls `saved` once the entry may be acknowledged, unless we stop leading first.
   void append(Bytes body, std::function<void()> saved = {});
   void lead();
+  const SiteLease& lease() const { return lease_; }
   /// False also while a change is under way.
   bool has_two_complete_copies() const;
   void note_spare_copy(Link from, std::uint64_t question);
@@ -40,6 +42,7 @@ class Primary {
   Peers& peers_;
   Placements& placements_;
   Instant led_at_, woke_at_ = kNever;
+  SiteLease lease_{storage_};
 };
 
 }  // namespace weir

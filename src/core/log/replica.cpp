@@ -95,7 +95,6 @@ void Replica::adopt_placement(const Placement& next) {
                                    (next.backup == self || (next.primary == self && can_lead));
   const bool trusted = is_our_proposal || (may_trust && we_were_its_learner);
   const bool is_handover = !is_our_proposal && next.backup == placement_.primary;
-  state_.was_forced = is_our_proposal && state_.forced_reset_count();
   placement_ = next;
   change_.forget_proposal();
   state_.is_same_process = trusted;
@@ -282,6 +281,7 @@ bool Replica::has_reached(const Goal& goal) const {
 
 std::string Replica::obstacle_to(const Goal& goal) const {
   if (state_.is_leading() && state_.leading().handover) return "a handover to the backup";
+  if (primary_.lease().has_run_out()) return "a word from etcd or another site, since this one may have been given up";
   if (storage_.flushed() < goal.head) return "its own disk";
   if (!state_.backup()) return "a backup to replace " + context_.cluster.name_of(placement_.backup);
   for (const Replicator* follower :

@@ -33,8 +33,6 @@ class Replica {
   const replica_state::Any& state() const { return state_.present(); }
   bool is_leading() const { return state_.is_leading(); }
   bool is_trusted() const { return state_.is_trusted(); }
-  /// Whether the placement was made by an operator's order, which says that the holders out of reach are gone.
-  bool was_forced() const { return state_.was_forced; }
 
   // ---- For the primary's roles ----
 
@@ -86,6 +84,7 @@ class Replica {
     on(from, message);
   }
   void work();
+  MarkKeepers& mark_keepers() { return keepers_; }
   void recover(RecoveryOrder order) { recovery_.recover(std::move(order)); }
   std::string flaw_in_copy() const { return copy_.flaw_in_copy(); }
   replication::CopyState copy_state() const { return copy_.copy_state(); }
@@ -163,7 +162,8 @@ class Replica {
   Placement& placement_ = state_.placement;
   HolderSelector selector_{storage_, placement_};
   MovePlanner planner_{storage_, placement_, selector_};
-  OwnCopy copy_{storage_, state_, backfill_};
+  MarkKeepers keepers_{storage_, placement_, selector_};
+  OwnCopy copy_{storage_, state_, backfill_, keepers_};
   PlacementChange change_{storage_, state_, selector_, planner_};
   Primary primary_{storage_, state_, backfill_, selector_, change_};
   LogMover mover_{storage_, state_, selector_, planner_, change_, primary_};

@@ -106,7 +106,7 @@ void Standby::take_over(const TakingOver& taking_over) {
   }
   // Wait until our copy is complete on disk, because our snapshot may replace the partner's copy, which may be the only
   // other complete one. The takeover could not be proposed before this flush anyway.
-  if (change_.has_learner() || !storage_.is_complete_on_disk()) return;
+  if (change_.has_learner() || !storage_.is_complete_on_disk() || recovery_.is_salvaging()) return;
   // A partner that may be up, and has not told us that it restarted, is probably about to invite us.
   const BrokerId partner = placement_.partner_of(context_.cluster.self);
   const bool partner_may_lead = placement_.names(context_.cluster.self) && !taking_over.partner_restarted &&

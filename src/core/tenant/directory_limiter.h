@@ -55,6 +55,7 @@ class DirectoryLimiter {
   /// The cleanup that deletes a key of the tenant's, if it still has that revision.
   void erase(Account* account, std::string key, Directory::Revision revision);
 
+  void remember(const std::string& key, const Directory::Value& value) { directory_.remember(key, value); }
   Directory::Revision rebuilt_at() const { return directory_.rebuilt_at(); }
   /// See Directory::set_unreadable().
   void set_unreadable(const std::string& key, bool is_unreadable) { directory_.set_unreadable(key, is_unreadable); }

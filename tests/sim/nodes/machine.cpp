@@ -117,6 +117,7 @@ void Machine::start() {
       if (life == processes_.size()) crash();
     });
   };
+  options_.runtime.on_left_behind = [exit = options_.runtime.on_replaced] { exit({}); };
   const Duration linger = runtime_lingers ? options_.settings[setting::linger] : Duration{};
   processes_.push_back(
       std::make_unique<BrokerProcess>(network_, host_, drive_, etcd_, options_, workers, linger, has_address));

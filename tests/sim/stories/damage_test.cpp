@@ -635,8 +635,8 @@ TEST_F(NewerThanTheSnapshot, APublisherThatTheLostEntryFencedDoesNotGoOn) {
   excuse_data_lost_of_publishers();
 }
 
-/// This shows a known issue. No entry that is left says which of the two sessions made the lost change.
-TEST_F(NewerThanTheSnapshot, ASessionGroupCannotYetGiveUpOneEntry) {
+/// No entry that is left says which of the two sessions made the lost change, so both are told.
+TEST_F(NewerThanTheSnapshot, ASessionGroupGivesUpOneEntryAndKeepsItsSessions) {
   plan.settings[setting::segment_bytes] = 1 << 20;
   begin();
   const std::array subscribers{&subscriber(), &subscriber("bystander")};
@@ -645,6 +645,7 @@ TEST_F(NewerThanTheSnapshot, ASessionGroupCannotYetGiveUpOneEntry) {
     acknowledged(sub->subscribe(1, topic_is("topic1")));
   }
   acknowledged(subscribers[0]->subscribe(2, topic_is("topic2")));
+  acknowledged(subscribers[1]->subscribe(3, topic_is("topic3")));
   for (Subscriber* sub : subscribers) sub->app().kill();
   pass(1s);
   const std::array holders{&edge(), &broker("b1")};
@@ -655,14 +656,11 @@ TEST_F(NewerThanTheSnapshot, ASessionGroupCannotYetGiveUpOneEntry) {
     holder->start();
   }
   pass(10s);
-  EXPECTED_TO_FAIL(recover_stuck_logs(/*empty=*/false));
-  pass(5s);
-  recover_stuck_logs(/*empty=*/true);
+  recover_stuck_logs(/*empty=*/false);
   until_replicated();
-  EXPECT_EQ(ending_of(successor(*subscribers[0])), Code::data_lost);
-  Subscriber& bystander = successor(*subscribers[1]);
-  pass(2s);
-  EXPECTED_TO_FAIL(EXPECT_FALSE(bystander.ending()));
+  const Publication& event = acknowledged(publisher().publish({"topic3"}));
+  for (Subscriber* sub : subscribers) EXPECT_EQ(ending_of(successor(*sub)), Code::data_lost);
+  until_received(app_near("b2").subscriber(subscribers[1]->life(), OpenMode::either, /*accept_gap=*/true), event);
 }
 
 /// The entries with which an epoch begins are damaged on both holders, so the log no longer says what came before.

@@ -680,6 +680,8 @@ TEST_P(OnlyAStaleCopyOutlivesEtcd, AndTheSessionsThatItLacksAreTold) {
     pass(5s);
   }
   command(stale, fmt::format(R"({{"op":"recover","log":"{}"}})", kGroup));
+  // The group takes no new process until every stream has heard of its new primary.
+  command(broker("b3"), R"({"op":"recover","log":"stream-1","empty":true})");
   pass(10s);
   EXPECT_EQ(try_to_open("older", OpenMode::resume), Code::ok);
   EXPECT_EQ(try_to_open("absent"), Code::data_lost);

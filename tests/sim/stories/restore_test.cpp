@@ -303,5 +303,223 @@ TEST_F(Restore, SnapshotsBetweenWhichLogsMovedStartUnaidedWithTheirSessionsAndEv
   until_received(accept_gap(absent), publish_once());
 }
 
+/// The parameter says whether etcd is rebuilt between the backup and the restore.
+class RestoreWithoutALaterBroker : public Restore, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, RestoreWithoutALaterBroker, testing::Bool());
+
+TEST_P(RestoreWithoutALaterBroker, IsNotUndoneWhenThatStarts) {
+  begin();
+  back_up_all();
+  Machine& added = cluster->join(0);
+  pass(10s);
+  if (GetParam()) command(broker("a3"), R"({"op":"rebuild","replace":0})");
+  for (int round = 0; round < 3; ++round) fail_over_and_back(primary());
+  kill_for_good(added);
+  restore_all();
+  Subscriber& absent = absent_reader();
+  absent.life().may_end_with.reset();
+  const Publication& later = publish_once();
+  added.start();
+  pass(20s);
+  EXPECT_FALSE(added.up());
+  until_received(successor(absent), later);
+}
+
+TEST_F(Restore, IdsRiseThoughItUndoesARebuildOfEtcd) {
+  begin();
+  restart_all();
+  back_up_all();
+  command(broker("a3"), R"({"op":"rebuild","replace":0})");
+  pass(10s);
+  const Publication& lost = publish_once();
+  restore_all();
+  EXPECT_GT(publish_once().number, lost.number);
+}
+
+TEST_F(Restore, OfTwoHoldersWaitsThoughEtcdHasNoMarkOfWhatTheyLack) {
+  begin();
+  Subscriber& sub = reader("desk");
+  Publisher& pub = feed();
+  acknowledged(pub.publish({"red"}));
+  pass(6s);
+  cluster->etcd().set_down(true);
+  back_up_all();
+  acknowledged(sub.modify(1, topic_is("red")));
+  sub.app().kill();
+  acknowledged(pub.publish({"red"}));
+  pub.app().kill();
+  pass(6s);
+  restart_all([this] {
+    for (const char* name : {"a1", "a2", "b5", "b1"}) broker(name).drive().damage(Damage::rolled_back);
+    cluster->etcd().set_down(false);
+  });
+  for (const char* log : {kStream, kGroup})
+    EXPECT_TRUE(std::ranges::none_of(cluster->report().logs.at(log), &ClusterReport::Copy::in_sync)) << log;
+  recover_stuck_logs(/*empty=*/true);
+  EXPECT_EQ(ending_of(successor(sub)), Code::data_lost);
+}
+
+class Recovered : public Restore {
+ protected:
+  Recovered() { plan.settings[setting::segment_bytes] = 1 << 20; }
+  /// Gives up the entries that have the text.
+  void lose(Bytes text, const std::string& log) {
+    pass(1s);
+    const std::array holders{&holder(log, "primary"), &holder(log, "backup")};
+    for (Machine* machine : holders) machine->crash(Crash::power_cut);
+    for (Machine* machine : holders) {
+      for (const auto& [segment, bytes] : machine->drive().files())
+        if (const std::size_t at = bytes.find(text); at != Bytes::npos) machine->drive().flip_bit(segment, at);
+      machine->start();
+    }
+    pass(10s);
+    recover_stuck_logs(/*empty=*/false);
+    until_replicated();
+  }
+  void empty_etcd() {
+    cluster->etcd().lose_data();
+    pass(15s);
+  }
+  Code try_to_open(const std::string& name) {
+    Subscriber& sub = app_near("b2").subscriber(cluster->new_session(name));
+    until([&] { return sub.opened() || sub.left(); }, "an answer");
+    sub.life().may_end_with = sub.ending();
+    return sub.ending().value_or(Code::ok);
+  }
+  /// Leaves site a and its clients with neither the other site nor etcd.
+  void cut_off_site_a(std::vector<Host*> island) {
+    for (const char* name : {"a1", "a2", "a3", "a4"}) island.push_back(&broker(name).host());
+    std::vector<Host*> others = cluster->hosts_other_than(*island.front());
+    std::erase_if(others, [&](Host* host) { return std::ranges::count(island, host) > 0; });
+    cluster->cut(island, others);
+    pass(5s);
+  }
+};
+
+TEST_F(Recovered, AStreamKeepsItsIntactValuesAndTellsOnlyThoseWhoWantLeaves) {
+  begin();
+  absent_reader().life().over = true;  // It keeps the events from being trimmed.
+  Subscriber &watching = screen("watching"), &plain = subscriber("plain");
+  watching.life().may_end_with = Code::data_lost;
+  acknowledged(plain.subscribe(1, everything()));
+  const Publication& earlier = quote("earlier", 6);
+  quote("damaged", 6);
+  const Publication& later = quote("later", 6);
+  lose("damaged", kStream);
+  EXPECT_EQ(incomplete_snapshot(), (std::set{earlier.serial, later.serial}));
+  EXPECT_EQ(ending_of(watching), Code::data_lost);
+  Subscriber& again = accept_gap(watching);
+  until_received(plain, quote("later", 1));
+  until([&] { return !again.record().leaves.empty(); }, "a leave");
+}
+
+TEST_F(Recovered, AStreamKeepsTheNamesOfItsEventsThroughALossOfEtcd) {
+  begin();
+  absent_reader().life().over = true;  // It keeps the events from being trimmed.
+  for (const char* topic : {"earlier", "damaged", "later"}) publish_once({topic});
+  lose("damaged", kStream);
+  empty_etcd();
+  EXPECT_TRUE(cluster->has_in_directory("publishers/feed"));
+}
+
+TEST_F(Recovered, ARelaysCacheNeitherHidesAGapNorMultipliesIt) {
+  plan.settings[setting::failback_delay] = 10s;  // The cache lasts ten times as long.
+  begin();
+  Subscriber& absent = absent_reader();
+  Subscriber* other = &reader("other");
+  Publisher& pub = feed();
+  for (int round = 0; round < 5; ++round) {
+    until_received(*other, acknowledged(pub.publish({"red"})));
+    other->close();
+    until([&] { return other->left(); });
+    const Publication& replayed = acknowledged(pub.publish({"red"}));
+    pass(500ms);
+    other = &successor(*other);
+    until_received(*other, replayed);
+  }
+  for (Machine* machine : {&primary(), &backup()}) machine->crash();
+  for (Machine* machine : {&primary(), &backup()}) {
+    machine->drive().damage(Damage::emptied);
+    machine->start();
+  }
+  pass(3s);
+  recover_stuck_logs(/*empty=*/true);
+  EXPECT_EQ(ending_of(pub), Code::data_lost);
+  EXPECT_EQ(ending_of(successor(absent)), Code::data_lost);
+  until_received(accept_gap(absent), publish_once());
+}
+
+TEST_F(Recovered, ANewSequencedPublisherIsNotToldOfALossAfterEtcdAloneWasEmptied) {
+  begin();
+  empty_etcd();
+  acknowledged(feed(Sequencing::sequenced).publish({.topic = "red", .sequence = 1}));
+}
+
+TEST_F(Recovered, NamesThatWereClearedAreLostAgainOnlyByAnotherReset) {
+  begin();
+  for (const char* name : {"first", "second"}) {
+    for (const char* wiped : {"b5", "b1"}) broker(wiped).crash();
+    for (const char* wiped : {"b5", "b1"}) {
+      broker(wiped).drive().damage(Damage::emptied);
+      broker(wiped).start();
+    }
+    pass(5s);
+    recover_stuck_logs(/*empty=*/true);
+    until_replicated();
+    empty_etcd();
+    EXPECT_EQ(try_to_open(name), Code::data_lost);
+    command(broker("b2"), fmt::format(R"({{"op":"clear_names_lost","revision":{}}})",
+                                      *cluster->report().membership_revisions.rbegin()));
+    empty_etcd();
+    EXPECT_EQ(try_to_open(name), Code::ok);
+  }
+}
+
+TEST_F(Recovered, AStreamWhoseSiteIsOnlyCutOffHasStoppedAcknowledgingByThen) {
+  begin();
+  Publisher& pub = feed();
+  acknowledged(pub.publish({"red"}));
+  cut_off_site_a({&pub.app().host()});
+  acknowledged(pub.publish({"red"}));
+  const char* const order = R"({"op":"recover","log":"stream-0","empty":true})";
+  int refusals = 0;
+  while (refusals < 60 && cluster->ask(broker("b2"), order).find("error") != std::string::npos) ++refusals;
+  ASSERT_LT(refusals, 60);
+  const Publication& late = pub.publish({"red"});
+  pass(10s);
+  EXPECT_FALSE(late.acknowledged());
+  pub.app().kill();
+}
+
+TEST_F(Recovered, AStreamGoesOnForAsLongAsItHearsFromEtcdOrAnotherSite) {
+  begin();
+  Publisher& pub = feed();
+  acknowledged(pub.publish({"red"}));
+  cluster->etcd().set_down(true);
+  pass(3min);
+  acknowledged(pub.publish({"red"}));
+  cluster->etcd().set_down(false);
+  pass(10s);
+  for (const char* name : {"b1", "b2", "b3", "b4", "b5"}) broker(name).crash();
+  pass(3min);
+  acknowledged(pub.publish({"red"}));
+}
+
+TEST_F(Recovered, AGroupTakesNoNewProcessWhileItsOldPrimaryMayStillBeSentEvents) {
+  begin();
+  Subscriber& first = subscriber("desk", "a3");
+  first.life().may_end_with = Code::data_lost;
+  App& elsewhere = app_near("b4");
+  cut_off_site_a({&first.app().host()});
+  command(broker("b2"), R"({"op":"recover","log":"sessions-a3-0","empty":true})");
+  Subscriber& deletion = elsewhere.subscriber(cluster->new_session("desk"));
+  deletion.erase();
+  pass(20s);
+  EXPECT_FALSE(deletion.ending());
+  first.app().kill();
+  release_all();
+  EXPECT_EQ(ending_of(deletion), Code::closed);
+}
+
 }  // namespace
 }  // namespace weir::sim

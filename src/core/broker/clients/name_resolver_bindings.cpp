@@ -83,7 +83,13 @@ void NameResolver::on_deleted_ranks(Request request, const std::string& key, con
   const wire::Rank deleted_by = listed.rank_of(open.name);
   if (open.rank != wire::kNoRank && open.rank < deleted_by)
     return refuse(request.key, {Code::fenced, "the session was deleted after this connection was made: connect again"});
-  // Only an Open that quotes its invitation creates a session. A rebuild of etcd drops every deletion before it.
+  if (open.erase && !listed.deletions.empty()) {
+    // Only the highest rank is kept for a rebuild, so that a tenant takes little of each broker's disk.
+    const wire::Rank highest = std::ranges::max(listed.deletions, {}, &DeletedRanks::Deletion::rank).rank;
+    const DeletedRanks dropped{.highest_dropped = std::max(highest, listed.highest_dropped)};
+    directory_.remember(key, {encode_directory_value(dropped), answer.value.revision});
+  }
+  // Only an Open that quotes its invitation creates a session. A rebuild of etcd may have dropped deletions.
   const bool creates = !open.erase && invitations_.find(open.name, open.claim);
   if (creates && open.rank < std::max(listed.highest_dropped, directory_.rebuilt_at()))
     return refuse(request.key, {Code::fenced, "this connection is too old to create a session: connect again"});

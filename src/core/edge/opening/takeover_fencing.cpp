@@ -12,9 +12,7 @@ void TakeoverFencing::on_leading(SessionGroup& group) {
   group.takeover.revision = placement.revision;
   if (placement.epoch > 1) {  // A group's first primary has no predecessor.
     takeovers_.note(group.id(), placement.revision);
-    const flow::FenceNumber fence = upstream_.request_fence();
-    // Whatever took both holders may have taken a stream too, and the operator must be able to deal with each in turn.
-    if (!group.log().was_forced()) group.takeover.fence = fence;
+    group.takeover.fence = upstream_.request_fence();
   }
   stop_if_deposed(group.id());  // We may have heard of our own successor already.
 }

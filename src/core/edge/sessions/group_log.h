@@ -18,7 +18,6 @@ class GroupLog {
   virtual Offset saved() const = 0;
 
   // These are as in Replica.
-  virtual bool was_forced() const { return false; }
   virtual Bytes receipt() const { return {}; }
   virtual std::optional<LogPosition> read_receipt(Bytes) const { return std::nullopt; }
   virtual bool can_append() const = 0;
@@ -47,7 +46,6 @@ class ReplicatedGroupLog final : public GroupLog {
   const Placement& placement() const override { return replica_.placement(); }
   Offset head() const override { return replica_.local_log().head(); }
   Offset saved() const override { return replica_.local_log().saved(); }
-  bool was_forced() const override { return replica_.was_forced(); }
   Bytes receipt() const override { return replica_.receipt(); }
   std::optional<LogPosition> read_receipt(Bytes receipt) const override { return replica_.read_receipt(receipt); }
   bool can_append() const override { return replica_.can_append(); }

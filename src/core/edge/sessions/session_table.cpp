@@ -25,6 +25,12 @@ const SessionTable::Session* SessionTable::find(std::string_view name) const {
 }
 
 void SessionTable::apply(const SessionOpened& note) {
+  // A recovery may have lost the entry that erased the name's or the number's earlier session.
+  if (const auto named = by_name_.find(note.name); named != by_name_.end() && named->second->number != note.session)
+    apply(*named->second, Erased{});
+  if (Session* numbered = find_number(note.session); numbered && numbered->name != note.name)
+    apply(*numbered, Erased{});
+  highest_number_ = std::max(highest_number_, note.session);
   auto [found, is_new] = sessions_.try_emplace(
       note.session, Session{.number = note.session, .name = std::string(note.name), .binding = note.binding});
   Session& session = found->second;
@@ -232,9 +238,7 @@ std::size_t SessionTable::divide_snapshot(Bytes parts, std::size_t bytes) const 
 }
 
 SessionTable::Number SessionTable::unused_number() const {
-  if (sessions().empty()) return 1;
-  if (const Number highest = sessions_.rbegin()->first; highest < std::numeric_limits<Number>::max())
-    return highest + 1;
+  if (current().highest_number_ < std::numeric_limits<Number>::max()) return highest_number_ + 1;
   Number lowest = 1;
   for (auto used = sessions_.begin(); used != sessions_.end() && used->first == lowest; ++used) ++lowest;
   return lowest;

@@ -217,7 +217,8 @@ class SessionTable : public StateMachine {
   bool is_in_doubt(const Session& session) const {
     return history().loss_since(session.sure_since) != LogStart::Loss::none;
   }
-  /// One more than the highest in use, or if there is no such number, the lowest that is free. It is never zero.
+  /// One more than the highest that has been used, so that no lost entry can make one session take the notes of
+  /// another. If there is no such number, it is the lowest that is free. It is never zero.
   Number unused_number() const;
   /// How often a session has been opened, ended or erased.
   std::uint64_t turnover() const { return current().turnover_; }
@@ -309,6 +310,7 @@ class SessionTable : public StateMachine {
   boost::unordered_flat_map<Number, Session*> by_number_;  ///< Every note looks here, and a tree is too slow.
   OffsetVector at_;
   std::uint64_t turnover_ = 0;
+  Number highest_number_ = 0;
   Session* last_found_ = nullptr;  ///< Most notes are about the same session as the one before.
   Number last_sought_ = 0;
   /// Until then, a change need not touch those parts of its record.

@@ -54,6 +54,8 @@ bool CopyInquiry::shows_nothing_beyond(const CopyState& ours, const Placement& p
       return false;
   return std::ranges::none_of(copies, [&](const auto& entry) {
     const CopyState& copy = entry.second;
+    // A restart finds what has not been overwritten of a copy that was discarded.
+    if (!placement.names(entry.first) && copy.head < copy.saved) return false;
     return copy.is_working || copy.is_fetching || copy.is_recoverable ||
            std::max({copy.head, copy.saved, copy.newest}) > ours.head;
   });

@@ -7,9 +7,10 @@ namespace weir {
 using namespace replica_state;
 using namespace replication;
 
-OwnCopy::OwnCopy(ReplicaStorage& storage, ReplicaState& state, Backfill& backfill)
+OwnCopy::OwnCopy(ReplicaStorage& storage, ReplicaState& state, Backfill& backfill, MarkKeepers& keepers)
     : state_(state),
       backfill_(backfill),
+      keepers_(keepers),
       placement_(state.placement),
       storage_(storage),
       local_log_(storage.local_log()),
@@ -79,10 +80,10 @@ bool OwnCopy::is_whole_as_of_a_restore() {
       listing.lost_writes_in > std::max(listing.emptied_in, generation_of(placement_.revision));
   if (!recovery.is_of_a_restore && (recovery.is_pending || !has_etcd_gone_back)) return false;
   const LocalLog& ours = local_log_;
-  if (!ours.is_complete() || ours.withdrawn() || has_unfinished_recovery() ||
+  if (ours.withdrawn() || has_unfinished_recovery() ||
       ours.head() < std::max({ours.saved(), ours.spoiled(), kFirstEntry}))
     return false;
-  return (knows_saved_mark() || refresh_saved_mark(0)) && ours.head() >= saved_mark();
+  return (knows_saved_mark() || mark_reader_.refresh(placement_, 0)) && ours.head() >= mark_reader_.under(placement_);
 }
 
 bool OwnCopy::has_better_copy() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/log/placement/mark_keepers.h"
 #include "core/log/placement/saved_marks.h"
 #include "core/log/replication/backfill.h"
 #include "core/log/replication/replica_state.h"
@@ -10,7 +11,7 @@ namespace weir {
 /// recovery has left in it. A Replica owns it.
 class OwnCopy {
  public:
-  OwnCopy(ReplicaStorage& storage, ReplicaState& state, Backfill& backfill);
+  OwnCopy(ReplicaStorage& storage, ReplicaState& state, Backfill& backfill, MarkKeepers& keepers);
 
   /// Says why the log cannot be forced to go on from this broker's copy. It is empty if it can.
   std::string flaw_in_copy() const;
@@ -24,14 +25,14 @@ class OwnCopy {
   void note_saved_by_partner(Offset saved) { saved_by_partner_ = std::max(saved_by_partner_, saved); }
   /// See MarkReader::refresh().
   bool refresh_saved_mark(std::uint64_t partners_incarnation) {
-    return mark_reader_.refresh(placement_, partners_incarnation);
+    return mark_reader_.refresh(placement_, partners_incarnation) && keepers_.refresh(partners_incarnation);
   }
   bool knows_saved_mark() const { return mark_reader_.under(placement_).has_value(); }
-  Offset saved_mark() const { return mark_reader_.under(placement_).value_or(0); }
+  Offset saved_mark() const { return std::max(mark_reader_.under(placement_).value_or(0), keepers_.mark()); }
   /// True only the first time, so that a log which ends before its mark is reported once.
   bool take_first_report_of_loss() { return mark_reader_.take_first_report(); }
-  /// Whether etcd has been restored to before the placement, and this copy is whole and has all that the restored etcd
-  /// knew to be saved.
+  /// Whether etcd has been restored to before the placement, and this copy's state is whole and has all that the
+  /// restored etcd knew to be saved.
   bool is_whole_as_of_a_restore();
 
   /// Whether a pending order was given in the belief that this copy was gone.
@@ -46,6 +47,7 @@ class OwnCopy {
 
   ReplicaState& state_;
   Backfill& backfill_;
+  MarkKeepers& keepers_;
   const Placement& placement_;
   ReplicaStorage& storage_;
   LocalLog& local_log_;

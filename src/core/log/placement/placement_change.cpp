@@ -215,7 +215,10 @@ void PlacementChange::propose(BrokerId primary, const Replicator& partner) {
   // The state may have been started afresh by an order that the directory has lost, or never recorded.
   const bool was_reset = epoch_of(local_log_.head()) >= placement_.epoch + kEpochsSkippedByForce;
   next.reset_count = std::max(state_.forced_reset_count().value_or(0), placement_.reset_count + was_reset);
-  if (next.reset_count > placement_.reset_count) next.reset_at = context_.read_time_of_day() / 1ns;
+  if (next.reset_count > placement_.reset_count) {
+    next.reset_at = context_.read_time_of_day() / 1ns;
+    next.reset_revision = placement_.revision;
+  }
   if (state_.forced_reset_count() || (placement_.has_holders() && !state_.is_same_process)) {
     next.recovered_in = next.epoch;
     ++next.recovery_count;

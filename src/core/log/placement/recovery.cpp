@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/cluster/settings.h"
+#include "core/log/placement/site_lease.h"
 #include "protocol/order_lifetime.h"
 
 namespace weir {
@@ -101,6 +102,8 @@ Error Recovery::objection_to(UnrecordedOrder& waiting) {
   if (!empty && state_.is<Waiting>() && placement_.names(context_.cluster.self) && !waiting.record &&
       !copy_.knows_saved_mark())
     return {Code::unavailable, "etcd has yet to say how far this log was saved; try again later"};
+  if (context_.cluster.membership.is_stream(storage_.id()) && may_hold_site_lease(storage_.services(), placement_))
+    return {Code::unavailable, kHoldersMayBeCutOff};
   const Salvage salvage(storage_, placement_, all_copies(waiting.copies));
   if (const std::string flaw = copy_.flaw_in_copy(); !empty && !flaw.empty() && !has_only_holes(salvage))
     return {Code::data_lost, flaw + "; recover the log on one of its holders, or start it empty if neither is left"};
@@ -121,10 +124,16 @@ bool Recovery::is_stranded_learner() const {
 
 /// Whether this is a holder's copy that reaches as far as the log did, even if damage has left holes in it.
 bool Recovery::has_only_holes(const Salvage& salvage) const {
-  if (!salvage.is_possible() || !placement_.names(context_.cluster.self) || local_log_.withdrawn()) return false;
+  if (!placement_.names(context_.cluster.self) || local_log_.withdrawn()) return false;
+  const bool reaches_the_end = copy_.copy_state().newest >= std::max(copy_.last_needed(), salvage.newest());
+  if (!context_.cluster.membership.is_stream(storage_.id())) {
+    if (copy_.has_unfinished_recovery()) return placement_.recovery.from == context_.cluster.self;
+    return local_log_.head() != 0 && reaches_the_end;
+  }
+  if (!salvage.is_possible()) return false;
   if (copy_.has_unfinished_recovery())
     return count_of(local_log_.head()) != 0;  // The earlier order found that it does.
-  return copy_.has_history() && copy_.copy_state().newest >= std::max(copy_.last_needed(), salvage.newest());
+  return copy_.has_history() && reaches_the_end;
 }
 
 RecoveryRecord Recovery::record_of(const UnrecordedOrder& waiting) const {
@@ -176,9 +185,12 @@ Error Recovery::carry_out(UnrecordedOrder& waiting) {
   if (epoch_of(std::max(newest, salvage.newest())) >= epoch)
     return {Code::conflict, "a newer copy has just appeared, so nothing was done"};
 
+  const bool keeps_sessions = is_state_lost && !empty && !salvage.is_possible();
+  const std::string sessions = keeps_sessions ? snapshot_across_holes(storage_) : "";
   copy_.withdraw_abandoned_recovery();
   TakingOver& taking_over = state_.enter<TakingOver>(Cause::forced);
   if (is_of_a_restore) taking_over.loss = LogStart::Loss::since_backup;
+  if (keeps_sessions) taking_over.loss = LogStart::Loss::holes;
   taking_over.forced_reset_count = placement_.reset_count + (is_state_lost || placement_.recovery.may_be_stale);
   state_.are_names_in_doubt = context_.names_listed_in > 0;
   may_skip_lost_entries_ = !is_state_lost || salvage.is_possible();
@@ -189,7 +201,7 @@ Error Recovery::carry_out(UnrecordedOrder& waiting) {
     if (is_state_lost) salvage_->begin(epoch, /*is_end_lost=*/empty);
   } else if (is_state_lost) {
     local_log_.trim(offset_at(epoch, 0));
-    storage_.install_snapshot(offset_at(epoch, 0));
+    storage_.replace_state(offset_at(epoch, 0), sessions);
   }
   state_.notice("recovery_forced", !is_state_lost ? "from this copy"
                                    : salvage_     ? "from the events that are left"
@@ -199,6 +211,7 @@ Error Recovery::carry_out(UnrecordedOrder& waiting) {
 
 void Recovery::skip_lost_entries() {
   if (!may_skip_lost_entries_) return;
+  if (salvage_ && state_.is<TakingOver>() && local_log_.is_complete() && !salvage_->rebuild_state()) return;
   const Bytes placeholder = storage_.state_machine().placeholder();
   const bool has_holes = !local_log_.is_complete() || storage_.is_repair_stuck();
   may_skip_lost_entries_ = has_holes && !placeholder.empty() && (state_.is_leading() || state_.is<TakingOver>());
@@ -237,7 +250,8 @@ void Recovery::attend_to_recorded_order() {
   // A spare copy is soon discarded if the log is working, and a holder's that lacks nothing is compared as usual.
   const Duration timeout = context_.settings[setting::heartbeat_timeout];
   const bool is_of_a_restore = state_.is<Waiting>() && context_.clock.now > state_.changed_at + 2 * timeout &&
-                               copy_.is_whole_as_of_a_restore() && !copy_.flaw_in_copy().empty();
+                               copy_.is_whole_as_of_a_restore() &&
+                               (!placement_.names(self) || local_log_.head() < copy_.last_needed());
   if ((is_ours || (is_of_a_restore && !recovery.is_pending)) && orders_.empty() &&
       context_.clock.due(next_resumption_)) {
     next_resumption_ = context_.clock.now + timeout;

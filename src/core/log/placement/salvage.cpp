@@ -2,7 +2,10 @@
 
 #include <algorithm>
 
+#include <deque>
+
 #include "base/check.h"
+#include "core/cluster/settings.h"
 
 namespace weir {
 
@@ -21,6 +24,19 @@ std::vector<Offset> epoch_ends_of(const LocalLog& local_log, const std::vector<O
       if (*end > local_log.trimmed() && epoch_of(*end) < epoch_of(ends.back())) ends.push_back(*end);
   std::ranges::reverse(ends);
   return ends;
+}
+
+std::string snapshot_across_holes(ReplicaStorage& storage) {
+  LocalLog& local_log = storage.local_log();
+  std::deque<LocalLog::Entry> entries;
+  for (Offset offset = local_log.furthest(); offset > local_log.head();) {
+    const EntryIndex* const run = local_log.run_with(offset);
+    if (run) entries.push_front(*run->after(offset - 1));
+    offset = run ? entries.front().previous : local_log.newest_below(offset);
+  }
+  for (const LocalLog::Entry& entry : entries)
+    if (const std::optional<Bytes> body = local_log.try_body(entry)) storage.state_machine().apply(entry.offset, *body);
+  return storage.state_machine().snapshot_after_loss();
 }
 
 Salvage::Salvage(ReplicaStorage& storage, Placement placement, const std::map<BrokerId, replication::CopyState>& copies)
@@ -78,11 +94,37 @@ void Salvage::begin(Epoch epoch, bool is_end_lost) {
   // A count of zero says that the log has been started afresh, and that nothing beyond is owed to its old readers.
   const Offset head = offset_at(epoch, is_end_lost ? 0 : count_of(newest()) + 1);
   LocalLog& local_log = storage_.local_log();
+  // Our own state is kept unless it has entries of a branch that was abandoned.
+  const bool is_interrupted = local_log.ends_with_recovery() && local_log.head() > newest();
+  const Offset ours = local_log.head();
+  const bool keeps_state =
+      ours <= local_log.saved() || without_abandoned(ours, storage_.services().context.cluster.self) == ours;
+  applied_ = keeps_state && !is_interrupted ? ours : 0;
+  const StateMachine& machine = storage_.state_machine();
+  const std::string state = keeps_state ? machine.snapshot_after_loss() : machine.make_empty()->snapshot_after_loss();
   local_log.note_saved(head);
   local_log.write_aside(newest(), head, is_end_lost ? storage_.state_machine().placeholder() : Bytes());
-  const bool is_readable = storage_.receive_snapshot(storage_.state_machine().snapshot_after_loss());
-  WEIR_CHECK(is_readable);
-  storage_.install_snapshot(head);
+  storage_.replace_state(head, state);
+}
+
+bool Salvage::rebuild_state() {
+  if (!applied_) return true;
+  LocalLog& local_log = storage_.local_log();
+  Context& context = storage_.services().context;
+  std::uint64_t bytes = 0;
+  for (auto next = local_log.after(std::max(*applied_, local_log.start())); next != local_log.end(); ++next) {
+    if (bytes >= context.settings[setting::chunk_bytes]) {
+      context.clock.wake_at(context.clock.now);
+      return false;
+    }
+    if (!local_log.fetch(*next)) return false;
+    if (const std::optional<Bytes> body = local_log.try_body(*next))
+      storage_.state_machine().apply(next->offset, *body);
+    applied_ = next->offset;
+    bytes += next->location.length;
+  }
+  storage_.replace_state(local_log.head(), storage_.state_machine().snapshot_after_loss());
+  return true;
 }
 
 LocalLog::Hole Salvage::next_gap(const Backfill& backfill) const {

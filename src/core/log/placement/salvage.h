@@ -11,10 +11,14 @@ namespace weir {
 /// the history, those are taken from `listed`, which are the ends in the present placement.
 std::vector<Offset> epoch_ends_of(const LocalLog& local_log, const std::vector<Offset>& listed);
 
+/// For a session group. Applies the entries that damage has cut off from the head, and returns a snapshot of the
+/// result, which must replace the copy at once.
+std::string snapshot_across_holes(ReplicaStorage& storage);
+
 /// Keeps the events that are left of a stream when an operator orders its recovery. If no copy has all the entries
-/// that its state needs, the state starts afresh at a new head. The history is then fetched from any broker that has
-/// some of it, and a placeholder stands for each range that nobody has. A Replica owns one from the order until that is
-/// done. If the history does not fit on the disk, it waits for room.
+/// that its state needs, what is left of the state goes on at a new head. The history is then fetched from any broker
+/// that has some of it, and a placeholder stands for each range that nobody has. A Replica owns one from the order
+/// until that is done. If the history does not fit on the disk, it waits for room.
 ///
 /// A copy may have entries of a branch that was abandoned, which must not be delivered. In the log, only an epoch's
 /// first entry says where the one before ended, and that may be the entry which is lost. So the placement says it too,
@@ -35,6 +39,9 @@ class Salvage {
   void begin(Epoch epoch, bool is_end_lost);
   /// The range that must be given up, once everyone has been asked for the entry that the copy lacks next.
   LocalLog::Hole next_gap(const Backfill& backfill) const;
+  /// Once the history is complete, applies some more of it to the state. Returns true when that is done.
+  bool rebuild_state();
+
   /// The newest entry that is known to belong to the history.
   Offset newest() const { return *known_.rbegin(); }
 
@@ -51,6 +58,7 @@ class Salvage {
   BrokerId largest_holder_ = kNoBroker;
   std::uint64_t largest_bytes_ = 0;
   bool is_possible_ = false;
+  std::optional<Offset> applied_;   ///< How far the state has been rebuilt, if it has to be.
   bool is_placement_last_ = false;  ///< No copy shows that the log has had a later one.
 };
 

@@ -28,6 +28,10 @@ Duration SavedMarks::interval(const Membership& membership) {
 
 void MarkWriter::work(std::uint64_t generation) {
   const Instant now = context_.clock.now;
+  if (now >= give_at_) {
+    give_at_ = now + SavedMarks::interval(context_.cluster.membership);
+    give_(led_());
+  }
   if (is_asking_ || now < next_try_) return;
   if (std::exchange(generation_, generation) != generation) {
     stored_.clear();
@@ -35,6 +39,8 @@ void MarkWriter::work(std::uint64_t generation) {
   }
   if (!is_hurried_ && now < written_at_ + SavedMarks::interval(context_.cluster.membership)) return;
   if (is_up_to_date()) return;
+  // As a rule etcd has a mark first. A backup of a keeper then shows that an earlier backup of etcd is the older.
+  give_at_ = std::min(give_at_, now + context_.settings[setting::heartbeat_timeout]);
   is_asking_ = true;
   SavedMarks next;
   for (const auto& [log, saved] : wanted()) next.marks.push_back({log, saved});
@@ -71,6 +77,8 @@ void MarkWriter::on_answer(const Directory::Answer& answer) {
   stored_ = *marks;
   revision_ = answer.value.revision;
   if (answer.swapped) written_at_ = context_.clock.now;
+  give_at_ = kNever;
+  give_(stored_);
 }
 
 bool MarkReader::refresh(const Placement& placement, std::uint64_t partners_incarnation) {

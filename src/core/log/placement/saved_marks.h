@@ -36,9 +36,14 @@ class MarkWriter {
  public:
   using Offsets = std::map<LogId, Offset>;
 
-  /// `led` returns the saved offsets of the logs that this broker leads.
-  MarkWriter(Context& context, Directory& directory, Placements& placements, std::function<Offsets()> led)
-      : context_(context), directory_(directory), placements_(placements), led_(std::move(led)) {}
+  /// `led` returns the saved offsets of the logs that this broker leads. `give` passes marks to their MarkKeepers.
+  MarkWriter(Context& context, Directory& directory, Placements& placements, std::function<Offsets()> led,
+             std::function<void(const Offsets&)> give)
+      : context_(context),
+        directory_(directory),
+        placements_(placements),
+        led_(std::move(led)),
+        give_(std::move(give)) {}
 
   /// `generation` is the directory's. A rebuild may have lost the marks.
   void work(std::uint64_t generation);
@@ -55,6 +60,8 @@ class MarkWriter {
   Directory& directory_;
   Placements& placements_;
   const std::function<Offsets()> led_;
+  const std::function<void(const Offsets&)> give_;
+  Instant give_at_ = kNever;  ///< When the marks are given out, although the directory has not taken them.
 
   /// What the directory had at its last answer. If it has more, the next swap fails, and its answer shows that.
   Offsets stored_;

@@ -177,6 +177,16 @@ struct DiscardCopy {
   std::uint64_t answer = 0;  ///< The `question` of the CopyReport.
 };
 
+/// Gives a log's saved mark to a broker that does not hold the log. If `question` is set it asks for that instead, and
+/// the reply has that number as `answer`.
+struct KeptMark {
+  static constexpr auto kType = PeerType::kept_mark;
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
+  LogId log;
+  LogPosition saved = {};
+  std::uint64_t question = 0, answer = 0;
+};
+
 /// Asks any holder for the entry at `offset` and those before it, back to `trimmed`.
 struct Fetch {
   static constexpr auto kType = PeerType::fetch;

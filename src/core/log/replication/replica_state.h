@@ -180,7 +180,6 @@ class ReplicaState {
 
   Placement placement;
   bool is_same_process = false;  ///< The placement was made for this process, and not for an earlier one here.
-  bool was_forced = false;       ///< We proposed it on an operator's order.
   Instant changed_at;            ///< When the placement, or our pairing under it, last changed.
   bool are_names_in_doubt = false;
   /// The latest round of probes. It never restarts, so no old answer can pass for a new one.

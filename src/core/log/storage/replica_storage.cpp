@@ -81,6 +81,12 @@ void ReplicaStorage::install_snapshot(Offset offset) {
   unflushed_ = {{offset, services_.journal.written()}};
 }
 
+void ReplicaStorage::replace_state(Offset offset, Bytes snapshot) {
+  const bool is_readable = snapshot.empty() || receive_snapshot(snapshot);
+  WEIR_CHECK(is_readable);
+  install_snapshot(offset);
+}
+
 void ReplicaStorage::abandon_incoming_snapshot() {
   if (!incoming_) return;
   incoming_.reset();

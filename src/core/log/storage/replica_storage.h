@@ -25,6 +25,8 @@ struct LogServices {
   Journal& journal;
   Directory& directory;
   SnapshotOrder snapshot_order = {};
+  /// For each holder that a recovery waits for: since when it has been silent, and when that was last checked.
+  std::map<BrokerId, std::pair<Instant, Instant>> silences = {};
 };
 
 /// This broker's copy of one log: the entries, and the state machine to which they have been applied. A Replica owns
@@ -48,6 +50,8 @@ class ReplicaStorage {
   /// Moves the head to `offset`, and replaces the state with the one that has been received. If nothing has been
   /// received, the state is that of a new log.
   void install_snapshot(Offset offset);
+  /// Does both for a whole snapshot that was made here.
+  void replace_state(Offset offset, Bytes snapshot);
   void abandon_incoming_snapshot();
   void discard();
   /// Undoes a recovery that will never be finished, and keeps its real entries. See LocalLog.

@@ -46,9 +46,12 @@ class StateMachine {
   virtual std::string entry_for_start(const LogStart&) const { return {}; }
   /// The entry that stands in the log's history for one that no copy can supply. It is empty if there can be none.
   virtual Bytes placeholder() const { return {}; }
-  /// The snapshot that a log goes on from if it keeps its history, although entries that its state needs are lost. Only
-  /// a machine with a placeholder has one.
-  virtual std::string snapshot_after_loss() const { return {}; }
+  /// The snapshot that a log goes on from, although entries that its state needs are lost.
+  virtual std::string snapshot_after_loss() const {
+    Buffer snapshot;
+    for (Cursor cursor; !write_snapshot_part(snapshot, cursor);) continue;
+    return std::string(snapshot.view());
+  }
 
   /// Whether its snapshot is sure to fit in the reserve of a disk.
   virtual bool is_small() const { return true; }

@@ -53,7 +53,7 @@ void PublisherOpener::open(ChannelKey key, const wire::Open& open, Account* acco
   }
   entry_.append();  // Append what has been gathered, so that the publisher table is up to date.
 
-  const PublisherTable::Publisher* known = knows(open.name) ? publisher_table_.find(open.name) : nullptr;
+  const PublisherTable::Publisher* known = record_of(open.name);
   const NameHolder present = known ? known->holder() : NameHolder{};
   const NameHolder::Verdict verdict = known ? present.judge(open) : NameHolder::Verdict::obey;
   if (open.is_standby && !open.resuming && known && known->instance != open.instance &&
@@ -72,7 +72,10 @@ void PublisherOpener::open(ChannelKey key, const wire::Open& open, Account* acco
   // If a publisher has had more answers than the table records, and its claim shows that the name has not changed
   // hands, then the log has lost them.
   if (verdict != NameHolder::Verdict::obey || (open.resuming && (!known || open.answered > known->outcomes.taken))) {
-    const bool is_lost = !known || verdict == NameHolder::Verdict::other_life || present.has_forgotten(open) ||
+    const std::optional<LogPosition> position = replica_.read_receipt(open.receipt);
+    const bool has_gone_back = position && publisher_table_.history().start_that_lacks(*position);
+    const bool is_lost = !known || has_gone_back || verdict == NameHolder::Verdict::other_life ||
+                         present.has_forgotten(open) ||
                          (verdict == NameHolder::Verdict::obey && present.is_unbroken_for(open));
     const Error why = is_lost ? Error{Code::data_lost, "the stream that held this publisher was lost"}
                               : Error{Code::fenced, "another process is publishing under this name"};
@@ -137,7 +140,7 @@ void PublisherOpener::charge_for_advertising(Account* account, Work work) const 
 void PublisherOpener::note_holder(const wire::Open& open, const NameHolder& holder, const Account* account) {
   const Bytes name = open.name;
   const std::uint64_t least_id = replica_.least_unused_id(replica_.record_resets());
-  const PublisherTable::Publisher* known = knows(name) ? publisher_table_.find(name) : nullptr;
+  const PublisherTable::Publisher* known = record_of(name);
   if (known && known->instance != holder.instance) {
     // A new process goes on from its predecessor's last request, so IDs are skipped by counting them as that one's.
     const std::uint64_t last_id = replica_.least_unused_id(known->resets_before());

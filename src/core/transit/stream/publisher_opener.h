@@ -27,6 +27,10 @@ class PublisherOpener {
   void give_up(std::string_view name);
 
  private:
+  /// Null unless the stream knows who holds the name.
+  const PublisherTable::Publisher* record_of(std::string_view name) const {
+    return knows(name) && !publisher_table_.find(name)->is_lost ? publisher_table_.find(name) : nullptr;
+  }
   bool is_sequence_lost(const wire::Open& open) const;
   void refuse_once_saved(ChannelKey key, Error why);
   void note_holder(const wire::Open& open, const NameHolder& holder, const Account* account);
