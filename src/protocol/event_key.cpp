@@ -6,7 +6,7 @@
 #include <set>
 
 #include "base/codec.h"
-#include "matching/filter/dimension.h"
+#include "matching/filter/untyped.h"
 
 namespace weir::wire {
 namespace {
@@ -26,13 +26,66 @@ std::optional<Attribute> attribute_at(EventView event, std::uint8_t position) {
   return std::nullopt;
 }
 
-Value value_to_compare(EventView event, const Attribute& attribute) {
-  if (type_of(attribute.value) == Type::string) return attribute.value;
-  if (const auto text = event.find_text(attribute.name)) return *text;
-  const double* real = std::get_if<double>(&attribute.value);
-  if (real && *real == std::trunc(*real) && std::abs(*real) < 0x1p63) return static_cast<std::int64_t>(*real);
-  return attribute.value;
+/// The values that an attribute has. Untyped text may have both.
+struct KeyPart {
+  std::optional<Bytes> text;
+  std::optional<Value> reading;
+};
+
+KeyPart part_at(EventView event, std::uint8_t position) {
+  KeyPart part;
+  int reached = -1;
+  for (auto at = event.begin_values(); at != event.end() && reached <= position; ++at) {
+    reached += !at.is_second_value();
+    if (reached != position) continue;
+    if (at.type() == Type::string) {
+      part.text = event.text(at.index());
+    } else {
+      part.reading = (*at).value;
+    }
+  }
+  return part;
 }
+
+Value as_integer_if_whole(const Value& value) {
+  const double* real = std::get_if<double>(&value);
+  if (real && *real == std::trunc(*real) && *real >= -0x1p63 && *real < 0x1p63) return static_cast<std::int64_t>(*real);
+  return value;
+}
+
+/// The number or boolean of which the part is a form, or else its text.
+Value stem_value(const KeyPart& part) {
+  if (!part.text) return as_integer_if_whole(part.reading.value_or(Value()));
+  const std::optional<Value> reading = part.reading ? part.reading : read_untyped(*part.text);
+  const bool is_form = reading && (type_of(*reading) == Type::boolean || is_shown_as_reading(*part.text, *reading));
+  return is_form ? as_integer_if_whole(*reading) : *part.text;
+}
+
+/// A form is one of these, then its text, if any, and then a zero byte.
+enum FormKind : char { kTyped = 't', kString = 's', kUntyped = 'u', kUntypedFraction = 'f' };
+
+FormKind kind_of_form(const KeyPart& part, const Value& stem) {
+  if (!part.text) return kTyped;
+  if (!part.reading) return kString;
+  return type_of(stem) == Type::real ? kUntypedFraction : kUntyped;
+}
+
+Bytes take_form(Bytes& forms) {
+  const Bytes form = forms.substr(0, forms.find('\0'));
+  forms.remove_prefix(form.size() + 1);
+  return form;
+}
+
+bool are_equal_forms(Bytes one, Bytes other) {
+  const bool needs_same_text =
+      one[0] == kString || other[0] == kString || (one[0] == kUntypedFraction && other[0] == kUntypedFraction);
+  return !needs_same_text || one.substr(1) == other.substr(1);
+}
+
+/// A key ends with the size of its stem.
+using StemSize = std::uint16_t;
+
+Bytes forms_of(Bytes key) { return key.substr(0, key.size() - sizeof(StemSize)).substr(stem_of(key).size()); }
 
 template <class Number>
 void append_number(std::string& out, Number number) {
@@ -72,22 +125,50 @@ bool is_deletion(EventView event) {
   return false;
 }
 
+Key key_prefix(const Value& value) {
+  const Value exact = as_integer_if_whole(value);
+  if (const bool* boolean = std::get_if<bool>(&exact)) return text_key(*boolean ? "true" : "false");
+  // A filter knows a larger one only as the nearest double.
+  constexpr std::int64_t kFirstRounded = std::int64_t{1} << 53;
+  const auto* integer = std::get_if<std::int64_t>(&exact);
+  if (!integer || *integer <= -kFirstRounded || *integer >= kFirstRounded) return *key_of(exact, Facet::number, 0);
+  const fmt::format_int digits(*integer);
+  return text_key({digits.data(), digits.size()});
+}
+
 void write_key(std::string& key, EventView event, Bytes positions) {
   key.clear();
+  std::string forms;
   for (const char position : positions) {
-    const std::optional<Attribute> attribute = attribute_at(event, position);
-    const Value value = attribute ? value_to_compare(event, *attribute) : Value();
+    const KeyPart part = part_at(event, position);
+    const Value value = stem_value(part);
     const Bytes* text = std::get_if<Bytes>(&value);
-    const Facet facet = text ? Facet::text : type_of(value) == Type::boolean ? Facet::boolean : Facet::number;
-    append_number(key, *key_of(value, facet, 0));
+    if (key.empty()) append_number(key, text ? text_key(*text) : key_prefix(value));
     key += static_cast<char>(value.index());
-    // A matching Key is exact, except for these two.
-    if (const auto* integer = std::get_if<std::int64_t>(&value)) append_number(key, std::uint16_t(*integer));
-    if (text && text->size() > kMaxPlainKeyBytes) {
-      append_number(key, std::uint32_t(text->size()));
+    if (text) {
+      append_number(key, std::uint16_t(text->size()));
       key += *text;
+      continue;
     }
+    if (const auto* integer = std::get_if<std::int64_t>(&value)) append_number(key, *integer);
+    if (const double* real = std::get_if<double>(&value)) append_number(key, *real);
+    if (const bool* boolean = std::get_if<bool>(&value)) append_number(key, *boolean);
+    forms.append(1, kind_of_form(part, value)).append(part.text.value_or("")).append(1, '\0');
   }
+  const StemSize stem_size = key.size();
+  key += forms;
+  append_number(key, stem_size);
+}
+
+Bytes stem_of(Bytes key) { return key.substr(0, load<StemSize>(key.data() + key.size() - sizeof(StemSize))); }
+
+bool has_other_forms(Bytes key) { return !forms_of(key).empty(); }
+
+bool are_same_key(Bytes one, Bytes other) {
+  if (stem_of(one) != stem_of(other)) return false;
+  for (Bytes ours = forms_of(one), theirs = forms_of(other); !ours.empty();)
+    if (!are_equal_forms(take_form(ours), take_form(theirs))) return false;
+  return true;
 }
 
 Event key_alone(EventView event, Bytes positions) {

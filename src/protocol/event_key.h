@@ -3,6 +3,7 @@
 // A publisher may name the attributes that are its events' *key*, such as "venue,symbol". Its stream then keeps the
 // last event for each value of that.
 
+#include "matching/filter/dimension.h"
 #include "protocol/publication.h"
 #include "protocol/source.h"
 #include "weir/error.h"
@@ -20,9 +21,21 @@ Error check_key_attributes(Bytes attributes);
 Error find_key(EventView event, Bytes attributes, std::string& positions);
 bool is_deletion(EventView event);
 
-/// Sets `key` to bytes that are equal in two events just if their keys are. An attribute that has text is compared by
-/// that, and 1.0 is the same as 1. The first eight bytes are the first attribute's matching Key (dimension.h).
+/// Sets `key` to the bytes under which the event's value is kept. They begin with key_prefix() of its first attribute.
+///
+/// A number or a boolean can be given in several *forms*: as itself, as a string, or as untyped text, which is both. So
+/// the bytes are a *stem*, which all forms share, and then the forms.
 void write_key(std::string& key, EventView event, Bytes positions);
+Bytes stem_of(Bytes key);
+/// Whether a key with other bytes can be the same as this one.
+bool has_other_forms(Bytes key);
+/// Whether an event with one of these keys replaces a value with the other. As in a selector, untyped text is equal to
+/// its string and to its number, though those differ from each other, and 1.0 is equal to 1. But a code such as 007 is
+/// only text, and two texts with different fractions differ, since 1.10 may be a later version than 1.1.
+bool are_same_key(Bytes one, Bytes other);
+/// The first eight bytes of the keys that begin with this number or boolean. For a small whole number or a boolean it
+/// is the matching Key of its usual spelling, so that a filter on either finds all forms.
+Key key_prefix(const Value& value);
 /// The key's attributes, and nothing else.
 Event key_alone(EventView event, Bytes positions);
 

@@ -52,6 +52,20 @@ class Keys(WeirTest):
         print(json.dumps({"op": "modify", "id": 1, "filter": "symbol IN ('AAB', 'ZZZ')", "snapshot": True}), file=desk.process.stdin, flush=True)
         self.assertEqual(self.snapshot(desk, 1), {fall["id"]: {"symbol": "AAB", "price": 99}})
 
+    def test_a_key_is_the_same_from_a_table_and_from_json(self) -> None:
+        self.start()
+        desk = self.resume("a4", "desk", "--leaves", "price > 100")
+        self.assertEqual(desk.next()["type"], "ack")
+        table = "symbol,price\n" + "".join(f"{symbol},101\n" for symbol in ("700", "8.0", "TRUE", "7203", "007", "1.1", "1.10"))
+        weir("pub", "--server", self.servers, "--name", "feed", "--key", "symbol", "--csv", stdin=table)
+        *answers, ambiguous = self.quote({"symbol": 700, "$delete": True}, *({"symbol": symbol, "price": 5} for symbol in (8, True, "7203", 7, 1.1)))
+        self.assertEqual(ambiguous.get("code"), "invalid_event")
+        leaves = [desk.next() for _ in range(7 + 4)][7:]
+        self.assertEqual([(line["type"], line["id"]) for line in leaves], [("left", answer["id"]) for answer in answers[:4]])
+        rows = self.snapshot(self.resume("a4", "later", "--snapshot", "price > 0"), 1)
+        self.assertCountEqual([(row["symbol"], row["price"]) for row in rows.values()],
+                              [(8, 5), (True, 5), ("7203", 5), (7, 5), ("007", 101), (1.1, 101), (1.1, 101)])
+
     def test_a_conflating_session_gets_the_last_of_each_key_and_all_that_have_none(self) -> None:
         self.start()
         screen = self.resume("a4", "screen", "--conflate", "1h", "price >= 0")

@@ -17,6 +17,14 @@ bool supersede(Update& earlier, const Update& later) {
   return earlier.ids.empty();
 }
 
+/// The update's key is known to have the same stem.
+bool has_key(const Update& update, Bytes key) {
+  if (!wire::has_other_forms(key)) return true;
+  std::string its_key;
+  wire::write_key(its_key, Bytes(update.event), wire::Source(update.source).key_positions());
+  return wire::are_same_key(its_key, key);
+}
+
 }  // namespace
 
 void ConflationQueue::push(Update update) {
@@ -25,10 +33,10 @@ void ConflationQueue::push(Update update) {
   const wire::Source source(latest->source);
   if (source.kind() == wire::Source::Kind::unkeyed) return;
   wire::write_key(key_, Bytes(latest->event), source.key_positions());
-  key_.append(source.name()) += static_cast<char>(source.name().size());
-  auto& of_key = by_key_[key_];
+  stem_and_name_.assign(wire::stem_of(key_)).append(source.name()) += static_cast<char>(source.name().size());
+  auto& of_key = by_key_[stem_and_name_];
   std::erase_if(of_key, [&](std::list<Update>::iterator earlier) {
-    if (!supersede(*earlier, *latest)) return false;
+    if (!has_key(*earlier, key_) || !supersede(*earlier, *latest)) return false;
     bytes_ -= bytes_of_update(*earlier);
     updates_.erase(earlier);
     return true;

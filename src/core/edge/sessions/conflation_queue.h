@@ -28,10 +28,10 @@ class ConflationQueue {
 
  private:
   std::list<Update> updates_;
-  /// By publisher and key. Each has at most one event, and at most one leave for each subscription.
+  /// By publisher and the key's stem. Each key has at most one event, and at most one leave for each subscription.
   boost::unordered_flat_map<std::string, std::vector<std::list<Update>::iterator>, KeyedHash> by_key_;
   std::size_t bytes_ = 0;
-  std::string key_;
+  std::string key_, stem_and_name_;
 };
 
 }  // namespace weir

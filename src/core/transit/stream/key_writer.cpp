@@ -24,8 +24,34 @@ Error KeyWriter::read(const wire::Publication& event, const Key& key) {
   if (key_.size() > wire::kMaxKeyBytes) return {Code::invalid_event, "the event's key is longer than about 1 KB"};
   kind_ = wire::is_deletion(event.event) ? deletion : value;
   name_and_key_.assign(event.publisher).append(1, ' ').append(key_);
-  const auto found = unapplied_.find(name_and_key_);
-  replaced_ = found != unapplied_.end() ? found->second : table_.last_values().find(event.publisher, key_);
+  replaced_ = value_of(name_and_key_);
+  replaced_form_.clear();
+  return replaced_.empty() && wire::has_other_forms(key_) ? find_other_form() : Error{};
+}
+
+Bytes KeyWriter::value_of(Bytes name_and_key) const {
+  if (const auto found = unapplied_.find(name_and_key); found != unapplied_.end()) return found->second;
+  return table_.last_values().find(event_.publisher, name_and_key.substr(event_.publisher.size() + 1));
+}
+
+Error KeyWriter::find_other_form() {
+  constexpr std::size_t kMostForms = 256;  // Each new one is compared with all the others.
+  const std::string name = std::string(event_.publisher) + ' ', stem = name + std::string(wire::stem_of(key_));
+  std::set<std::string> forms;
+  for (const std::string& key : table_.last_values().other_forms_of(event_.publisher, key_)) forms.insert(name + key);
+  for (auto next = unapplied_.lower_bound(stem); next != unapplied_.end() && next->first.starts_with(stem); ++next)
+    forms.insert(next->first);
+  if (forms.size() >= kMostForms) return {Code::invalid_event, "this key has been spelled in too many ways"};
+  for (const Bytes form : forms) {
+    if (!wire::are_same_key(form.substr(name.size()), key_) || value_of(form).empty()) continue;
+    // Subscribers can be told of only one value that an event replaces.
+    if (!replaced_form_.empty())
+      return {Code::invalid_event,
+              "this key is equal to two that differ, such as a string and a number, or 1.1 and 1.10; "
+              "give it as the one that it is to replace was given"};
+    replaced_form_ = form;
+    replaced_ = value_of(form);
+  }
   return {};
 }
 
@@ -67,6 +93,7 @@ std::span<const wire::Publication> KeyWriter::take(wire::EventTime time) {
   stored_.clear();
   if (kind_ == value) taken_[0].write(stored_);
   unapplied_[name_and_key_] = stored_.view();
+  if (!replaced_form_.empty()) unapplied_[replaced_form_].clear();
   if (replaced_.empty()) return {taken_, 1};
 
   const wire::Publication old = wire::Publication::read(replaced_);

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 #include <span>
 
-#include "base/keyed_hash.h"
 #include "core/cluster/context.h"
 #include "core/transit/stream/publisher_table.h"
 
@@ -39,13 +38,16 @@ class KeyWriter {
   std::optional<PublisherTable::KeysDropped> next_to_drop();
 
  private:
+  /// What the key has stored, once all that was taken has been applied.
+  Bytes value_of(Bytes name_and_key) const;
+  Error find_other_form();
   std::int64_t growth() const;
   std::uint64_t bytes_of_tenant(Bytes tenant) const;
 
   const Context& context_;
   const PublisherTable& table_;
   /// Values that the table has yet to be given, by name and key. They are as in LastValues::Value.
-  boost::unordered_flat_map<std::string, std::string, KeyedHash> unapplied_;
+  std::map<std::string, std::string, std::less<>> unapplied_;
   std::uint64_t unapplied_growth_ = 0;
   mutable std::map<std::string, std::uint64_t, std::less<>> applied_bytes_;  ///< A cache, by tenant.
   /// Where next_to_drop() goes on, since the values that it wants may lie far apart among those of other tenants.
@@ -55,6 +57,7 @@ class KeyWriter {
   wire::Publication event_;
   wire::Source::Kind kind_{};
   std::string positions_, key_, name_and_key_, replaced_;
+  std::string replaced_form_;  ///< The name and key of `replaced_`, if it has the key in another form.
 
   std::string sources_[2];
   wire::Publication taken_[2];

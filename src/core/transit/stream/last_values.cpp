@@ -12,14 +12,19 @@ constexpr std::uint64_t kMostHistoryBytes = 64 << 20, kMostPinnedHistoryBytes = 
 /// So much is kept however old it is, which lets an edge that lags read a quiet stream.
 constexpr std::uint64_t kLeastHistoryBytes = 64 << 10;
 
-void note_first_attribute(LastValues::Table& table, EventView event, Bytes positions) {
+void note_first_attribute(LastValues::Table& table, EventView event, Bytes positions, Bytes key) {
   int position = -1;
   for (auto at = event.begin_values(); at != event.end() && !positions.empty(); ++at) {
     position += !at.is_second_value();
     if (position > static_cast<std::uint8_t>(positions.front())) return;
     if (position < static_cast<std::uint8_t>(positions.front())) continue;
     if (table.first_attribute.empty()) table.first_attribute = at.name();
-    table.has_untyped |= at.is_second_value();
+    const Key prefix = load<Key>(key.data());
+    if (at.type() == Type::string) {
+      table.is_indexed_by_text &= text_key(event.text(at.index())) == prefix;
+    } else {
+      table.is_indexed_by_reading &= wire::key_prefix((*at).value) == prefix;
+    }
   }
 }
 
@@ -45,6 +50,24 @@ Bytes LastValues::find(Bytes publisher, Bytes key) const {
   return found ? found->stored : Bytes();
 }
 
+std::vector<std::string> LastValues::other_forms_of(Bytes publisher, Bytes key) const {
+  std::vector<std::string> others;
+  const auto table = wire::has_other_forms(key) ? tables_.find(publisher) : tables_.end();
+  if (table == tables_.end()) return others;
+  const auto& values = table->second.values;
+  const Bytes stem = wire::stem_of(key);
+  for (auto next = values.lower_bound(stem); next != values.end() && next->first.starts_with(stem); ++next)
+    if (next->first != key) others.push_back(next->first);
+  return others;
+}
+
+std::vector<std::string> LastValues::forms_to_replace(Bytes publisher) const {
+  std::vector<std::string> others = other_forms_of(publisher, key_);
+  std::erase_if(others,
+                [&](Bytes other) { return !wire::are_same_key(other, key_) || find(publisher, other).empty(); });
+  return others;
+}
+
 Bytes LastValues::stored_at(const Value& value, Offset offset) const {
   WEIR_CHECK(can_read_at(offset));
   const Value* then = &value;
@@ -57,14 +80,19 @@ LastValues::Value LastValues::put(const wire::Publication& event, Offset offset,
   auto found = tables_.find(source.name());
   if (found == tables_.end()) found = tables_.try_emplace(std::string(source.name())).first;
   Table& table = found->second;
-  note_first_attribute(table, event.event, source.key_positions());
   wire::write_key(key_, event.event, source.key_positions());
+  note_first_attribute(table, event.event, source.key_positions(), key_);
   stored_.clear();
   if (source.kind() == wire::Source::Kind::value) event.write(stored_);
   const std::uint32_t share = stored_.empty() ? 0 : add_to_share(table.shares, owner);
-  Value old = std::exchange(table.values[key_], {offset, previous, std::string(stored_.view()), share});
+  return exchange(table, key_, {offset, previous, std::string(stored_.view()), share});
+}
+
+LastValues::Value LastValues::exchange(Table& table, const std::string& key, Value value) {
+  const std::uint64_t bytes = bytes_of(key, value.stored.size());
+  Value old = std::exchange(table.values[key], std::move(value));
   if (!old.stored.empty()) --table.shares[old.share].values;
-  const std::uint64_t growth = bytes_of(key_, stored_.size()) - bytes_of(key_, old.stored.size());
+  const std::uint64_t growth = bytes - bytes_of(key, old.stored.size());
   table.bytes += growth;
   bytes_ += growth;
   return old;
@@ -74,17 +102,36 @@ void LastValues::apply(Offset offset, const wire::Publication& event, Owner owne
   const wire::Source source(event.publisher);
   const bool is_deletion = source.kind() == wire::Source::Kind::deletion;
   changed_at_ = offset;
-  history_.push_back({put(event, offset, first_in_history_ + history_.size(), owner), offset, time_, is_deletion});
-  history_bytes_ += sizeof(Replaced) + history_.back().value.stored.size();
+  const auto next_in_history = [this] { return first_in_history_ + history_.size(); };
+  remember(put(event, offset, next_in_history(), owner), source.name(), key_, is_deletion);
+  if (!history_.back().value.stored.empty()) return;  // A key has a value in only one form at a time.
+  for (const std::string& other : forms_to_replace(source.name())) {
+    Table& table = tables_.find(source.name())->second;
+    remember(exchange(table, other, {offset, next_in_history()}), source.name(), other, /*is_deletion=*/true);
+  }
+}
+
+void LastValues::remember(Value old, Bytes publisher, const std::string& key, bool is_deletion) {
+  history_bytes_ += sizeof(Replaced) + old.stored.size();
+  history_.push_back({std::move(old), changed_at_, time_, is_deletion});
   if (!is_deletion) return;
-  deletions_.push_back({std::string(source.name()), key_});
-  history_bytes_ += 2 * bytes_of(key_, 1);
+  deletions_.push_back({std::string(publisher), key});
+  history_bytes_ += 2 * bytes_of(key, 1);
 }
 
 void LastValues::restore(const wire::Publication& event, Owner owner) {
   const wire::Source source(event.publisher);
   put(event, 0, 0, owner);
-  if (source.kind() != wire::Source::Kind::value) erase_if_deleted_at(0, source.name(), key_);
+  bool is_last = source.kind() == wire::Source::Kind::value;
+  // Format 5 kept a value for each form of a key, and its snapshots have them in any order.
+  for (const std::string& other : forms_to_replace(source.name())) {
+    if (wire::Publication::read(find(source.name(), other)).number < event.number) {
+      drop_key(source.name(), other);
+    } else {
+      is_last = false;
+    }
+  }
+  if (!is_last) drop_key(source.name(), key_);
 }
 
 void LastValues::advance_to(wire::EventTime time) {

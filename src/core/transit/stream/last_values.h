@@ -37,7 +37,8 @@ class LastValues {
   struct Table {
     CachedMap<Value> values;      ///< By wire::write_key().
     std::string first_attribute;  ///< Of the key.
-    bool has_untyped = false;     ///< That attribute has been text which also reads as a number or a boolean.
+    /// Whether the start of every key has followed from that attribute's text, and from its number or boolean.
+    bool is_indexed_by_text = true, is_indexed_by_reading = true;
     std::uint64_t bytes = 0;
     std::vector<Share> shares;
   };
@@ -53,6 +54,8 @@ class LastValues {
   std::uint64_t bytes() const { return bytes_; }
   /// The key's present `stored`, which is empty if it has none.
   Bytes find(Bytes publisher, Bytes key) const;
+  /// The other keys with the same stem (wire::write_key), including those that were deleted lately.
+  std::vector<std::string> other_forms_of(Bytes publisher, Bytes key) const;
   /// The offset of the latest entry that changed a value.
   Offset changed_at() const { return changed_at_; }
 
@@ -88,6 +91,10 @@ class LastValues {
   /// Gives the key, which is left in `key_`, its new value. Returns the old one.
   Value put(const wire::Publication& event, Offset offset, std::uint64_t previous, Owner owner);
   CachedMap<Value>::Iterator erase(Table& table, CachedMap<Value>::Iterator value);
+  /// The keys under which `key_` has a value in another form.
+  std::vector<std::string> forms_to_replace(Bytes publisher) const;
+  Value exchange(Table& table, const std::string& key, Value value);
+  void remember(Value old, Bytes publisher, const std::string& key, bool is_deletion);
   void erase_if_deleted_at(Offset offset, Bytes publisher, Bytes key);
 
   Tables tables_;

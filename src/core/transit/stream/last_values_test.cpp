@@ -93,5 +93,60 @@ TEST_F(LastValuesTest, DeletedKeysTakeNoMemoryOnceTheirHistoryIsForgotten) {
   EXPECT_FALSE(values.tables().contains("gone"));
 }
 
+Event untyped_key(Bytes text) {
+  Event event;
+  set_untyped(event, "k", text);
+  return event;
+}
+
+TEST_F(LastValuesTest, UntypedTextIsTheSameKeyAsItsStringAndAsItsNumber) {
+  const auto typed = [](Value value) { return Event().set("k", value); };
+  const std::tuple<Event, Event, bool> pairs[] = {{untyped_key("700"), typed(700), true},
+                                                  {untyped_key("700"), typed("700"), true},
+                                                  {untyped_key("700"), typed(700.0), true},
+                                                  {untyped_key("700.0"), untyped_key("700"), true},
+                                                  {untyped_key("1.10"), typed(1.1), true},
+                                                  {untyped_key("1.10"), typed("1.10"), true},
+                                                  {untyped_key("True"), typed(true), true},
+                                                  {untyped_key("9007199254740993"), typed(9007199254740993), true},
+                                                  {untyped_key("9007199254740993"), typed(9007199254740992), false},
+                                                  {typed("700"), typed(700), false},
+                                                  {typed("700"), typed("700.0"), false},
+                                                  {typed("true"), typed(true), false},
+                                                  {untyped_key("007"), untyped_key("7"), false},
+                                                  {untyped_key("1E3"), untyped_key("10E2"), false},
+                                                  {untyped_key("1.10"), untyped_key("1.1"), false}};
+  for (const auto& [one, other, are_same] : pairs)
+    for (const auto& events : {std::array{one, other}, std::array{other, one}}) {
+      SCOPED_TRACE(offset);
+      values.drop("feed");
+      for (const Event& event : events) put("feed", event);
+      for (const char* selector : {"TRUE", "k = 700", "k = '700'", "k = '700.0'", "k = 1.1", "k = '1.10'", "k = TRUE",
+                                   "k = 7", "k = 9007199254740993", "k = '9007199254740993'"}) {
+        const Filter filter = *Filter::parse(selector);
+        std::multiset<std::uint64_t> expected;
+        if (!are_same && filter.accepts(events[0].view())) expected.insert(offset - 1);
+        if (filter.accepts(events[1].view())) expected.insert(offset);
+        Buffer rows;
+        std::int64_t budget = INT32_MAX;
+        scan_of(filter).run(values, rows, SIZE_MAX, budget);
+        EXPECT_EQ(numbers_in(rows, filter), expected) << selector;
+      }
+    }
+}
+
+TEST_F(LastValuesTest, OnlyTheLaterFormOfAKeyIsRestored) {
+  for (const std::uint64_t first : {1, 3}) {
+    values.drop("feed");
+    std::string source;
+    const Bytes feed = wire::Source::write(source, "feed", 1, wire::Source::Kind::value, Bytes("\0", 1));
+    values.restore({feed, first, untyped_key("700").bytes()}, {});
+    values.restore({feed, 2, Event().set("k", 700).bytes()}, {});
+    const auto& kept = values.tables().at("feed").values;
+    ASSERT_EQ(kept.size(), 1u);
+    EXPECT_EQ(wire::Publication::read(kept.begin()->second.stored).number, std::max<std::uint64_t>(first, 2));
+  }
+}
+
 }  // namespace
 }  // namespace weir

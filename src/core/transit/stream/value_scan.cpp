@@ -10,12 +10,18 @@ constexpr std::int64_t kWorkOfALookup = 1500, kWorkOfAValue = 250;
 const Constraint* constraint_on_key(const Term& term, const LastValues::Table& table) {
   for (const Constraint& constraint : term.constraints) {
     const Facet facet = constraint.dimension.facet;
-    const bool is_indexed =
-        facet == Facet::text || (!table.has_untyped && (facet == Facet::number || facet == Facet::boolean));
+    const bool is_indexed = facet == Facet::text
+                                ? table.is_indexed_by_text
+                                : table.is_indexed_by_reading && (facet == Facet::number || facet == Facet::boolean);
     if (is_indexed && constraint.is_set() && constraint.dimension.attribute == table.first_attribute)
       return &constraint;
   }
   return nullptr;
+}
+
+Key prefix_for(Key key, Facet facet) {
+  if (facet == Facet::text) return key;
+  return wire::key_prefix(facet == Facet::number ? Value(number_of(key)) : Value(key != 0));
 }
 
 }  // namespace
@@ -46,7 +52,7 @@ void ValueScan::begin_table(const LastValues::Tables::value_type& table, std::in
       prefixes_.assign(1, "");
       return;
     }
-    keys.insert(keys.end(), constraint->keys.begin(), constraint->keys.end());
+    for (const Key key : constraint->keys) keys.push_back(prefix_for(key, constraint->dimension.facet));
   }
   std::ranges::sort(keys);
   keys.erase(std::unique(keys.begin(), keys.end()), keys.end());

@@ -1,0 +1,28 @@
+#include "core/edge/sessions/conflation_queue.h"
+
+#include <gmock/gmock.h>
+
+#include "matching/filter/untyped.h"
+#include "protocol/source.h"
+
+namespace weir {
+namespace {
+
+TEST(ConflationQueue, ConflatesJustTheFormsThatAreOneKey) {
+  Event cell;
+  set_untyped(cell, "k", "700");
+  std::string room;
+  const std::string source(wire::Source::write(room, "feed", 1, wire::Source::Kind::value, Bytes("\0", 1)));
+  ConflationQueue queue;
+  std::uint64_t number = 0;
+  for (const Event& event : {cell, Event().set("k", 700), Event().set("k", "700")})
+    queue.push({.source = source, .number = ++number, .event = std::string(event.bytes()), .ids = {1}});
+  const std::size_t bytes = queue.bytes();
+  ConflationQueue last_two;
+  for (const Event& event : {Event().set("k", 700), Event().set("k", "701")})
+    last_two.push({.source = source, .event = std::string(event.bytes()), .ids = {1}});
+  EXPECT_EQ(bytes, last_two.bytes());
+}
+
+}  // namespace
+}  // namespace weir
