@@ -3,11 +3,11 @@
 namespace weir::client {
 namespace {
 
-/// An application that keeps up reaches its broker's next checkpoint sooner than this, and so never saves a bookmark.
+/// An application that keeps up reaches its broker's next checkpoint about this soon, and so seldom saves a bookmark.
 /// A long one is saved less often.
 Duration wait_before_saving(const SessionChannel& session) {
   constexpr std::size_t kBytesForEachWait = 64 << 10;
-  return 200ms * (1 + session.handled().text_bytes() / kBytesForEachWait);
+  return 100ms * (1 + session.handled().text_bytes() / kBytesForEachWait);
 }
 
 }  // namespace

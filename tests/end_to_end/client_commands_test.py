@@ -1,6 +1,8 @@
 """Runs the real `weir` program against a broker that each test plays by hand, frame by frame (docs/internals/wire.md)."""
+import fcntl
 import json
 import os
+import select
 import signal
 import socket
 import struct
@@ -110,6 +112,15 @@ class Arguments(Case):
 
 
 class Pub(Case):
+    def test_answers_probes_while_its_output_is_not_read(self):
+        self.start("pub", "--name", "p", "--sequence", "n")
+        self.broker.open()
+        fcntl.fcntl(self.weir.stdout, fcntl.F_SETPIPE_SZ, 4096)
+        self.write("?\n" * 2000)  # Their refusals are far more than the pipe holds.
+        select.select([self.weir.stdout], [], [])
+        self.broker.say(ANSWERED, 1, 0, 0, 1)
+        self.broker.expect(PUBLISH)
+
     def setUp(self):
         super().setUp()
         self.start("pub", "--name", "p", "--json")

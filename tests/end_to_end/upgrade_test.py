@@ -245,6 +245,13 @@ class ReleasedClient(UpgradeTest):
                 said += os.read(again.stderr.fileno(), 4096)
                 self.assertNotIn(b"protocol", said)
 
+    def test_reopening_a_temporary_name_is_refused_with_a_code_that_it_knows(self):
+        self.start()
+        with self.released():
+            first = self.resume("a1", "~desk", "n > 0")
+            first.next()
+            self.assert_fatal(self.resume("a1", "~desk"), "invalid_name")
+
     def test_without_security(self):
         self.use(is_secure=False)
 

@@ -116,6 +116,18 @@ class OneCluster(WeirTest):
             listener.setblocking(False)
             asyncio.run(asyncio.wait_for(scenario(listener), PATIENCE))
 
+    def check_that_a_publisher_tells_its_broker_that_it_closes(self):
+        welcome, opened, close = bytes([32, 1, 97, 0, 255, 255, 127, 0, 2]), bytes([33, 1, 0, 0, 0, 0]), bytes([6, 1, 0])
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            for _ in range(20):
+                publisher = weir.Publisher("127.0.0.1:%d" % listener.getsockname()[1])
+                with listener.accept()[0] as connection, connection.makefile("rb") as sent:
+                    connection.sendall(b"".join(len(body).to_bytes(4, "little") + body for body in (welcome, opened)))
+                    publisher.wait_for_name(timeout=PATIENCE)
+                    publisher.close(timeout=PATIENCE)
+                    frames = iter(lambda: sent.read(int.from_bytes(sent.read(4), "little")), b"")
+                    self.assertEqual(list(frames)[-1][:3], close)
+
     def check_that_marks_which_a_flush_has_passed_are_still_received(self):
         self.owe("marks", [1])
         with weir.Session(self.server, "marks", mark_caught_up=True) as session:

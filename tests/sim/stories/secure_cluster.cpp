@@ -96,9 +96,13 @@ RawConnection& SecureCluster::connect(const std::string& tenant, std::string_vie
 }
 
 RawChannel SecureCluster::open(const std::string& tenant, RawConnection& connection, wire::Role role,
-                               std::string_view name, std::string_view advertisement) {
-  wire::Open request{
-      .role = role, .name = name, .instance = 1, .advertisement = advertisement, .claim = wire::kUnclaimed};
+                               std::string_view name, std::string_view advertisement, std::string_view sequence) {
+  wire::Open request{.role = role,
+                     .name = name,
+                     .instance = 1,
+                     .advertisement = advertisement,
+                     .claim = wire::kUnclaimed,
+                     .sequence = sequence};
   const auto is_last = [&](const auto& messages) {
     return !messages.empty() && messages.back().channel == request.channel;
   };
@@ -113,7 +117,7 @@ RawChannel SecureCluster::open(const std::string& tenant, RawConnection& connect
     request.claim = connection.received<wire::Redirect>().back().claim;
   }
   const Bytes address = connection.received<wire::Redirect>().back().address;
-  return open(tenant, connect(tenant, address.substr(0, address.find(':'))), role, name, advertisement);
+  return open(tenant, connect(tenant, address.substr(0, address.find(':'))), role, name, advertisement, sequence);
 }
 
 std::vector<std::string> SecureCluster::transcript_of(const std::string& tenant) const {

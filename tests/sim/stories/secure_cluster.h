@@ -79,7 +79,7 @@ class SecureCluster {
   RawConnection& connect(const std::string& tenant, std::string_view broker = "a1", std::string_view forward_to = {});
   /// Waits until the channel is open. If it is redirected, that is on a new connection.
   RawChannel open(const std::string& tenant, RawConnection& connection, wire::Role role, std::string_view name,
-                  std::string_view advertisement = {});
+                  std::string_view advertisement = {}, std::string_view sequence = {});
   /// The frames of all the tenant's connections, one connection after another.
   std::vector<std::string> transcript_of(const std::string& tenant) const;
 

@@ -166,6 +166,18 @@ TEST_F(ATenant, OverItsRateStillHasChangesAndCheckpointsAnsweredOnTheSameConnect
   EXPECT_TRUE(pub.is_answered());
 }
 
+TEST_F(ATenant, IsNotChargedForTheSignsOfLifeThatKeepAStandbyWaiting) {
+  secure.set_terms("acme", R"(,"events_per_second":1)");
+  RawChannel pub = secure.open("acme", secure.connect("acme"), Role::publisher, "feed", {}, /*sequence=*/"n");
+  for (int sign = 0; sign < 100; ++sign) {
+    pub.publish({});
+    secure.world().run_for(100ms);
+  }
+  pub.publish({Event().set("n", 1)});
+  secure.world().run_for(500ms);
+  EXPECT_TRUE(pub.is_answered());
+}
+
 TEST_F(ATenant, CannotFillTheBrokersLogWithWhatItCausesAtWill) {
   int lines = 0;
   secure.cluster().on_notice = [&](Machine&, std::string_view what) { lines += what == "publisher_fenced"; };

@@ -1,0 +1,13 @@
+# Python's flush swallowed the caught-up mark
+
+**Found by** an independent test of the clients.
+
+**How it showed.** A program called `flush` and then waited for `CaughtUp` for ever.
+
+**Cause.** Reads that give only events dropped that mark, and the ends of snapshots.
+
+**Fix.** They keep the mark, and each subscription's last `SnapshotEnd`, for the next `receive`.
+
+**Test.** `check_that_marks_which_a_flush_has_passed_are_still_received` in `tests/end_to_end/python_client/cases.py`.
+
+**Cost.** None.
