@@ -15,6 +15,7 @@ from ._values import Answer, CaughtUp, Cluster, Ended, Event, Receipt, Refused
 T = TypeVar("T")
 Handler = Callable[[Event], object]
 CLEANUP_TIMEOUT_SECONDS = 2
+EXIT_TIMEOUT_SECONDS = 5
 # A signal handler that uses the channel may take the notification that was to end a wait, so no one poll lasts for long.
 LONGEST_POLL_SECONDS = 0.25
 
@@ -37,13 +38,6 @@ def delete_session(cluster: Cluster | str, name: str, *, timeout: float = 10) ->
     """Deletes a session, even one that has expired, and ends it for any process that has it open."""
     with deletion(cluster, name) as request:
         _wait(request, request.is_answered, _deadline(timeout))
-
-
-def is_failure(error: BaseException | None) -> bool:
-    """Closing a generator is none, and nor is exiting with the status 0. So a publisher's queued events must still be saved."""
-    if isinstance(error, SystemExit):
-        return error.code not in (None, 0)
-    return error is not None and not isinstance(error, GeneratorExit)
 
 
 class Publisher(PublisherChannel):
@@ -88,10 +82,11 @@ class Publisher(PublisherChannel):
         return self
 
     def __exit__(self, kind: object, error: BaseException | None, trace: TracebackType | None) -> None:
-        if is_failure(error):
-            self._abandon_after(error)
-        else:
-            self.close()
+        if error is None:
+            return self.close()
+        with self._leaving(error) as should_close:
+            if should_close:
+                self.close(timeout=EXIT_TIMEOUT_SECONDS)
 
 
 class Session(SessionChannel):
@@ -132,7 +127,7 @@ class Session(SessionChannel):
         _wait(self, self._has_opened, deadline)
         while self._awaits_answers:
             if isinstance(item := self._await_item(deadline), (Answer, CaughtUp)):
-                self._take_answer(item)
+                self._take_answer(item, keeps_ends=True)
             else:
                 self._give(handle, item, deadline)
 

@@ -11,7 +11,7 @@ import logging
 import math
 import os
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Any, Generic, Self, TypeVar
 from weakref import WeakSet, ref
 
@@ -172,11 +172,22 @@ class PublisherChannel(Channel[_native.Publisher]):
         """The highest sequence number that is known to be saved under this name, by any process."""
         return self._native.last_sequence()
 
-    def _abandon_after(self, error: BaseException | None) -> None:
+    @contextmanager
+    def _leaving(self, error: BaseException) -> Iterator[bool]:
+        """For an exception that leaves the `with` block. It yields whether to try closing, for a limited time, before abandoning.
+
+        That is so after exiting with the status 0 or closing a generator, since neither is a failure.
+        """
         self._collect()
-        if self._ending is None and self._unanswered:
-            log.warning("%s is abandoned after %r, and %d of its events may not be saved", self.name, error, self._unanswered)
-        self.abandon()
+        was_open = self._ending is None
+        is_success = error.code in (None, 0) if isinstance(error, SystemExit) else isinstance(error, GeneratorExit)
+        try:
+            with suppress(TimeoutError):
+                yield is_success and (self._unanswered > 0 or self._is_open_answered)
+        finally:
+            self.abandon()
+            if was_open and self._unanswered:
+                log.warning("%s is abandoned after %r, and %d of its events may not be saved", self.name, error, self._unanswered)
 
     def _has_name(self) -> bool:
         self._collect()
@@ -275,6 +286,7 @@ class SessionChannel(Channel[_native.Session]):
         self._is_stopped = False
         self._refusal_while_closing: WeirError | None = None
         self._skipped_marks: tuple[SnapshotEnd | CaughtUp, ...] = ()  # Other reads have passed them, and `receive` still gives them.
+        self._ids_of_skipped_ends: set[int] = set()
         self._peeked: Event | Answer | CaughtUp | list[Event] | None = None  # What the latest read found, at `_peeked_at`, until it is confirmed.
         self._peeked_at = self._position
         if replay:
@@ -329,6 +341,9 @@ class SessionChannel(Channel[_native.Session]):
         self._check_open()
         if self._unanswered >= MOST_UNANSWERED_CHANGES:  # Waiting would be no use: answers come by reading.
             raise Refused("quota_exceeded", "too many changes are unanswered: read the session")
+        if snapshot and self._ids_of_skipped_ends:
+            self._skipped_marks = tuple(mark for mark in self._skipped_marks if isinstance(mark, CaughtUp))
+            self._ids_of_skipped_ends = set()
         if not self._native.try_change(op, id, filter, snapshot, leaves):
             self._check_open()  # Another thread, or a signal handler, may have begun to close it just now.
             self._has_dropped_a_change = True  # The session has ended, and reading will say so.
@@ -434,13 +449,15 @@ class SessionChannel(Channel[_native.Session]):
             self._position = before
             raise
 
-    def _take_answer(self, answer: Answer | CaughtUp) -> None:
-        """For callers that read only events. Of each subscription, only the last snapshot's end is kept for `receive`."""
+    def _take_answer(self, answer: Answer | CaughtUp, keeps_ends: bool = False) -> None:
+        """For callers that read only events. A snapshot's end is never kept for so long that it could pass for a later one's."""
         skipped = self._skipped_marks
-        if isinstance(answer, SnapshotEnd):
-            skipped = *(mark for mark in skipped if isinstance(mark, CaughtUp) or mark.id != answer.id), answer
-        elif isinstance(answer, CaughtUp):
+        if isinstance(answer, CaughtUp) or (keeps_ends and isinstance(answer, SnapshotEnd)):
             skipped = *skipped, answer
+        elif answer.id in self._ids_of_skipped_ends:
+            skipped = tuple(mark for mark in skipped if isinstance(mark, CaughtUp) or mark.id != answer.id)
+        if keeps_ends and isinstance(answer, SnapshotEnd):
+            self._ids_of_skipped_ends.add(answer.id)
         error = answer.error if isinstance(answer, Answer) else None
         self._take(answer)
         self._skipped_marks = skipped

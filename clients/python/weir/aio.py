@@ -12,7 +12,7 @@ from types import TracebackType
 from typing import Any, Self, TypeVar, cast
 
 from . import _native
-from ._blocking import CLEANUP_TIMEOUT_SECONDS, Handler, is_failure
+from ._blocking import CLEANUP_TIMEOUT_SECONDS, EXIT_TIMEOUT_SECONDS, Handler
 from ._attributes import Attributes
 from ._channels import Channel, PublisherChannel, Request, SessionChannel, deletion
 from ._values import Answer, CaughtUp, Cluster, Ended, Event, OpenMode, Receipt, Refused, Replay
@@ -56,6 +56,11 @@ class _Waiters:
         for waiter in self._futures:
             if not waiter.done():
                 waiter.set_result(None)
+
+
+def _may_wait_after(error: BaseException) -> bool:
+    """A coroutine that is being closed may not."""
+    return not isinstance(error, GeneratorExit)
 
 
 async def _await_answer(request: Request, timeout: float) -> None:
@@ -130,10 +135,11 @@ class Publisher(PublisherChannel):
         return self
 
     async def __aexit__(self, kind: object, error: BaseException | None, trace: TracebackType | None) -> None:
-        if is_failure(error) or isinstance(error, GeneratorExit):  # A coroutine that is being closed cannot wait.
-            self._abandon_after(error)
-        else:
-            await self.close()
+        if error is None:
+            return await self.close()
+        with self._leaving(error) as should_close:
+            if should_close and _may_wait_after(error):
+                await asyncio.wait_for(self.close(), EXIT_TIMEOUT_SECONDS)
 
 
 class Session(SessionChannel):
@@ -167,7 +173,7 @@ class Session(SessionChannel):
         await self._waiters.until(self, self._has_opened)
         while self._awaits_answers:
             if isinstance(item := await self._await_item(), (Answer, CaughtUp)):
-                self._take_answer(item)
+                self._take_answer(item, keeps_ends=True)
             else:
                 await self._give(handle, item)
 
@@ -212,7 +218,7 @@ class Session(SessionChannel):
     async def __aexit__(self, kind: object, error: BaseException | None, trace: TracebackType | None) -> None:
         if error is None:
             return await self.close()
-        if self._is_worth_closing:
+        if self._is_worth_closing and (_may_wait_after(error) or not self._is_durable):
             with suppress(Exception):
                 await asyncio.wait_for(self.close(), CLEANUP_TIMEOUT_SECONDS)
         self.abandon()

@@ -14,6 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 from itertools import cycle
 from pathlib import Path
+from unittest import mock
 
 import numpy
 import weir
@@ -136,6 +137,18 @@ class OneCluster(WeirTest):
             session.flush(lambda event: None, timeout=PATIENCE)
             self.assertCountEqual([session.receive(timeout=PATIENCE) for _ in range(2)], [weir.CaughtUp(), weir.SnapshotEnd("subscribe", 2, None)])
 
+    def check_that_an_earlier_snapshots_end_does_not_pass_for_a_later_ones(self):
+        with weir.Session(self.server) as session:
+            session.subscribe(1, "FALSE", snapshot=True)
+            session.subscribe(2, "FALSE")
+            session.flush(self.fail, timeout=PATIENCE)
+            session.modify(1, "FALSE", snapshot=True)
+            self.assertEqual([type(session.receive(timeout=PATIENCE)) for _ in range(2)], [weir.Answer, weir.SnapshotEnd])
+            session.subscribe(3, "FALSE", snapshot=True)
+            session.modify(3, "FALSE", snapshot=True)
+            session.flush(self.fail, timeout=PATIENCE)
+            self.assertEqual(session.receive(timeout=PATIENCE), weir.SnapshotEnd("modify", 3, None))
+
     def check_that_an_incomplete_snapshot_is_no_refusal(self):
         with weir.Publisher(self.server, "news", key="ticker") as news, weir.Session(self.server) as session:
             news.wait(news.publish({"ticker": "AAB", "story": "word " * 100_000}))
@@ -144,10 +157,16 @@ class OneCluster(WeirTest):
             self.assertEqual(list(session.subscriptions(timeout=PATIENCE)), [1])
 
     def check_that_exiting_with_success_saves_what_is_queued(self):
-        with self.assertRaises(SystemExit), weir.Publisher(self.server) as publisher:
+        with mock.patch("weir._blocking.EXIT_TIMEOUT_SECONDS", PATIENCE), self.assertRaises(SystemExit), weir.Publisher(self.server) as publisher:
             receipt = publisher.publish({"topic": "exit"})
             sys.exit(0)
         self.assertTrue(receipt.id)
+
+    def check_that_exiting_gives_up_with_a_warning_if_nobody_answers(self):
+        with self.assertLogs("weir") as logs, self.assertRaises(SystemExit), weir.Publisher("127.0.0.1:1") as publisher:
+            publisher.publish({"topic": "exit"})
+            sys.exit(0)
+        self.assertIn("1 of its events may not be saved", logs.output[-1])
 
     def check_that_a_session_is_created_or_resumed_only_as_asked(self):
         def is_resumed(mode):
