@@ -285,6 +285,57 @@ TEST_F(Restore, OneSessionsReceiptHasTheAbsentOnesOfItsGroupToldAndSparesThoseTh
   until_received(unchanged, later);
 }
 
+TEST_F(Restore, AProcessThatHasChangedNothingHasAReceiptToo) {
+  begin();
+  back_up_all();
+  Subscriber& sub = subscriber();
+  sub.life().may_end_with = Code::data_lost;
+  restore_all();
+  EXPECT_EQ(ending_of(sub), Code::data_lost);
+}
+
+TEST_F(Restore, AProcessThatIsEndedShowsItsPositionAllTheSame) {
+  begin();
+  Subscriber &absent = absent_reader(), &running = subscriber("running", "a4");
+  running.life().may_end_with = Code::data_lost;
+  acknowledged(running.subscribe(1, everything()));
+  back_up_all();
+  restart_all();
+  until_received(running, publish_once());
+  restore_all();
+  EXPECT_EQ(ending_of(running), Code::data_lost);
+  EXPECT_EQ(ending_of(successor(absent)), Code::data_lost);
+}
+
+/// The parameter says whether the session is deleted and created again after the restore, or only taken over.
+class RestoreAndALateProcess : public Restore, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, RestoreAndALateProcess, testing::Bool());
+
+TEST_P(RestoreAndALateProcess, DestroyNothingThatWasAcknowledgedSince) {
+  begin();
+  Subscriber& earlier = absent_reader();
+  back_up_all();
+  Subscriber& late = successor(earlier);
+  acknowledged(late.modify(1, topic_is("blue")));
+  late.app().pause_reading(true);
+  restore_all();
+  Subscriber* next = &successor(earlier);
+  if (GetParam()) {
+    next->erase();
+    EXPECT_EQ(ending_of(*next), Code::closed);
+    next = &app_near("b5").subscriber(cluster->new_session("absent"), OpenMode::create);
+  }
+  acknowledged(next->subscribe(2, topic_is("red")));
+  next->app().kill();
+  const Publication& owed = publish_once();
+  late.app().pause_reading(false);
+  EXPECT_EQ(ending_of(late), Code::data_lost);
+  cluster->history().sessions.front().incarnations.at(1).changes.clear();  // The restore has undone it.
+  if (GetParam()) return until_received(successor(*next), owed);
+  EXPECT_EQ(ending_of(successor(*next)), Code::data_lost);
+  until_received(accept_gap(*next), owed);
+}
+
 TEST_F(Restore, SnapshotsBetweenWhichLogsMovedStartUnaidedWithTheirSessionsAndEvents) {
   begin();
   Subscriber& absent = absent_reader();
@@ -473,6 +524,34 @@ TEST_F(Recovered, NamesThatWereClearedAreLostAgainOnlyByAnotherReset) {
     empty_etcd();
     EXPECT_EQ(try_to_open(name), Code::ok);
   }
+}
+
+TEST_F(Recovered, AGroupGoesOnFromHoldersThatARebuildOfEtcdHasForgotten) {
+  begin();
+  Subscriber& absent = absent_reader();
+  absent.life().may_end_with.reset();
+  const Publication& owed = publish_once();
+  // The first two holders stop before the group has moved on, and so give the rebuild an old placement.
+  for (const char* name : {"b1", "b5"}) {
+    broker(name).crash();
+    pass(10s);
+  }
+  const std::array holders{&holder(kGroup, "primary"), &holder(kGroup, "backup")};
+  for (Machine* machine : holders) machine->crash();
+  cluster->etcd().lose_data();
+  broker("b1").start();
+  pass(5s);
+  command(broker("a2"), fmt::format(R"({{"op":"rebuild","replace":0,"without":["b5","{}","{}"]}})", holders[0]->name(),
+                                    holders[1]->name()));
+  pass(15s);
+  for (Machine* machine : holders) {
+    machine->start();
+    pass(5s);
+    command(broker("a2"), fmt::format(R"({{"op":"drain","broker":"{}","state":"active"}})", machine->name()));
+  }
+  pass(5s);
+  command(*holders[1], fmt::format(R"({{"op":"recover","log":"{}"}})", kGroup));
+  until_received(successor(absent), owed);
 }
 
 TEST_F(Recovered, AStreamWhoseSiteIsOnlyCutOffHasStoppedAcknowledgingByThen) {

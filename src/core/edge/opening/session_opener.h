@@ -37,6 +37,8 @@ class SessionOpener {
     std::uint64_t log_start;
   };
 
+  void end_out_of_date(Session& session, const SessionTable::Session& record, const wire::Open& open,
+                       std::optional<LogPosition> position);
   void report_loss(Session& session, const wire::Open& open);
   void erase(Session& session, const SessionTable::Session* record, const wire::Open& open, NameBinding binding);
   // If one of these three returns false, it has ended or redirected the session.

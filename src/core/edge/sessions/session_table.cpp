@@ -45,6 +45,8 @@ void SessionTable::apply(const SessionOpened& note) {
   session.rank = note.rank;
   session.log_start = note.log_start;
   session.sure_since = note.sure_since;
+  session.opened_in = note.opened_in;
+  session.was_meant_new = note.was_meant_new;
   // A new process numbers its changes from one again.
   if (std::exchange(session.instance, note.instance) != note.instance) session.outcomes = {};
 }
@@ -248,7 +250,8 @@ void SessionTable::restate(Buffer& out, const Session& session) {
   const Number number = session.number;
   wire::write(out, Erased{number});  // This discards whatever entries within the snapshot have built of it.
   wire::write(out, SessionOpened{number, session.name, session.instance, session.binding, session.entitlement,
-                                 session.claim, session.rank, session.log_start, session.sure_since});
+                                 session.claim, session.rank, session.log_start, session.sure_since, session.opened_in,
+                                 session.was_meant_new});
   wire::write(out, RequestsTaken{number, session.outcomes.taken, 0});
   for (const Refusal& refusal : session.outcomes.refusals) wire::write(out, Refused{number, refusal});
   wire::write(out, FilterCost{number, session.cost});

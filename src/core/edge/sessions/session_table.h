@@ -49,6 +49,8 @@ class SessionTable : public StateMachine {
     wire::Rank rank = wire::kNoRank;
     std::uint64_t log_start = 0;   ///< The latest in which it was opened. See wire::Opened.
     std::uint64_t sure_since = 0;  ///< The latest start of this log before which it is known to have lost no change.
+    std::uint64_t opened_in = 0;   ///< The latest start since which it has been opened.
+    bool was_meant_new = false;    ///< It was made with OpenMode::create.
     /// For each stream, where it began to be owed events, or the end of the last gap that it was told of. Only the
     /// epochs count.
     OffsetVector read_since;
@@ -86,14 +88,15 @@ class SessionTable : public StateMachine {
   /// A process opened the session, which is made if it is new.
   struct SessionOpened {
     static constexpr auto kType = Note::session_opened;
-    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 20};
+    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 20, 21, 22};
     Number session;
     Bytes name;
     std::uint64_t instance, binding, entitlement;
     wire::Claim claim = wire::kNoClaim;
     wire::Rank rank = wire::kNoRank;
     std::uint64_t log_start = 0;
-    std::uint64_t sure_since = 0;
+    std::uint64_t sure_since = 0, opened_in = 0;
+    bool was_meant_new = false;
   };
   /// See LogHistory::note().
   struct Started {

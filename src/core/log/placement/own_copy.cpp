@@ -18,8 +18,10 @@ OwnCopy::OwnCopy(ReplicaStorage& storage, ReplicaState& state, Backfill& backfil
       placements_(storage.services().placements) {}
 
 std::string OwnCopy::flaw_in_copy() const {
-  // A former holder's copy looks whole, but ends where the log went on without it.
-  if (placement_.has_holders() && !placement_.names(context_.cluster.self))
+  // A former holder's copy looks whole, but ends where the log went on without it. One that was saved in a later epoch
+  // shows that a rebuild of etcd has brought back an old placement.
+  const bool is_placement_old = epoch_of(local_log_.saved()) > placement_.epoch && context_.listing.generation > 0;
+  if (placement_.has_holders() && !placement_.names(context_.cluster.self) && !is_placement_old)
     return "this broker does not hold the log, which is on " + context_.cluster.name_of(placement_.primary) + " and " +
            context_.cluster.name_of(placement_.backup);
   if (!placement_.has_holders() && local_log_.head() <= kFirstEntry) return "this broker has no copy of the log";
