@@ -58,7 +58,9 @@ using Channel = std::uint32_t;
 using SubscriptionId = std::int64_t;
 
 inline constexpr Bytes kClientMagic = "weir";
-inline constexpr std::size_t kMaxNameBytes = 128, kMaxPositionBytes = 1024, kMaxReceiptBytes = 64;
+inline constexpr std::size_t kMaxNameBytes = 128, kMaxPositionBytes = 20'000, kMaxReceiptBytes = 64;
+/// The limit of a client that does not take receipts.
+inline constexpr std::size_t kMaxShortPositionBytes = 1024;
 /// An administrator deletes another tenant's session as TENANT/NAME, and a tenant's name has up to 32 bytes.
 inline constexpr std::size_t kMaxQualifiedNameBytes = 32 + 1 + kMaxNameBytes;
 /// A session whose name starts with this is temporary. It is deleted when it expires, since no client will delete it.

@@ -4,9 +4,9 @@
 
 namespace weir::wire {
 
-/// The high bits of an event's number are its *series*. A publisher begins a later one if its record may have been
-/// lost. The stream that has the earlier series may yet come back, so only numbers of one series show which event is a
-/// repeat.
+/// The high bits of an event's number are its *series*. Earlier releases began a later one if a publisher's record may
+/// have been lost. The stream that has the earlier series may yet come back, so only numbers of one series show which
+/// event is a repeat.
 constexpr int kBitsWithinSeries = 48;
 constexpr std::uint16_t series_of(std::uint64_t number) { return number >> kBitsWithinSeries; }
 

@@ -44,10 +44,14 @@ std::uint64_t Placements::stream_resets() const {
   return resets;
 }
 
-std::uint64_t Placements::highest_id_floor() const {
+std::uint64_t Placements::highest_id_floor() const { return highest_of_streams(&Placement::id_floor); }
+
+std::uint64_t Placements::highest_id_lead() const { return highest_of_streams(&Placement::id_lead); }
+
+std::uint64_t Placements::highest_of_streams(std::uint64_t Placement::*member) const {
   std::uint64_t highest = 0;
   for (auto log = known_.begin(); log != known_.end() && cluster_.membership.is_stream(log->first); ++log)
-    highest = std::max(highest, log->second.placement.id_floor);
+    highest = std::max(highest, log->second.placement.*member);
   return highest;
 }
 

@@ -15,7 +15,7 @@ namespace weir {
 
 /// The directory's record of which brokers hold a log.
 struct Placement {
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 16, 17, 18, 19};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 16, 17, 18, 19, 20};
   Directory::Revision revision = 0;  ///< Zero: the directory has no record of the log, as far as we know.
   Epoch epoch = 0;
   BrokerId primary = kNoBroker, backup = kNoBroker;
@@ -41,6 +41,9 @@ struct Placement {
   std::int64_t reset_at = 0;               ///< When `reset_count` last rose, in nanoseconds since 1970.
   LogStart start = {};                     ///< The one with which `recovered_in` began, without its offsets.
   Directory::Revision reset_revision = 0;  ///< That of the placement after which `reset_count` last rose.
+  /// Earlier releases put IDs two series ahead of the floor for each rebuild of etcd and each reset. For a stream, this
+  /// is one more than the count of those at the upgrade, by which IDs must stay ahead. It is zero until the upgrade.
+  std::uint64_t id_lead = 0;
 
   /// False if the log has never been placed, as far as we know. An order to recover it may be recorded all the same.
   bool has_holders() const { return primary != kNoBroker; }
@@ -67,6 +70,7 @@ class Placements {
   std::uint64_t stream_resets() const;
   /// The highest of all streams' `id_floor`.
   std::uint64_t highest_id_floor() const;
+  std::uint64_t highest_id_lead() const;
 
   /// Reads the placement again soon. Call it as often as you like: reads are spaced out while nothing changes.
   void refresh(LogId log);
@@ -94,6 +98,7 @@ class Placements {
     bool reading = false, swapping = false;
   };
 
+  std::uint64_t highest_of_streams(std::uint64_t Placement::*member) const;
   std::string key_of(LogId log) const { return key_of(cluster_.membership, log); }
   void learn(LogId log, const Directory::Value& value);
 

@@ -41,11 +41,11 @@ void Replica::work() {
   if (context_.clock.housekeeping) check_invariants();
 }
 
-/// After a rebuild of etcd the name may have had IDs from any stream, and those events may yet be delivered. So each
-/// reset begins a later series. It skips two, because the earlier IDs may have run on into the next.
-std::uint64_t Replica::least_unused_id(std::uint64_t resets) const {
+/// After a rebuild of etcd the name may have had IDs from any stream. Nothing that a restore could undo puts IDs
+/// further ahead of the clock.
+std::uint64_t Replica::least_unused_id() const {
   if (context_.names_listed_in == 0) return placement_.id_floor;
-  return placements_.highest_id_floor() + (2 * resets << wire::kBitsWithinSeries);
+  return placements_.highest_id_floor() + (2 * (placements_.highest_id_lead() - 1) << wire::kBitsWithinSeries);
 }
 
 /// Checks what must hold between one turn and the next.

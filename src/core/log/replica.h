@@ -61,8 +61,8 @@ class Replica {
     const std::uint64_t resets = placements_.stream_resets();
     return context_.names_listed_in == 0 || resets == 0 ? placement_.reset_count : context_.names_listed_in + resets;
   }
-  /// For a stream, what the IDs of a publisher's next process must exceed, if its record was made after so many resets.
-  std::uint64_t least_unused_id(std::uint64_t resets) const;
+  /// For a stream, what the IDs of a publisher's next process must exceed.
+  std::uint64_t least_unused_id() const;
   /// Calls `saved` once the entry may be acknowledged, unless we stop leading first.
   void append(Bytes body, std::function<void()> saved = {}) { primary_.append(body, std::move(saved)); }
   /// Only the primary may call this or confirmed().

@@ -779,11 +779,12 @@ class EtcdLossWithoutAStream : public EtcdLossWithoutALog {
     begin_a_series_as_earlier_builds_did();
     publish_once("b1");
   }
-  /// They did so at every rebuild, and this one does only once some stream has been reset.
+  /// They counted every rebuild as a reset, and began a later series for it.
   void begin_a_series_as_earlier_builds_did() {
     const std::string key = directory::prefix_of(1) + "streams/1";
     auto placement = decode_directory_value<Placement>(directory::value_from(1, etcd().keys().at(key)).bytes).value();
     ++placement.reset_count;
+    ++placement.id_lead;
     etcd().plant(key, directory::stored_as_new(encode_directory_value(placement)));
     pass(1s);
   }

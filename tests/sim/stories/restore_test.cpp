@@ -121,6 +121,17 @@ TEST_F(Restore, AQuietSubscribersPositionHasAnAbsentSessionOfAnotherGroupTold) {
   EXPECT_EQ(ending_of(successor(absent)), Code::data_lost);
 }
 
+TEST_F(Restore, APositionIsEvidenceForVeryManyStreamsToo) {
+  plan.shape.streams = 70;
+  cluster.emplace(world, plan);
+  until_replicated();
+  Subscriber& running = reader("running");
+  back_up_all();
+  until_received(running, publish_once());
+  restore_all();
+  EXPECT_EQ(ending_of(running), Code::data_lost);
+}
+
 TEST_F(Restore, APublishersReceiptHasEachSessionToldOnceAndNoLaterSession) {
   begin();
   Subscriber &absent = absent_reader(), &early = absent_reader("early");
@@ -420,7 +431,8 @@ class Recovered : public Restore {
     for (Machine* machine : holders) machine->crash(Crash::power_cut);
     for (Machine* machine : holders) {
       for (const auto& [segment, bytes] : machine->drive().files())
-        if (const std::size_t at = bytes.find(text); at != Bytes::npos) machine->drive().flip_bit(segment, at);
+        for (std::size_t at = 0; (at = bytes.find(text, at + 1)) != Bytes::npos;)
+          machine->drive().flip_bit(segment, at);
       machine->start();
     }
     pass(10s);
@@ -552,6 +564,37 @@ TEST_F(Recovered, AGroupGoesOnFromHoldersThatARebuildOfEtcdHasForgotten) {
   pass(5s);
   command(*holders[1], fmt::format(R"({{"op":"recover","log":"{}"}})", kGroup));
   until_received(successor(absent), owed);
+}
+
+TEST_F(Recovered, AStreamLeavesNoIdsAheadOfTheClockForARestoreToTakeBack) {
+  begin();
+  absent_reader().life().over = true;
+  for (const char* topic : {"damaged", "later"}) publish_once({topic});
+  lose("damaged", kStream);
+  back_up_all();
+  empty_etcd();
+  const Publication& lost = publish_once();
+  restore_all();
+  EXPECT_GT(publish_once().number, lost.number);
+}
+
+TEST_F(Recovered, AReadThatEndsInsideALostRangeIsToldOfIt) {
+  plan.settings[setting::failback_delay] = 10s;
+  begin();
+  Subscriber &absent = absent_reader(), &other = reader("other");
+  Publisher& pub = feed();
+  const Publication& kept = acknowledged(pub.publish({"earlier"}));
+  until_received(other, acknowledged(pub.publish({"damaged"})));
+  other.close();
+  until([&] { return other.left(); });
+  acknowledged(pub.publish({"damaged"}));
+  const Publication& later = acknowledged(pub.publish({"later"}));
+  pass(500ms);
+  until_received(successor(other), later);  // The relay now has the end of the range in its cache.
+  lose("damaged", kStream);
+  Subscriber& back = successor(absent);
+  EXPECT_EQ(ending_of(back), Code::data_lost);
+  EXPECT_THAT(back.received(), ElementsAre(kept.serial));
 }
 
 TEST_F(Recovered, AStreamWhoseSiteIsOnlyCutOffHasStoppedAcknowledgingByThen) {

@@ -22,6 +22,7 @@ void PositionSender::after_round(std::span<ClientConnection* const> written) {
     connection->bytes_at_position.edit() = bytes;
     if (token.empty()) position.token = token = tokens_.make();
     if (token.empty()) return;
+    if (token.size() > wire::kMaxShortPositionBytes && !connection->takes_long_positions) continue;
     for (const auto& [channel, session] : connection->sessions()) prefetch(session.get());
     position.behind.clear();
     for (const auto& [channel, session] : connection->sessions())

@@ -69,7 +69,7 @@ struct alignas(64) ClientConnection {
   OwnedBy<Backlogs, Backlog> backlog;
 
   const std::uint32_t slot;  ///< A small number that no other connection has while this one exists.
-  bool wants_sources = false, takes_positions = false;       ///< See wire::Open.
+  bool wants_sources = false, takes_positions = false, takes_long_positions = false;  ///< See wire::Open.
   OwnedBy<PositionSender, std::uint32_t> bytes_at_position;  ///< What `bytes_since_routine` was at the last Position.
   OwnedBy<PositionSender, Instant> next_position;            ///< From then on any delivery is worth a Position.
   OwnedBy<SessionRegistry, boost::container::flat_map<wire::Channel, SessionRef>> sessions;

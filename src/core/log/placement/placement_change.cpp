@@ -226,6 +226,10 @@ void PlacementChange::propose(BrokerId primary, const Replicator& partner) {
     if (context_.cluster.membership.is_stream(storage_.id()))
       next.id_floor = next_id_floor(next, placements_.highest_id_floor(), context_.read_time_of_day());
   }
+  if (next.id_lead == 0 && context_.cluster.membership.is_stream(storage_.id())) {
+    const std::uint64_t rebuilds = context_.names_listed_in, known = placements_.highest_id_lead();
+    next.id_lead = known != 0 ? known : 1 + (rebuilds == 0 ? 0 : rebuilds + placements_.stream_resets());
+  }
   if (next.commits_saved_since == 0) next.commits_saved_since = next.epoch;
   // The holder that is leaving is the best source of history besides us, unless it never got a complete copy itself.
   const BrokerId leaving = placement_.partner_of(self);

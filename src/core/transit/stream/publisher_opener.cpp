@@ -139,14 +139,13 @@ void PublisherOpener::charge_for_advertising(Account* account, Work work) const 
 
 void PublisherOpener::note_holder(const wire::Open& open, const NameHolder& holder, const Account* account) {
   const Bytes name = open.name;
-  const std::uint64_t least_id = replica_.least_unused_id(replica_.record_resets());
+  const std::uint64_t least_id = replica_.least_unused_id();
   const PublisherTable::Publisher* known = record_of(name);
   if (known && known->instance != holder.instance) {
     // A new process goes on from its predecessor's last request, so IDs are skipped by counting them as that one's.
-    const std::uint64_t last_id = replica_.least_unused_id(known->resets_before());
-    if (known->id_base + known->outcomes.taken < last_id)
+    if (known->id_base + known->outcomes.taken < least_id)
       wire::write(entry_.notes(),
-                  PublisherTable::RequestsTaken{name, last_id - known->id_base, last_id - known->id_base});
+                  PublisherTable::RequestsTaken{name, least_id - known->id_base, least_id - known->id_base});
   }
   wire::write(entry_.notes(),
               PublisherTable::PublisherOpened{name, holder.instance, least_id, account ? Bytes(account->name) : Bytes(),
