@@ -24,6 +24,12 @@ from harness import PATIENCE, WeirTest, wait_until
 from secure_harness import SecureTest
 
 PACKAGE = Path(__file__).resolve().parents[3] / "clients" / "python"
+# The bodies of frames, for tests that play a broker. It may be silent for half an hour.
+WELCOME, OPENED, CLOSE = bytes([32, 1, 97, 0, 255, 255, 127, 0, 1]), bytes([33, 1, 0, 0, 0, 0]), bytes([6, 1, 0])
+
+
+def framed(body):
+    return len(body).to_bytes(4, "little") + body
 
 
 def numbers(session, count):
@@ -109,6 +115,7 @@ class OneCluster(WeirTest):
         async def scenario(listener):
             deleting = asyncio.create_task(weir.aio.delete_session("127.0.0.1:%d" % listener.getsockname()[1], "s", timeout=3 * PATIENCE))
             with (await asyncio.get_running_loop().sock_accept(listener))[0] as connection:
+                connection.sendall(framed(WELCOME))
                 deleting.cancel()
                 while await asyncio.get_running_loop().sock_recv(connection, 4096):
                     pass
@@ -118,16 +125,15 @@ class OneCluster(WeirTest):
             asyncio.run(asyncio.wait_for(scenario(listener), PATIENCE))
 
     def check_that_a_publisher_tells_its_broker_that_it_closes(self):
-        welcome, opened, close = bytes([32, 1, 97, 0, 255, 255, 127, 0, 2]), bytes([33, 1, 0, 0, 0, 0]), bytes([6, 1, 0])
         with socket.create_server(("127.0.0.1", 0)) as listener:
             for _ in range(20):
                 publisher = weir.Publisher("127.0.0.1:%d" % listener.getsockname()[1])
                 with listener.accept()[0] as connection, connection.makefile("rb") as sent:
-                    connection.sendall(b"".join(len(body).to_bytes(4, "little") + body for body in (welcome, opened)))
+                    connection.sendall(framed(WELCOME) + framed(OPENED))
                     publisher.wait_for_name(timeout=PATIENCE)
                     publisher.close(timeout=PATIENCE)
                     frames = iter(lambda: sent.read(int.from_bytes(sent.read(4), "little")), b"")
-                    self.assertEqual(list(frames)[-1][:3], close)
+                    self.assertEqual(list(frames)[-1][:3], CLOSE)
 
     def check_that_marks_which_a_flush_has_passed_are_still_received(self):
         self.owe("marks", [1])
