@@ -151,11 +151,11 @@ const Registration drain_command("drain", "Move a broker's logs to others, and w
   flags.declare(command);
   command.option("BROKER", flags.broker, "The broker's name, as weir status shows it").required();
   command.flag("--undo", flags.undo, "Let the broker hold logs again");
-  command.flag("--retire", flags.retire, "Once it is drained, or if it is dead, take it out of the cluster for good");
+  command.flag("--retire", flags.retire, "Once it is drained, or if it is dead, take it out of the cluster");
   command.flag("--stopped", flags.stopped,
                "Record that its replaced machines, and itself if it is retired, are stopped. They then need not "
                "confirm changes to tenants");
-  command.option("--timeout", flags.timeout_s, "Seconds to wait").range(0, 1e6);
+  command.option("--timeout", flags.timeout_s, "Seconds to wait for its logs to move").range(0, 1e6);
   command.examples("weir drain a2\nweir drain a2 --undo\nweir drain a2 --retire\nweir drain a2 --stopped");
   command.run([&] { return print_outcome(flags, drain(flags)); });
 });
