@@ -35,6 +35,7 @@ event. Sending between callbacks would not help with one long callback. The lock
 ## Wrong guesses
 
 - Holding an Open back until the Welcome seemed to concern only that channel. But brokers demand rising channel numbers, so later Opens on the connection must wait too.
+- One SaveBookmark at a time seemed enough. But no answer is read during a long turn, so only one was saved in each. Later ones now go ahead unanswered.
 - Making every publisher's close wait for its Open held up the gateway's ERROR, since it opens a publisher ahead of a SEND that it may drop.
 - Python's `flush` confirms the event that was taken last, which can surprise a program that is still handling it. It cannot wait without doing so, because a change is logged together with the progress
   before it. Raising an error instead would stop every program that handles an event, moves a filter and flushes. It stays a way of reading on.

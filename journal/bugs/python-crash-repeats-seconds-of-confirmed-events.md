@@ -8,7 +8,7 @@
 handled.
 
 **Fix.** The library saves the session's [bookmark](../exact-positions.md) when no checkpoint has been reached for 100 ms. A second thread does that while
-callbacks are slow. A client on a `Loop` still saves only when a turn ends.
+callbacks are slow. A client on a `Loop` does it between callbacks, and notices that they are slow after at most 32 events.
 
 **Test.** `ConfirmingEachEvent.ProgressIsSavedOnlyIfTheBrokersCheckpointIsSlowToBeReached` and
 `Api.ABlockedCallbackHoldsUpNeitherSignsOfLifeNorProgressNorAbandoning`.

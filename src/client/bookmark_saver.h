@@ -23,13 +23,22 @@ class BookmarkSaver {
 
   void send(Buffer& out, wire::Channel channel) {
     if (!has_to_send()) return;
-    sent_ = added_;
+    sent_ = sent_ahead_ = added_;
     wire::write(out, wire::SaveBookmark{channel, sent_, latest_});
+  }
+  /// For a turn that is too long to wait for, since no answer is read meanwhile. The broker may ignore it, so send()
+  /// will still send it.
+  void send_ahead(Buffer& out, wire::Channel channel) {
+    if (std::exchange(sent_ahead_, added_) < added_ && added_ > answered_)
+      wire::write(out, wire::SaveBookmark{channel, 0, latest_});
   }
 
   /// Both of these stop making callbacks once `is_wanted` returns false.
   void take(const wire::BookmarkSaved& saved, const auto& is_wanted) {
-    if (saved.number == sent_) answer({saved.code, std::string(saved.message)}, is_wanted);
+    if (saved.number == sent_)
+      answer({saved.code, std::string(saved.message)}, is_wanted);
+    else
+      sent_ = answered_;  // The broker may have ignored ours while it was saving that one.
   }
   void fail_all(const Error& error, const auto& is_wanted) {
     sent_ = added_;
@@ -54,7 +63,7 @@ class BookmarkSaver {
 
   std::string latest_;
   std::list<Waiting> waiting_;
-  std::uint64_t added_ = 0, sent_ = 0, answered_ = 0;
+  std::uint64_t added_ = 0, sent_ = 0, sent_ahead_ = 0, answered_ = 0;
 };
 
 }  // namespace weir::client

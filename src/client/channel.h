@@ -92,8 +92,8 @@ class Channel {
   virtual bool has_to_send() const = 0;
   /// Writes whatever may now be sent on the open channel.
   virtual void send(Buffer& out, wire::Channel number) = 0;
-  /// Answers whatever probes the broker may have sent that have not been read.
-  virtual void show_life(Buffer& /*out*/, wire::Channel /*number*/) const {}
+  /// Writes what the broker's frames would call for, in a turn that keeps those from being read.
+  virtual void send_ahead(Buffer& out, wire::Channel number) = 0;
   virtual void report(ConnectionStatus status);
   void end(Error error);
 

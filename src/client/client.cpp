@@ -269,6 +269,7 @@ Client::Client(ClientOptions options) {
 Client::Client(Loop& loop, ClientOptions options)
     : lifetime_(std::make_shared<Lifetime>(loop.reactor_, std::move(options))) {
   driver_ = lifetime_->driver;
+  driver_->work_between_slow_callbacks();
 }
 
 void Client::abandon() {

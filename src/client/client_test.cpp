@@ -339,6 +339,26 @@ TEST_F(Api, ABlockedCallbackHoldsUpNeitherSignsOfLifeNorProgressNorAbandoning) {
   EXPECT_EQ(broker.bookmarked, 2u);
 }
 
+TEST_F(Api, SlowCallbacksGoOnSavingProgressWithinOneTurn) {
+  for (const bool is_threaded : {false, true}) {
+    broker.bookmarked = 0;
+    Client client = is_threaded ? Client(options) : Client(loop, options);
+    std::uint64_t saved_meanwhile = 0;
+    Session session = client.session({.name = "s", .on_event = [&](const Delivery& delivery) {
+                                        if (saved_meanwhile < 35) std::this_thread::sleep_for(20ms);
+                                        saved_meanwhile = broker.bookmarked;
+                                        EXPECT_LT(saved_meanwhile, delivery.number);
+                                      }});
+    Publisher publisher = client.publisher();
+    client.pause_reading(true);  // So that all the events go in one frame.
+    for (int count = 0; count < 3000; ++count) publisher.publish(Event());
+    client.pause_reading(false);
+    EXPECT_EQ(publisher.close().code, Code::ok);
+    EXPECT_GE(saved_meanwhile, 35u);
+    session.close();  // The broker has then had every bookmark.
+  }
+}
+
 TEST_F(Api, AForkedChildDoesNotKeepItsDeadParentsConnectionOpen) {
   int ends[2];
   ASSERT_EQ(::pipe(ends), 0);

@@ -3,11 +3,14 @@
 namespace weir::client {
 namespace {
 
+constexpr Duration kLeastWait = 100ms;
+constexpr Duration kObservedAfterASlowTurn = 10s;
+
 /// An application that keeps up reaches its broker's next checkpoint about this soon, and so seldom saves a bookmark.
 /// A long one is saved less often.
 Duration wait_before_saving(const SessionChannel& session) {
   constexpr std::size_t kBytesForEachWait = 64 << 10;
-  return 100ms * (1 + session.handled().text_bytes() / kBytesForEachWait);
+  return kLeastWait * (1 + session.handled().text_bytes() / kBytesForEachWait);
 }
 
 }  // namespace
@@ -15,7 +18,7 @@ Duration wait_before_saving(const SessionChannel& session) {
 Confirmations::Confirmations(std::function<void(Checkpoint)> on_checkpoint, Links& links, Inbox& inbox,
                              const Instant& now)
     : on_checkpoint_(std::move(on_checkpoint)), links_(links), inbox_(inbox), now_(now) {
-  if (on_checkpoint_) inbox.set_observer(*this);
+  if (on_checkpoint_) inbox.set_observer(this);
 }
 
 void Confirmations::on_delivery(const Listener& listener, const Delivery& delivery, bool is_leave) {
@@ -95,11 +98,19 @@ Checkpoint Confirmations::confirmable_on(const Link& link) const {
 
 void Confirmations::send() {
   if (!on_checkpoint_ && !unconfirmed_.empty()) confirmed_ = issue();
+  if (now_ >= observes_until_) {
+    observes_until_ = kNever;
+    inbox_.set_observer(nullptr);
+  }
   send_confirmed();
 }
 
 void Confirmations::send_during_callback() {
-  inbox_.set_observer(*this);
+  inbox_.set_observer(this);
+  if (!on_checkpoint_) observes_until_ = now_ + kObservedAfterASlowTurn;
+  update_bookmarks();
+  for (auto& [serial, unsaved] : unsaved_) unsaved.due -= kLeastWait;  // They have waited for this call already.
+  due_ = now_;
   send_confirmed();
 }
 

@@ -34,7 +34,7 @@ class Confirmations final : private Inbox::Observer {
   }
   /// Sessions that have been released must have left their links first, or this would confirm their dropped events.
   void send();
-  /// The same, for an application whose callbacks are slow. Its progress is noted event by event from now on.
+  /// The same, for an application whose callbacks are slow. Its progress is noted event by event for a while.
   void send_during_callback();
   Instant due() const { return due_; }
 
@@ -67,7 +67,7 @@ class Confirmations final : private Inbox::Observer {
   /// The latest checkpoint of all, the latest from a broker, the latest of those that the application has been told of,
   /// and the latest that it has confirmed.
   Checkpoint issued_{}, received_{}, announced_{}, confirmed_{};
-  Instant due_ = kNever;
+  Instant due_ = kNever, observes_until_ = kNever;
   std::list<Interval> unconfirmed_;
   // These are all by the session's serial.
   std::map<std::uint64_t, SessionChannel*> sessions_;  ///< Those that the other members may name.

@@ -406,20 +406,25 @@ Instant Core::end_turn() {
 
 void Core::work_during_callback(Instant now) {
   Parts& parts = *parts_;
-  for (const auto& [serial, channel] : parts.channels) {
-    const Attempt& current = channel->search.current;
-    if (!current.link) continue;
-    Buffer& out = parts.links.output(*current.link);
-    if (!channel->listening()) {
-      wire::write(out, wire::Close{.channel = current.number});  // It leaves its link when the turn ends.
-    } else if (!parts.finder.find_too_old(*channel)) {
-      channel->send(out, current.number);
-      channel->show_life(out, current.number);
-    }
-  }
+  // These leave their links only when the turn ends, and no Confirm may apply to them.
+  for (const auto& [serial, channel] : parts.channels)
+    if (const Attempt& current = channel->search.current; current.link && !channel->listening())
+      parts.links.send(*current.link, wire::Close{.channel = current.number});
+
   const Instant turn_began = std::exchange(parts.now, now);
   parts.confirmations.send_during_callback();
   parts.now = turn_began;
+
+  for (const auto& [serial, channel] : parts.channels) {
+    const Attempt& current = channel->search.current;
+    if (!current.link || !channel->listening() || parts.finder.find_too_old(*channel)) continue;
+    channel->send(parts.links.output(*current.link), current.number);
+    channel->send_ahead(parts.links.output(*current.link), current.number);
+  }
+}
+
+void Core::call_between_deliveries(std::function<void()> between) {
+  parts_->inbox.call_between_deliveries(std::move(between));
 }
 
 Instant Core::next_timeout() const { return parts_->next_timeout; }

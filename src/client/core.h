@@ -31,6 +31,8 @@ class Core {
   /// May be called during a callback that is slow to return, and then the output may be sent. It sends requests,
   /// confirmations and signs of life. It makes no callback, and opens and closes no connection.
   void work_during_callback(Instant now);
+  /// Has `between` called now and then among the deliveries of a turn. It may call work_during_callback().
+  void call_between_deliveries(std::function<void()> between);
   /// No turn before this gives up waiting for anything.
   Instant next_timeout() const;
 

@@ -47,6 +47,7 @@ Instant Driver::turn(Instant now, int readable_fd) {
   const bool overdue = now >= core_.next_timeout();
   core_.prefetch_for_turn(2);
   core_.begin_turn(now);
+  last_worked_ = now;
   // The pause is applied as this turn ends, and when it is lifted epoll reports the socket again.
   const bool may_read = !may_read_ || may_read_();
   for (std::size_t index = 0; index < connections_.size(); ++index) {  // The core may dial meanwhile.
@@ -72,7 +73,14 @@ Instant Driver::turn(Instant now, int readable_fd) {
   return std::ranges::any_of(connections_, is_resolving) ? std::min(due, now + kLookUpPollInterval) : due;
 }
 
+void Driver::work_between_slow_callbacks() {
+  core_.call_between_deliveries([this] {
+    if (const Instant now = Instant::clock::now(); now - last_worked_ >= Reactor::kLongTurn) work_during_callback(now);
+  });
+}
+
 void Driver::work_during_callback(Instant now) {
+  last_worked_ = now;
   core_.work_during_callback(now);
   for (const auto& connection : connections_) flush(*connection);
 }

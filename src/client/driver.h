@@ -37,6 +37,8 @@ class Driver final : public Reactor::Actor, private Network {
   std::string awaited_broker() { return core_.awaited_broker(); }
   /// `may_read` is called at the start of each turn. It may return false only if it has paused the core's reading.
   void ask_before_reading(std::function<bool()> may_read) { may_read_ = std::move(may_read); }
+  /// For a reactor without threads, where nothing can be sent during a slow callback, but only between two.
+  void work_between_slow_callbacks();
   /// An empty buffer keeps no more memory than this.
   void set_idle_buffer_limit(std::size_t bytes) { kept_bytes_ = bytes; }
 
@@ -83,6 +85,7 @@ class Driver final : public Reactor::Actor, private Network {
   Reactor& reactor_;
   boost::container::small_vector<std::unique_ptr<Connection>, 2> connections_;
   std::uint64_t last_id_ = 0;
+  Instant last_worked_;  ///< When the turn began, or last sent anything.
   Buffer discarded_;
   std::size_t kept_bytes_ = 128 << 10;
   std::function<bool()> may_read_;

@@ -118,6 +118,7 @@ bool Inbox::deliver(Link& link, Bytes body) {
   for (Reader in(body); !in.empty();) {
     const bool well_formed = read(link, in, batch);
     dispatch(batch);
+    if (between_deliveries_) between_deliveries_();
     if (!well_formed) return false;
   }
   return true;

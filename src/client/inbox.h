@@ -30,9 +30,14 @@ class Inbox {
     virtual void on_delivery(const Listener& listener, const Delivery& delivery, bool is_leave) = 0;
   };
 
-  void set_observer(Observer& observer) { observer_ = &observer; }
+  /// It may be null.
+  void set_observer(Observer* observer) { observer_ = observer; }
+  /// `between` is called after each batch of deliveries, and while there is an observer, before each delivery too.
+  void call_between_deliveries(std::function<void()> between) { between_deliveries_ = std::move(between); }
   void tell_observer(const Listener& listener, const Delivery& delivery, bool is_leave) const {
-    if (observer_) observer_->on_delivery(listener, delivery, is_leave);
+    if (!observer_) return;
+    observer_->on_delivery(listener, delivery, is_leave);
+    if (between_deliveries_) between_deliveries_();
   }
 
   /// The reference is valid until the listener is removed.
@@ -67,6 +72,7 @@ class Inbox {
 
   std::uint32_t columns_ = 0;
   Observer* observer_ = nullptr;
+  std::function<void()> between_deliveries_;
   DedupTable dedup_table_;
   std::deque<Listener> listeners_;  ///< By column.
   std::vector<std::uint32_t> free_columns_;

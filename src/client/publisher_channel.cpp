@@ -97,7 +97,8 @@ void PublisherChannel::send(Buffer& out, wire::Channel number) {
   }
 }
 
-void PublisherChannel::show_life(Buffer& out, wire::Channel number) const {
+/// This answers any probe.
+void PublisherChannel::send_ahead(Buffer& out, wire::Channel number) {
   if (is_standby_ || !sequence_.empty()) send_empty_publish(out, number);
 }
 

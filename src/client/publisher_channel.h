@@ -42,7 +42,7 @@ class PublisherChannel final : public Channel {
   wire::Role role() const override { return wire::Role::publisher; }
   bool has_to_send() const override { return wants_keep_alive_ || can_send_events(); }
   void send(Buffer& out, wire::Channel number) override;
-  void show_life(Buffer& out, wire::Channel number) const override;
+  void send_ahead(Buffer& out, wire::Channel number) override;
   /// A stream keeps a refusal, and counts it against the tenant's limit, until a Publish says that it was received. If
   /// no event follows the last refusal, an empty Publish must say so before the channel closes.
   bool has_unreported_refusal() const { return last_refused_ > reported_; }

@@ -89,7 +89,6 @@ void Reactor::start_thread(const std::shared_ptr<Reactor>& reactor) {
 }
 
 void Reactor::watch_for_long_turns(const std::stop_token& stop) {
-  constexpr Duration kLongTurn = 100ms;
   std::condition_variable_any alarm;
   for (Lock held(mutex_); !alarm.wait_for(held, stop, kLongTurn, [&stop] { return stop.stop_requested(); });)
     if (in_turn_ && now() - turn_began_ >= kLongTurn) running_->work_during_callback(now());

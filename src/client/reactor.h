@@ -29,6 +29,9 @@ class Reactor {
  public:
   class Actor;
 
+  /// What a turn has to send does not wait for its callbacks beyond this.
+  static constexpr Duration kLongTurn = 100ms;
+
   /// Lets a process that runs many clients' actors, such as a gateway, share its time fairly between them.
   class Supervisor {
    public:

@@ -281,7 +281,7 @@ bool SessionChannel::on_opened(const wire::Opened& opened) {
 void SessionChannel::send(Buffer& out, wire::Channel number) {
   if (!is_ready_to_close_) return;
   listings_.send(out, number);
-  if (bookmark_.empty() && search.current.link->version >= 2) saver_.send(out, number);
+  if (may_save_bookmarks()) saver_.send(out, number);
   while (bookmark_.empty() && outbox_.can_send(wire::kMaxUnansweredChanges)) {
     const Outbox::Run run = outbox_.take_one();
     const Request& request = outbox_.request(run.first);

@@ -79,6 +79,9 @@ class SessionChannel final : public Channel {
            saver_.has_to_send();
   }
   void send(Buffer& out, wire::Channel number) override;
+  void send_ahead(Buffer& out, wire::Channel number) override {
+    if (may_save_bookmarks()) saver_.send_ahead(out, number);
+  }
 
  private:
   struct Snapshot {
@@ -86,6 +89,7 @@ class SessionChannel final : public Channel {
     Error incomplete;
   };
 
+  bool may_save_bookmarks() const { return bookmark_.empty() && search.current.link->version >= 2; }
   void skip_what_was_handled(Bytes bookmark);
   bool is_of_an_older_series(const Delivery& delivery);
   std::function<void(const Delivery&)> without_older_series(bool conflates,
