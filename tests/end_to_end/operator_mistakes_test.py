@@ -4,6 +4,8 @@ import json
 import os
 import shutil
 import signal
+import socket
+import subprocess
 import unittest
 from pathlib import Path
 
@@ -24,6 +26,13 @@ class DeletingASession(SecureTest):
         os.kill(self.brokers["a2"]["pid"], signal.SIGCONT)
         self.assertEqual(command.wait(PATIENCE), 0)
 
+    def test_the_command_calls_again_if_its_server_hangs_up(self):
+        listener = self.enterContext(socket.create_server(("127.0.0.1", self.port)))
+        listener.settimeout(PATIENCE)
+        self.spawn(WEIR, "session", "delete", "desk", "--server", f"127.0.0.1:{self.port}")
+        for _ in range(2):
+            listener.accept()[0].close()
+
     def test_a_monitor_is_not_told_that_a_listed_session_is_absent(self):
         self.up_secure(2, 1)
         self.await_health()
@@ -31,6 +40,20 @@ class DeletingASession(SecureTest):
         monitor = self.tenant("add", "watcher", "--rights", "monitor,subscribe")
         for verb in "show", "delete":
             self.assert_refused(weir("session", verb, "acme/desk", "--server", self.server, "--credential", monitor), "administer")
+
+
+class Explaining(SecureTest):
+    def test_a_publishers_key_and_sequence_are_judged_and_a_tenant_is_not_misled(self):
+        self.up_secure(2, 1)
+        acme = self.tenant("add", "acme", "--rights", "publish,subscribe")
+        desk = self.listen(acme, "desk")
+        feed = self.spawn(WEIR, "pub", "--server", self.server, "--credential", acme, "--name", "feed", "--key", "k", "--sequence", "s",
+                          stdin=subprocess.PIPE)
+        print('{"k": 1, "s": 1}', file=self.enterContext(feed.stdin), flush=True)
+        desk.events(1)
+        for event in '{"k": 1}', '{"s": 2}':
+            self.assertIn("would be refused", weir("explain", "--server", self.server, "--session", "acme/desk", "--publisher", "acme/feed", event).stdout)
+        self.assert_refused(weir("explain", "--server", self.server, "--credential", acme, "--session", "desk", "--publisher", "feed", "{}"), "administer")
 
 
 class RecoveringAll(WeirTest):

@@ -212,6 +212,9 @@ Reply explain_to_tenant(Observer& cluster, ExplainRequest request, json::object 
   question["own"] = true;
   const auto edge = edge_of(cluster, request.session);
   if (!edge) return edge.error();
+  // The console names the publisher of an event that it has been delivered, which needs no judging.
+  if (!request.publisher.empty() && request.own_prefix.empty())
+    return Error{Code::forbidden, "following a publisher takes the right to administer; leave it out"};
   Reply hop = ask_until_a_selector_accepts(cluster, **edge, question);
   if (!hop) return hop;
   hop->as_object()["broker"] = (*edge)->name;

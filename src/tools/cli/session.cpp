@@ -79,7 +79,11 @@ int show(const SessionFlags& flags) {
 /// A deletion that has been sent may be saved at any later time, so only reaching the cluster has a time limit.
 Result<std::string> delete_session(const SessionFlags& flags) {
   Client client(flags.options());
-  if (const auto reply = client.ask(R"({"op":"brokers"})", kCommandTimeout); !reply) return reply.error();
+  for (const Instant deadline = Instant::clock::now() + kCommandTimeout;; std::this_thread::sleep_for(kPollInterval)) {
+    const auto reply = client.ask(R"({"op":"brokers"})", kCommandTimeout);
+    if (reply) break;
+    if (reply.error().code != Code::unavailable || Instant::clock::now() > deadline) return reply.error();
+  }
   explain_interruption();
   auto outcome = std::async(std::launch::async, [&] { return client.delete_existing_session(flags.name); });
   if (outcome.wait_for(kCommandTimeout) == std::future_status::timeout)

@@ -52,6 +52,18 @@ Error StreamWriter::check_event(const PublisherChannel& channel, Bytes event, bo
   return error;
 }
 
+Error StreamWriter::check_event_of(std::string_view name, Bytes event) {
+  const std::optional<ChannelKey> holder = channels_.holder_of(name);
+  if (!holder) return {};
+  const PublisherChannel& channel = channels_.at(*holder);
+  Error error = check_event(channel, event, /*is_full=*/false);
+  if (std::string positions; error.code == Code::ok && channel.key.is_required && !channel.key.attributes.empty())
+    error = wire::find_key(event, channel.key.attributes, positions);
+  if (error.code != Code::ok || channel.sequence.empty()) return error;
+  const Result<std::int64_t> sequence = wire::sequence_of(event, channel.sequence);
+  return sequence ? Error{} : sequence.error();
+}
+
 /// Counts the event's number as taken, unless it returns an error. A duplicate is logged and answered as a refusal is,
 /// so its publisher is told the same after a failover.
 Error StreamWriter::check_sequence(PublisherChannel& channel, Bytes event) const {

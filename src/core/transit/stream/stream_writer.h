@@ -17,10 +17,7 @@ class StreamWriter {
 
   bool knows(std::string_view name) const { return opener_.knows(name); }
   /// Why the process that has this name open could not publish the event, if there is one.
-  Error check_event_of(std::string_view name, Bytes event) {
-    const std::optional<ChannelKey> holder = channels_.holder_of(name);
-    return holder ? check_event(channels_.at(*holder), event, /*is_full=*/false) : Error{};
-  }
+  Error check_event_of(std::string_view name, Bytes event);
   std::optional<std::uint64_t> taken_from(std::string_view name, std::uint64_t instance) const {
     const PublisherTable::Publisher* known = publisher_table_.find(name);
     return known && known->instance == instance ? std::optional(known->outcomes.taken) : std::nullopt;
