@@ -8,7 +8,8 @@ A replay runs as fast as it can, so it is not counted against a tenant. The cost
 
 So the test assumed that no link would fail, and did nothing to ensure it. Its neighbour had met the same, and has a longer `heartbeat_timeout` for that reason.
 
-**Fix.** It has that setting too. Its load, limits and assertions are unchanged. It then passed 30 times of 30 on the same five cores.
+**Fix.** With that setting it passed 30 times of 30 on the same five cores. An independent reader judged that alone a loosening, so the test now runs twice, with the same load and limits.
+With the setting it demands all that it did. Without it, it demands the same unless a broker has logged that it took the other for dead, and then still that nothing is lost.
 
 **What is left in the product.** By the code, a costly tenant that is already behind when its events come is never unloaded. Its replay takes an eighth of `matching_per_turn` in each turn,
 and twice what the live events took. That delays the others for as long as it is behind, and may be what [left them seconds behind](../costly-tenants.md) on a busy machine. It is a known issue, and `AHeavyTenant.IsUnloadedEvenIfItIsBehindWhenItsEventsCome` is expected to fail.
