@@ -28,7 +28,7 @@ class DimensionCounts {
  private:
   static std::uint64_t beyond_ordinary(std::uint64_t bytes);
 
-  boost::unordered_flat_map<std::uint64_t, std::uint32_t> uses_;
+  boost::unordered_flat_map<std::uint64_t, std::uint32_t, KeyedHash> uses_;
   std::uint64_t all_bytes_ = 0;
 };
 
