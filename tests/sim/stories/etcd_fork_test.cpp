@@ -2,6 +2,8 @@
 
 #include "tests/sim/stories/story.h"
 
+#include "tests/support/known_issue.h"
+
 namespace weir::sim {
 namespace {
 
@@ -108,6 +110,53 @@ TEST_P(ForkedEtcdWithFiveWitnesses, OnlyOneOfTwoBranchesThatTakeWritesAtOnceIsAc
 }
 
 INSTANTIATE_TEST_SUITE_P(Clusters, ForkedEtcdWithFiveWitnesses, testing::Values(Sites{9}, Sites{4, 2, 2}));
+
+using ForkedEtcdWithFourWitnesses = ForkedEtcd;
+
+/// This shows a known issue. Half of the witnesses are enough to confirm a write.
+TEST_P(ForkedEtcdWithFourWitnesses, DoesNotYetKeepTwoHalvesFromGivingOutOneName) {
+  App &one = app_near("a3"), &other = app_near("a1");
+  pass(100ms);
+  etcd().fork(/*both_take_writes=*/true);
+  const std::vector<Host*> half{&broker("a3").host(), &broker("a4").host(), &one.host()};
+  for (Host* host : half) etcd().set_on_other_branch(*host, true);
+  cluster->cut(half, {&broker("a1").host(), &broker("a2").host(), &other.host()});
+  first = &open(one);
+  second = &open(other);
+  pass(20s);
+  EXPECTED_TO_FAIL(EXPECT_FALSE(first->opened() && second->opened()));
+}
+
+INSTANTIATE_TEST_SUITE_P(Clusters, ForkedEtcdWithFourWitnesses, testing::Values(Sites{4}));
+
+using EtcdAndAWitnessGoBack = ForkedEtcd;
+
+/// This shows a known issue. Of the three witnesses that answer, the only one that knew of the write has forgotten it.
+TEST_P(EtcdAndAWitnessGoBack, IsNotYetNoticedWhileAllWhoKnowBetterAreCutOff) {
+  App &one = app_near("a1"), &other = app_near("a4");
+  Machine& forgetful = broker("a3");
+  etcd().back_up();
+  forgetful.drive().back_up();
+  const std::vector<Host*> knowing{&broker("a1").host(), &broker("a2").host(), &one.host()};
+  const std::vector<Host*> ignorant{&broker("a4").host(), &broker("a5").host(), &other.host()};
+  const std::vector<Host*> between{&forgetful.host(), &etcd().host()};
+  cluster->cut(ignorant, knowing);
+  cluster->cut(ignorant, between);
+  first = &open(one);
+  until([&] { return first->opened(); });
+  cluster->cut(knowing, between);
+  forgetful.crash();
+  forgetful.drive().damage(Damage::rolled_back);
+  etcd().restore();
+  for (const char* name : {"a4", "a5"}) broker(name).crash();
+  cluster->heal(ignorant, between);
+  for (const char* name : {"a3", "a4", "a5"}) broker(name).start();
+  second = &open(other);
+  pass(30s);
+  EXPECTED_TO_FAIL(EXPECT_FALSE(second->opened() && !first->left()));
+}
+
+INSTANTIATE_TEST_SUITE_P(Clusters, EtcdAndAWitnessGoBack, testing::Values(Sites{5}));
 
 }  // namespace
 }  // namespace weir::sim

@@ -365,6 +365,45 @@ TEST_F(Restore, SnapshotsBetweenWhichLogsMovedStartUnaidedWithTheirSessionsAndEv
   until_received(accept_gap(absent), publish_once());
 }
 
+/// The parameter seeds the order of the snapshots, the faults between them, and the order in which brokers start.
+class RestoreOfBusySnapshots : public Restore, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(, RestoreOfBusySnapshots, testing::Range(0, 8));
+
+TEST_P(RestoreOfBusySnapshots, StartsUnaidedKeepsTheBackupAndTellsOfTheRest) {
+  std::mt19937 random(GetParam());
+  begin();
+  Subscriber& absent = absent_reader();
+  Publisher& pub = feed();
+  const std::vector<std::uint64_t> kept = publish_bulk(pub, "red", 20);
+  cluster->etcd().back_up();
+  std::vector<Machine*> machines = cluster->machines();
+  std::ranges::shuffle(machines, random);
+  for (Machine* machine : machines) {
+    machine->drive().back_up();
+    const bool restarts = random() % 2 == 0;
+    if (restarts) machine->crash();
+    publish_bulk(pub, "red", 1 + random() % 20);
+    pass(random() % 2000 * 1ms);
+    if (restarts) machine->start();
+    pass(random() % 6000 * 1ms);
+    until_replicated();
+  }
+
+  for (Machine* machine : machines) machine->crash();
+  cluster->etcd().restore();
+  std::ranges::shuffle(machines, random);
+  for (Machine* machine : machines) {
+    machine->drive().damage(Damage::rolled_back);
+    machine->start();
+    pass(random() % 300 * 1ms);
+  }
+  until_replicated();
+  EXPECT_EQ(ending_of(pub), Code::data_lost);
+  Subscriber& back = successor(absent);
+  EXPECT_EQ(ending_of(back), Code::data_lost);
+  EXPECT_THAT(back.received(), testing::IsSupersetOf(kept));
+}
+
 /// The parameter says whether etcd is rebuilt between the backup and the restore.
 class RestoreWithoutALaterBroker : public Restore, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(, RestoreWithoutALaterBroker, testing::Bool());
@@ -641,6 +680,39 @@ TEST_F(Recovered, AGroupTakesNoNewProcessWhileItsOldPrimaryMayStillBeSentEvents)
   first.app().kill();
   release_all();
   EXPECT_EQ(ending_of(deletion), Code::closed);
+}
+
+/// The stream forgets the takeover, but the group's holders tell the old primary of the new placement.
+TEST_F(Recovered, AGroupsOldPrimaryDeliversNothingAfterAStreamHasGoneBack) {
+  begin();
+  Subscriber& first = subscriber("desk", "a3");
+  acknowledged(first.subscribe(1, everything()));
+  App& elsewhere = app_near("b4");
+  const std::vector<Host*> island{&first.app().host(), &broker("a3").host(), &broker("a4").host()};
+  std::vector<Host*> others = cluster->hosts_other_than(*island.front());
+  std::erase_if(others, [&](Host* host) { return std::ranges::count(island, host) > 0; });
+  cluster->cut(island, others);
+  pass(20s);
+  publisher("other", "a1").app().kill();  // A mark is written now, and then not for five seconds.
+  pass(300ms);
+  for (Machine* machine : {&primary(), &backup()}) machine->drive().back_up();
+  command(broker("b4"), R"({"op":"recover","log":"sessions-a3-0","empty":true})");
+  Subscriber& deletion = elsewhere.subscriber(cluster->new_session("desk"));
+  deletion.erase();
+  ASSERT_EQ(ending_of(deletion), Code::closed);
+
+  // All the others restart, and the group's new primary stays down.
+  for (const char* name : {"a1", "a2", "b1", "b2", "b3", "b4", "b5"}) broker(name).crash();
+  for (Machine* machine : {&primary(), &backup()}) machine->drive().damage(Damage::rolled_back);
+  for (const char* name : {"a1", "a2", "b1", "b2", "b3", "b5"}) broker(name).start();
+  pass(10s);
+  std::erase(others, &cluster->etcd().host());
+  cluster->heal({island[1], island[2]}, others);
+  pass(10s);
+  publish_once();
+  pass(5s);
+  EXPECT_THAT(first.received(), IsEmpty());
+  first.life().over = true;
 }
 
 }  // namespace
