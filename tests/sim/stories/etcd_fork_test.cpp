@@ -133,12 +133,12 @@ using EtcdAndAWitnessGoBack = ForkedEtcd;
 
 /// This shows a known issue. Of the three witnesses that answer, the only one that knew of the write has forgotten it.
 TEST_P(EtcdAndAWitnessGoBack, IsNotYetNoticedWhileAllWhoKnowBetterAreCutOff) {
-  App &one = app_near("a1"), &other = app_near("a4");
-  Machine& forgetful = broker("a3");
+  App &one = app_near("a3"), &other = app_near("a1");
+  Machine& forgetful = broker("a5");
   etcd().back_up();
   forgetful.drive().back_up();
-  const std::vector<Host*> knowing{&broker("a1").host(), &broker("a2").host(), &one.host()};
-  const std::vector<Host*> ignorant{&broker("a4").host(), &broker("a5").host(), &other.host()};
+  const std::vector<Host*> knowing{&broker("a3").host(), &broker("a4").host(), &one.host()};
+  const std::vector<Host*> ignorant{&broker("a1").host(), &broker("a2").host(), &other.host()};
   const std::vector<Host*> between{&forgetful.host(), &etcd().host()};
   cluster->cut(ignorant, knowing);
   cluster->cut(ignorant, between);
@@ -148,9 +148,9 @@ TEST_P(EtcdAndAWitnessGoBack, IsNotYetNoticedWhileAllWhoKnowBetterAreCutOff) {
   forgetful.crash();
   forgetful.drive().damage(Damage::rolled_back);
   etcd().restore();
-  for (const char* name : {"a4", "a5"}) broker(name).crash();
+  for (const char* name : {"a1", "a2"}) broker(name).crash();
   cluster->heal(ignorant, between);
-  for (const char* name : {"a3", "a4", "a5"}) broker(name).start();
+  for (const char* name : {"a5", "a1", "a2"}) broker(name).start();
   second = &open(other);
   pass(30s);
   EXPECTED_TO_FAIL(EXPECT_FALSE(second->opened() && !first->left()));
