@@ -111,23 +111,24 @@ TEST_P(ForkedEtcdWithFiveWitnesses, OnlyOneOfTwoBranchesThatTakeWritesAtOnceIsAc
 
 INSTANTIATE_TEST_SUITE_P(Clusters, ForkedEtcdWithFiveWitnesses, testing::Values(Sites{9}, Sites{4, 2, 2}));
 
-using ForkedEtcdWithFourWitnesses = ForkedEtcd;
+using ForkedEtcdInTwoSites = ForkedEtcd;
 
 /// This shows a known issue. Half of the witnesses are enough to confirm a write.
-TEST_P(ForkedEtcdWithFourWitnesses, DoesNotYetKeepTwoHalvesFromGivingOutOneName) {
-  App &one = app_near("a3"), &other = app_near("a1");
+TEST_P(ForkedEtcdInTwoSites, DoesNotYetKeepTwoHalvesFromGivingOutOneName) {
+  App &one = app_near("a3"), &other = app_near("b1");
   pass(100ms);
   etcd().fork(/*both_take_writes=*/true);
-  const std::vector<Host*> half{&broker("a3").host(), &broker("a4").host(), &one.host()};
-  for (Host* host : half) etcd().set_on_other_branch(*host, true);
-  cluster->cut(half, {&broker("a1").host(), &broker("a2").host(), &other.host()});
+  std::array<std::vector<Host*>, 2> sites{{{&one.host()}, {&other.host()}}};
+  for (Machine* machine : cluster->machines()) sites.at(machine->host().site).push_back(&machine->host());
+  for (Host* host : sites[0]) etcd().set_on_other_branch(*host, true);
+  cluster->cut(sites[0], sites[1]);
   first = &open(one);
   second = &open(other);
   pass(20s);
   EXPECTED_TO_FAIL(EXPECT_FALSE(first->opened() && second->opened()));
 }
 
-INSTANTIATE_TEST_SUITE_P(Clusters, ForkedEtcdWithFourWitnesses, testing::Values(Sites{4}));
+INSTANTIATE_TEST_SUITE_P(Clusters, ForkedEtcdInTwoSites, testing::Values(Sites{4, 5}));
 
 using EtcdAndAWitnessGoBack = ForkedEtcd;
 
