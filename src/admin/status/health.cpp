@@ -205,6 +205,7 @@ void Health::judge() {
   judge_room_to_fail_over(*this);
   judge_sites(*this);
   judge_copies(*this);
+  judge_room_for_a_lost_site(*this);
   if (has_outdated_membership())
     problems.push_back({Problem::About::membership, "", "the membership changed during this check"});
   for (const auto& [log, its_claims] : claims) {

@@ -57,6 +57,20 @@ TEST_F(ClusterHealth, SaysWhyCopiesAreNotKeptAsSomeBrokersAsk) {
   EXPECT_TRUE(judged().healthy());
 }
 
+TEST_F(ClusterHealth, FailsIfTheOtherSitesHaveNoMemoryForALostOnesSessions) {
+  membership.as_object()["copies"] = "two-sites";
+  for (const int site : {0, 1, 2}) membership.at("members").at(site).as_object()["site"] = site;
+  const auto use_of_1000_bytes = [this](int used) {
+    for (const char* name : {"a", "b", "c"})
+      reports[name]["gauges"] = {{"memory_used_bytes", used}, {"memory_limit_bytes", 1000}};
+  };
+  use_of_1000_bytes(600);
+  EXPECT_TRUE(judged().healthy());
+  use_of_1000_bytes(700);
+  ASSERT_FALSE(judged().healthy());
+  EXPECT_THAT(judged().problems.back().text, HasSubstr("too little memory"));
+}
+
 TEST_F(ClusterHealth, ASiteMayBeGivenUpOnlyIfItAloneIsDown) {
   membership.at("members").at(2).as_object()["site"] = 1;
   EXPECT_THAT(brokers_to_give_up(judged(), "1").error().message, HasSubstr("c of site 1 is running"));

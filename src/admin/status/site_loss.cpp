@@ -99,6 +99,28 @@ Result<bool> is_lost_with_site(const Health& health, std::string_view site, cons
                                               fmt::join(absent, ", "))};
 }
 
+/// Brokers do not say how much of their memory is for sessions, so all of it counts.
+void judge_room_for_a_lost_site(Health& health) {
+  constexpr std::size_t kFewestSitesToGoOn = 3;
+  if (!health.has_copies_in_two_sites) return;
+  std::map<std::string, std::uint64_t> limit_of_site;
+  std::uint64_t used = 0, limit = 0;
+  for (const BrokerHealth& broker : health.brokers) {
+    if (!broker.up || broker.draining) continue;
+    const std::uint64_t own_limit = number(field(broker.report, "gauges"), "memory_limit_bytes");
+    if (own_limit == 0) return;  // It has none.
+    used += number(field(broker.report, "gauges"), "memory_used_bytes");
+    limit += own_limit;
+    limit_of_site[broker.site_name] += own_limit;
+  }
+  for (const auto& [site, lost] : limit_of_site)
+    if (limit_of_site.size() >= kFewestSitesToGoOn && used > limit - lost)
+      health.problems.push_back({Problem::About::risk, "",
+                                 fmt::format("the other sites have too little memory to take over if site {} is lost; "
+                                             "add brokers, or raise memory_limit",
+                                             site)});
+}
+
 void judge_copies(Health& health) {
   std::vector<std::string_view> dissenters;
   std::size_t brokers = 0;

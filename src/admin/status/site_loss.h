@@ -17,6 +17,8 @@ Result<std::vector<std::string>> brokers_to_give_up(const Health& health, std::s
 
 /// Warns if brokers disagree about `copies`, or if it cannot be as they ask.
 void judge_copies(Health& health);
+/// With copies in two sites, reports each site whose sessions would not fit in the others.
+void judge_room_for_a_lost_site(Health& health);
 
 /// Whether giving up the site, which must exist, is a reason to recover a log that waits. `placement` is the reply to
 /// the request of that name. It is an error if the site had a copy, but an absent broker of another site may have one
