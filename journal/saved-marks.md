@@ -44,6 +44,8 @@ IDs have nineteen digits after the first restart of both holders. They stay belo
 
 ## What no rule can mend
 
+[A later design](histories.md) did mend the outage of etcd in the first of these, and the third.
+
 - Entries saved after the last mark, if the primary was killed or etcd was out of reach, and both disks then go back to just that mark or later. Readers and running clients may still show the loss.
 - A restore of etcd together with both disks destroys the marks too. IDs still rise, if the clock is right and was not ahead before.
 - If such a restore also undoes a rebuild of etcd, names that were made after the rebuild get lower IDs than they had, since their series lay ahead of the clock.

@@ -140,6 +140,25 @@ class FolderOfWeirUp(UpgradeTest):
         self.check(is_secure=False)
 
 
+class UnlabelledFolder(UpgradeTest):
+    def setUp(self):
+        super().setUp()
+        with self.released():
+            self.start(False, sites=3)
+            self.await_health()
+            stop(self.process)
+        ours, theirs = (Path(self.brokers[name]["data"]) for name in ("b1", "c1"))
+        foreign = theirs.rename(self.folder / "foreign")
+        (foreign / "label").write_text("rubbish")
+        self.start(False, sites=3)
+        self.kill("b1")
+        self.command = [str(foreign) if word == str(ours) else word for word in self.brokers["b1"]["command"]]
+
+    @unittest.expectedFailure
+    def test_that_of_another_broker_is_not_yet_refused_if_the_first_release_used_it_last(self):
+        self.assertEqual(subprocess.run(self.command, capture_output=True, timeout=10, check=False).returncode, 1)
+
+
 class PlannedCluster(UpgradeTest):
     def make_plan(self, is_secure):
         sites, self.plan = self.folder / "sites.toml", self.folder / "plan"

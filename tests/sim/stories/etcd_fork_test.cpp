@@ -121,6 +121,7 @@ TEST_P(ForkedEtcdInTwoSites, DoesNotYetKeepTwoHalvesFromGivingOutOneName) {
   std::array<std::vector<Host*>, 2> sites{{{&one.host()}, {&other.host()}}};
   for (Machine* machine : cluster->machines()) sites.at(machine->host().site).push_back(&machine->host());
   for (Host* host : sites[0]) etcd().set_on_other_branch(*host, true);
+  pass(1200ms);  // A broker that has changed members first checks with both sites.
   cluster->cut(sites[0], sites[1]);
   first = &open(one);
   second = &open(other);

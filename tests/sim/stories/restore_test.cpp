@@ -1,7 +1,10 @@
 // Restores and recoveries with clients running. Whatever any of them knows of a loss must reach everybody who may have
 // needed what was lost, and nobody else. Whatever is intact must be kept.
 
+#include "core/cluster/placements.h"
+#include "core/directory/keys.h"
 #include "core/transit/stream/settings.h"
+#include "protocol/directory_value.h"
 #include "tests/sim/stories/story.h"
 
 namespace weir::sim {
@@ -555,6 +558,18 @@ TEST_F(Recovered, ANewSequencedPublisherIsNotToldOfALossAfterEtcdAloneWasEmptied
   begin();
   empty_etcd();
   acknowledged(feed(Sequencing::sequenced).publish({.topic = "red", .sequence = 1}));
+}
+
+/// Version 0.1.0 founded groups so after a rebuild of etcd.
+TEST_F(Recovered, AGroupThatWasFoundedWithACountOfResetsHasLostNoNames) {
+  begin();
+  auto placement =
+      decode_directory_value<Placement>(directory::value_from(0, cluster->etcd().keys().at("groups/2")).bytes).value();
+  placement.reset_count = 1;
+  cluster->etcd().plant("groups/2", directory::stored_as_new(encode_directory_value(placement)));
+  restart_all();
+  empty_etcd();
+  EXPECT_EQ(try_to_open("new"), Code::ok);
 }
 
 TEST_F(Recovered, NamesThatWereClearedAreLostAgainOnlyByAnotherReset) {
