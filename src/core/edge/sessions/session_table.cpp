@@ -51,6 +51,14 @@ void SessionTable::apply(const SessionOpened& note) {
   if (std::exchange(session.instance, note.instance) != note.instance) session.outcomes = {};
 }
 
+bool SessionTable::would_change(const Session& session, const SessionOpened& note) {
+  const auto fields_of = [](const auto& either) {
+    return std::tie(either.instance, either.entitlement, either.claim, either.rank, either.log_start, either.sure_since,
+                    either.opened_in);
+  };
+  return fields_of(session) != fields_of(note) || session.is_stopped_at_gap || !session.widening_points.empty();
+}
+
 SessionTable::Session* SessionTable::find_number(Number number) const {
   const auto found = by_number_.find(number);
   return found == by_number_.end() ? nullptr : found->second;

@@ -216,6 +216,8 @@ class SessionTable : public StateMachine {
   const std::map<std::string_view, Session*>& by_name() const { return current().by_name_; }
   const Session& at(Number number) const { return *current().by_number_.at(number); }
   const Session* find(std::string_view name) const;
+  /// Whether applying the note would alter the record.
+  static bool would_change(const Session& session, const SessionOpened& note);
   /// Whether the log has a break that may have taken some of the session's changes, and nobody has accepted that.
   bool is_in_doubt(const Session& session) const {
     return history().loss_since(session.sure_since) != LogStart::Loss::none;
