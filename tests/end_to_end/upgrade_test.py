@@ -278,6 +278,18 @@ class ReleasedClient(UpgradeTest):
         self.use(is_secure=True)
 
 
+class ReleasedBrokers(UpgradeTest):
+    release = SECOND_RELEASE
+
+    def test_a_change_of_entitlement_does_not_end_sessions_unasked(self):
+        with self.released():
+            self.start(is_secure=True)
+            self.add_tenant()
+        self.assert_refused(weir("tenant", "set", "acme", "--entitlement", "n > 0", "--server", self.server), "--end-sessions")
+        self.assertNotIn("n > 0", self.tenant("list", "--json"))
+        self.tenant("set", "acme", "--entitlement", "n > 0", "--end-sessions")
+
+
 class FolderOfTheSecondRelease(FolderOfWeirUp):
     release = SECOND_RELEASE
 

@@ -195,6 +195,7 @@ void administer_tenants(const json::object& request, TenantRegistry& tenants, co
       reply(json::object{{"revision", revision_of(accounts, name)},
                          {"deleted", known != accounts.end() && known->second.tenant.is_deleted},
                          {"widened", known != accounts.end() && known->second.tenant.widenings_in_a_row > 0},
+                         {"guards_sessions", true},
                          {"moment", now().to_json()}});
     });
   }

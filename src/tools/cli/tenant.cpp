@@ -90,7 +90,14 @@ void declare_terms(Command& command, TenantFlags& flags) {
 
 /// Makes the change, on condition that the tenant's record is as it was just read.
 admin::Reply submit(const ClientOptions& caller, const json::object& request) {
-  const auto make_order = [&](const json::value&) { return request; };
+  const bool needs_guard = request.at("action") == "set" && !admin::text(request, "entitlement").empty() &&
+                           !request.contains("end_sessions");
+  const auto make_order = [&](const json::value& state) -> Result<json::object> {
+    if (!needs_guard || admin::flag(state, "guards_sessions")) return request;
+    return Error{Code::invalid_request,
+                 "the broker is older than this command, and may end all the tenant's sessions for a change of "
+                 "entitlement. Upgrade the brokers first, or give --end-sessions"};
+  };
   explain_interruption();
   return admin::give_order(caller, request_for("refresh", request.at("name").as_string()), make_order, kTimeout,
                            print_doubt);
