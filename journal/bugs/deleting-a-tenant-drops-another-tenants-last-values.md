@@ -6,8 +6,8 @@ the second dropped the first one's 999 values, and snapshots did not say `incomp
 **Cause.** No value recorded who had published it. A name's whole table was dropped if the tenant that had last opened the name was deleted.
 
 **Fix.** Each value has an owner: the tenant that held the name when the event was applied, with that tenant's count of deletions. Snapshots of the stream store
-it. The primary logs the very keys that it drops, so both copies agree whatever they know of owners. A value from format 5 belongs to the name's last tenant if
-that was also its first, and otherwise to nobody.
+it. The primary logs the very keys that it drops, so both copies agree whatever they know of owners. A value from format 5 belongs to the name's tenant if
+the name is a pseudonym, and otherwise to nobody.
 
 **Test.** `SharedName.DeletingATenantDropsOnlyTheValuesThatItPublished` and `.ASnapshotOfTheStreamKeepsEachValuesOwner`.
 

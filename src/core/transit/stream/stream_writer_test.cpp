@@ -436,5 +436,20 @@ TEST_F(SharedName, ASnapshotOfTheStreamKeepsEachValuesOwner) {
   EXPECT_THAT(values, ElementsAre(testing::Pair("exchange", 9), testing::Pair("vendor", 3)));
 }
 
+TEST_F(SharedName, AValueThatWasStoredWithNoOwnerIsNotTakenForTheHolders) {
+  publish_keys_as("vendor", 0, 1);
+  publish_keys_as("exchange", 0, 1);
+  publish_keys_as("vendor", 0, 0);
+  Buffer parts;
+  for (StateMachine::Cursor cursor; !writer->publisher_table().write_snapshot_part(parts, cursor);) {
+  }
+  const auto& values = writer->publisher_table().last_values().tables().at("feed").values;
+  wire::write(parts, PublisherTable::LastValue{values.begin()->second.stored});  // As format 5 wrote it.
+  PublisherTable restored;
+  restored.read_snapshot(parts.view());
+  const LastValues::Table& table = restored.last_values().tables().at("feed");
+  EXPECT_EQ(table.shares[table.values.begin()->second.share].tenant, "");
+}
+
 }  // namespace
 }  // namespace weir
