@@ -10,9 +10,9 @@ of the entitlement: long names hid that the filter lay within it.
 sessions is charged for that share. Nor does it count for a process that had caught up and lost its connection. A filter that is proved to lie within the
 entitlement carries no copy.
 
-**Test.** `RetentionTest.ALoadThatTheClientHasNotCausedIsNeverCharged`, `LoadCauses.AClientMustCatchUpBetweenTwoExcuses` and
+**Test.** `RetentionTest.ALoadThatTheClientHasNotCausedIsNeverCharged`, `LoadCauses.AnExcuseOutlastsAFewInterruptionsAndNoMore` and
 `Implication.AFilterWithinAListOfLongNamesCarriesNoCopyOfIt`.
 
-**Cost.** A client that drops its connection on purpose can hold the streams back for the length of one load. It must catch up before it is excused again.
+**Cost.** A client that drops its connection on purpose can hold the streams back for the length of [four loads](reconnecting-during-a-reload-still-expires-the-session.md). It must catch up before it is excused again.
 
 **Found by** an independent test of tenants.

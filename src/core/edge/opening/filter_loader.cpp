@@ -38,8 +38,8 @@ FilterLoader::FilterLoader(Context& context, Upstream& upstream, SessionRegistry
 void FilterLoader::start(Session& session, std::uint64_t client_has, bool is_resuming) {
   WEIR_CHECK(session.state == State::opening && session.record().ended == Code::ok);
   session.group->restore(session);
-  session.load_cause.edit() = session.group->load_causes().on_load(
-      session.number(), session.account ? session.account->revision : 0, is_resuming);
+  session.load_cause.edit() =
+      session.group->load_causes().on_load(session.number(), session.account ? session.account->revision : 0);
   changes_.start(session, client_has);
   catch_up_.expect(session, is_resuming);
   session.set_state(State::joining);

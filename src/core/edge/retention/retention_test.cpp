@@ -266,14 +266,16 @@ TEST_F(RetentionTest, ALoadThatTheClientHasNotCausedIsNeverCharged) {
   }
 }
 
-TEST(LoadCauses, AClientMustCatchUpBetweenTwoExcuses) {
+TEST(LoadCauses, AnExcuseOutlastsAFewInterruptionsAndNoMore) {
   LoadCauses causes;
-  EXPECT_EQ(causes.on_load(1, /*tenant_revision=*/5, /*is_resuming=*/false), LoadCause::cluster);
-  EXPECT_EQ(causes.on_load(1, 5, true), LoadCause::client);
+  const auto expect_excused_as = [&](LoadCause cause, std::uint64_t tenant_revision) {
+    for (int load = 0; load < 20; ++load)
+      EXPECT_EQ(causes.on_load(1, tenant_revision), load < 4 ? cause : LoadCause::client) << load;
+  };
+  expect_excused_as(LoadCause::cluster, 5);
   causes.on_caught_up(1);
-  EXPECT_EQ(causes.on_load(1, 5, true), LoadCause::lost_connection);
-  EXPECT_EQ(causes.on_load(1, 5, true), LoadCause::client);
-  EXPECT_EQ(causes.on_load(1, 6, true), LoadCause::cluster);
+  expect_excused_as(LoadCause::lost_connection, 5);
+  expect_excused_as(LoadCause::cluster, 6);
 }
 
 }  // namespace

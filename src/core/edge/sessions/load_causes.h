@@ -9,28 +9,37 @@ namespace weir {
 /// Why a session's stored filters have to be loaded. Only the client's own doing counts toward a time limit.
 enum class LoadCause : std::uint8_t {
   client,
-  lost_connection,  ///< Its process was keeping up, and has come back. Nobody can tell whose fault that was.
+  lost_connection,  ///< It was keeping up, and its client is back. Nobody can tell whose fault that was.
   cluster,          ///< Its group has a new primary, or its tenant has been changed.
 };
 
 /// Remembers enough of each session's last stay with one primary to tell the cause of its next load. A SessionGroup
-/// owns it. A client gains nothing by reconnecting again and again, since it must catch up between any two excuses.
+/// owns it. An excuse lasts until the session has caught up, but for only a few loads, so that a client cannot hold the
+/// streams back for ever by reconnecting.
 class LoadCauses {
  public:
-  LoadCause on_load(SessionTable::Number number, std::uint64_t tenant_revision, bool is_resuming) {
+  LoadCause on_load(SessionTable::Number number, std::uint64_t tenant_revision) {
     const auto [known, is_first] = stays_.try_emplace(number);
-    const Stay last = std::exchange(known->second, {tenant_revision});
-    if (is_first || last.tenant_revision != tenant_revision) return LoadCause::cluster;
-    return is_resuming && last.has_caught_up ? LoadCause::lost_connection : LoadCause::client;
+    Stay& stay = known->second;
+    if (is_first || stay.tenant_revision != tenant_revision) stay = {tenant_revision, LoadCause::cluster};
+    if (stay.excused_loads == kMostExcusedLoads) return LoadCause::client;
+    ++stay.excused_loads;
+    return stay.excuse;
   }
-  void on_caught_up(SessionTable::Number number) { stays_[number].has_caught_up = true; }
+  void on_caught_up(SessionTable::Number number) {
+    Stay& stay = stays_[number];
+    stay = {stay.tenant_revision, LoadCause::lost_connection};
+  }
   /// Call it when the session is erased, or when the cluster sends it away.
   void forget(SessionTable::Number number) { stays_.erase(number); }
 
  private:
+  static constexpr int kMostExcusedLoads = 4;
+
   struct Stay {
     std::uint64_t tenant_revision = 0;
-    bool has_caught_up = false;
+    LoadCause excuse = LoadCause::client;
+    std::uint8_t excused_loads = 0;
   };
 
   boost::unordered_flat_map<SessionTable::Number, Stay, KeyedHash> stays_;
