@@ -28,8 +28,7 @@ Error no_bookmarks() {
 SessionChannel::SessionChannel(SessionOptions options, bool temporary, Inbox& inbox, Identity identity,
                                DirtyChannels& dirty_channels)
     : Channel(options, options.window_changes, identity, dirty_channels),
-      listener_(inbox.add(without_older_series(
-          options.conflate > 0s, without_early_ones(options.from.has_value(), std::move(options.on_event))))),
+      listener_(inbox.add(without_older_series(options.conflate > 0s, std::move(options.on_event)))),
       temporary_(temporary),
       mode_(options.from && !options.from->or_resume && options.mode == OpenMode::either ? OpenMode::create
                                                                                          : options.mode),
@@ -43,7 +42,7 @@ SessionChannel::SessionChannel(SessionOptions options, bool temporary, Inbox& in
       conflate_(options.conflate),
       from_(std::move(options.from)),
       on_snapshot_(std::move(options.on_snapshot)),
-      on_left_(without_early_ones(from_.has_value(), std::move(options.on_left))),
+      on_left_(std::move(options.on_left)),
       on_snapshot_end_(std::move(options.on_snapshot_end)) {
   if (!temporary && identity.rank == wire::kNoRank) listener_.bookmarked = this;
   if (mode_ != OpenMode::either || accept_gap_ || conflate_ > 0s || from_ || on_caught_up_) needed_version_ = 2;
@@ -101,24 +100,6 @@ OnDelivery SessionChannel::without_older_series(bool conflates, OnDelivery on_ev
   if (!conflates || !on_event) return on_event;
   return [this, on_event = std::move(on_event)](const Delivery& delivery) {
     if (!delivery.has_key || !is_of_an_older_series(delivery)) on_event(delivery);
-  };
-}
-
-/// Brokers begin a replay at an entry of each stream, which may have a few earlier events too. Those come first. Any
-/// other that seems early is from a stream whose clock is wrong, and must not be lost for that.
-bool SessionChannel::is_before_the_start(const Delivery& delivery) {
-  if (has_caught_up_ || may_ignore_from_ || started_publishers_.contains(delivery.publisher)) return false;
-  const bool is_early = from_->publisher.empty()
-                            ? delivery.time < from_->time && delivery.time + 1s > from_->time
-                            : delivery.publisher == from_->publisher && delivery.number < from_->number;
-  if (!is_early) started_publishers_.emplace(delivery.publisher);
-  return is_early;
-}
-
-OnDelivery SessionChannel::without_early_ones(bool replays, OnDelivery on_delivery) {
-  if (!replays || !on_delivery) return on_delivery;
-  return [this, on_delivery = std::move(on_delivery)](const Delivery& delivery) {
-    if (!is_before_the_start(delivery)) on_delivery(delivery);
   };
 }
 
@@ -248,7 +229,7 @@ wire::Open SessionChannel::open_message() const {
   open.mode = wire::OpenMode{raw(mode_)};
   open.accept_gap = accept_gap_ && !search.ever_opened;  // It does not cover a gap that comes later.
   open.takes_leaves = on_left_ != nullptr;
-  open.wants_caught_up = (on_caught_up_ || from_) && !has_caught_up_;
+  open.wants_caught_up = on_caught_up_ && !has_caught_up_;
   open.takes_existed = open.takes_positions = true;
   if (!is_stopped_) open.position = search.position;
   open.conflate_ms = conflate_.count();
@@ -269,7 +250,6 @@ bool SessionChannel::on_opened(const wire::Opened& opened) {
     snapshot_bytes_ -= next->second.rows.size();
   existed_.erase(existed_.upper_bound(opened.taken), existed_.end());
   listings_.on_opened();
-  may_ignore_from_ |= opened.resumed && mode_ == OpenMode::either;
   saver_.on_opened();
   if (!search.ever_opened && listener_.bookmarked)
     skip_what_was_handled(opened.bookmark);

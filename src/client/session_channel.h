@@ -94,9 +94,6 @@ class SessionChannel final : public Channel {
   bool is_of_an_older_series(const Delivery& delivery);
   std::function<void(const Delivery&)> without_older_series(bool conflates,
                                                             std::function<void(const Delivery&)> on_event);
-  bool is_before_the_start(const Delivery& delivery);
-  std::function<void(const Delivery&)> without_early_ones(bool replays,
-                                                          std::function<void(const Delivery&)> on_delivery);
   void give_snapshot(SubscriptionId id, std::uint64_t change);
   void answer(const Request& request, std::uint64_t number, Code code, Bytes message) override;
 
@@ -117,14 +114,12 @@ class SessionChannel final : public Channel {
   std::set<std::uint64_t> existed_;  ///< The numbers of unanswered changes for which Existed has come.
   std::function<void()> on_caught_up_;
   bool has_caught_up_ = false;
-  bool may_ignore_from_ = false;  ///< The broker may have resumed the session, so earlier events may be owed.
 
   Inbox& inbox_;
   std::size_t snapshot_bytes_ = 0, most_snapshot_bytes_;
   bool wants_times_;
   std::chrono::milliseconds conflate_;
   std::optional<ReplayStart> from_;
-  std::set<std::string, std::less<>> started_publishers_;  ///< Those whose events have reached `from_`.
   std::function<void(const Delivery&)> on_snapshot_, on_left_;
   std::function<void(SubscriptionId, const Error&)> on_snapshot_end_;
   std::map<std::uint64_t, Snapshot> snapshots_;  ///< By the numbers of unanswered changes.

@@ -169,7 +169,7 @@ struct Open {
   bool takes_leaves = false;      ///< The session's process understands Left. This and the next need `wants_sources`.
   std::uint32_t conflate_ms = 0;  ///< It is sent only the latest event of each key in that time.
   /// So many of a new session's first changes take effect together, at `from_time`. If `from_publisher` is given, they
-  /// do so at the time of its event `from_number`. A few earlier events may come too.
+  /// do so at the time of its event `from_number`.
   std::uint32_t replayed_changes = 0;
   std::int64_t from_time = 0;
   Bytes from_publisher;

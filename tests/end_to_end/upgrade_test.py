@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 import unittest
+from datetime import datetime, timezone
 from pathlib import Path
 from unittest import mock
 
@@ -157,6 +158,22 @@ class UnlabelledFolder(UpgradeTest):
     @unittest.expectedFailure
     def test_that_of_another_broker_is_not_yet_refused_if_the_first_release_used_it_last(self):
         self.assertEqual(subprocess.run(self.command, capture_output=True, timeout=10, check=False).returncode, 1)
+
+
+class EventsWithoutTimes(UpgradeTest):
+    def test_a_replay_from_before_events_had_times_is_refused(self):
+        before = datetime.now(timezone.utc).isoformat()
+        with self.released():
+            self.start()
+            self.store(is_secure=False)
+            stop(self.process)
+        self.up("--brokers", 3, "--sites", 1, "--set", "keep=1h")
+        self.await_health()
+        after = datetime.now(timezone.utc).isoformat()
+        replay = ["sub", "--server", self.brokers["a1"]["client"], "--json", "--count", "1", "n > 0", "--from"]
+        self.send(FEEDS[0], 100)
+        self.assertIn('"data_lost"', weir(*replay, before).stdout)
+        self.assertRegex(weir(*replay, after).stdout, '"n": ?100')
 
 
 class PlannedCluster(UpgradeTest):

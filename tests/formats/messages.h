@@ -46,6 +46,7 @@ void for_each_message(Visit&& visit) {
   visit("weir.flow.RelayReplay", flow::RelayReplay{});
   visit("weir.flow.ReadValues", flow::ReadValues{});
   visit("weir.flow.FindStart", flow::FindStart{});
+  visit("weir.flow.HoldStart", flow::HoldStart{});
   visit("weir.flow.QueryAnswer", flow::QueryAnswer{});
   visit("weir.flow.ShowPosition", flow::ShowPosition{});
   visit("weir.flow.PositionSeen", flow::PositionSeen{});
@@ -69,6 +70,7 @@ void for_each_message(Visit&& visit) {
   visit("weir.session_log.FilterPut", SessionTable::FilterPut{});
   visit("weir.session_log.FilterRemoved", SessionTable::FilterRemoved{});
   visit("weir.session_log.LeavesWanted", SessionTable::LeavesWanted{});
+  visit("weir.session_log.ReplayStarted", SessionTable::ReplayStarted{});
   visit("weir.session_log.Widened", SessionTable::Widened{});
   visit("weir.session_log.Refused", SessionTable::Refused{});
   visit("weir.session_log.RequestsTaken", SessionTable::RequestsTaken{});
@@ -88,6 +90,7 @@ void for_each_message(Visit&& visit) {
   visit("weir.stream_log.EventsLost", PublisherTable::EventsLost{});
   visit("weir.stream_log.Started", PublisherTable::Started{});
   visit("weir.stream_log.Takeover", PublisherTable::Takeover{});
+  visit("weir.stream_log.ReplayBegun", PublisherTable::ReplayBegun{});
   visit("weir.stream_log.Stamp", PublisherTable::Stamp{});
   visit("weir.stream_log.LastValue", PublisherTable::LastValue{});
   visit("weir.stream_log.ValuesChanged", PublisherTable::ValuesChanged{});

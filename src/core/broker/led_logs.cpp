@@ -104,9 +104,13 @@ void LedLogs::recount_sessions() { edge_.count_usage(); }
 std::uint64_t LedLogs::bytes_loaded() const { return edge_.bytes_loaded(); }
 
 /// The tables keep some of the memory of filters and summary entries that have been removed, to reuse it. The journal's
-/// index has a limit of its own, and shedding a tenant would only make it grow.
+/// index has a limit of its own, and shedding a tenant would only make it grow. Last values have their own limit too.
 std::uint64_t LedLogs::unsheddable_bytes() const {
-  return edge_.spare_filter_bytes() + context_.tenants.downstream_spare_bytes + journal_.index_bytes();
+  std::uint64_t bytes = edge_.spare_filter_bytes() + context_.tenants.downstream_spare_bytes + journal_.index_bytes();
+  for (const auto& [log, replica] : replicas_)
+    if (context_.cluster.membership.is_stream(log))
+      bytes += static_cast<const PublisherTable&>(replica->state_machine()).last_values().bytes_held();
+  return bytes;
 }
 
 /// This takes in the groups that this broker holds without leading them. Each primary keeps within one pool, and a

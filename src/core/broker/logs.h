@@ -15,7 +15,8 @@ class Logs {
     Stream(LogServices& services, Network& network, MembershipWatcher& membership_watcher, Replica& replica)
         : stream_writer(services.context, network, replica),
           stream_sender(services.context, services.peers, membership_watcher, replica),
-          query_server(services.context, services.peers, replica) {}
+          query_server(services.context, services.peers, replica, stream_writer.entry(),
+                       stream_sender.low_watermarks()) {}
     StreamWriter stream_writer;
     StreamSender stream_sender;
     QueryServer query_server;

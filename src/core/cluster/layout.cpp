@@ -20,6 +20,19 @@ bool Layout::may_fail_together(BrokerId one, BrokerId other) const {
          rings_.site_of(one) == rings_.site_of(other);
 }
 
+std::uint32_t Layout::most_streams_held() const {
+  constexpr std::size_t kHoldersAndAStandby = 3;
+  if (most_streams_held_ != 0) return most_streams_held_;
+  most_streams_held_ = 1;
+  std::vector<std::uint32_t> held(rings_.membership().members.size());
+  for (std::uint32_t stream = 0; stream < rings_.membership().shape.streams; ++stream) {
+    std::vector<BrokerId> brokers = holders(LogId{stream});
+    brokers.resize(std::min(brokers.size(), kHoldersAndAStandby));
+    for (const BrokerId broker : brokers) most_streams_held_ = std::max(most_streams_held_, ++held[raw(broker)]);
+  }
+  return most_streams_held_;
+}
+
 BrokerId Layout::home_of(LogId group) const {
   const Membership& membership = rings_.membership();
   const auto [origin, nth] = membership.origin_of(group);

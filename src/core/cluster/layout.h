@@ -20,6 +20,8 @@ class Layout {
 
   /// The primary, the backup, and then standbys, those of their sites first.
   std::vector<BrokerId> holders(LogId log) const;
+  /// The most streams of which any broker may hold a copy when one other has failed. It is at least one.
+  std::uint32_t most_streams_held() const;
 
   std::size_t brokers_in_site(BrokerId broker) const { return rings_.ring_of(broker).size(); }
   /// Relays form tiers below the streams, which are tier 0. This is the tier that `broker`, as an edge, attaches to.
@@ -73,6 +75,7 @@ class Layout {
   SiteDistances distances_;
   std::uint32_t relay_fanout_ = 1;
   bool keeps_copies_in_two_sites_ = false, can_keep_copies_apart_ = false;
+  mutable std::uint32_t most_streams_held_ = 0;  ///< Zero until it is asked for.
 };
 
 }  // namespace weir

@@ -72,6 +72,19 @@ struct FindStart {
   std::uint64_t number;
 };
 
+/// Has a stream keep what follows `start`, for a replay that is about to be logged in the group. The QueryAnswer comes
+/// once the stream has saved that. The group's reports of its low watermark cover the replay if they are beyond
+/// `as_of`.
+struct HoldStart {
+  static constexpr auto kType = PeerType::hold_start;
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
+  Id flow;
+  Stream stream;
+  Offset start;
+  LogId group;
+  Offset as_of;
+};
+
 /// From a relay whose children cannot keep up, to a primary: the log is a better place to wait than their links.
 struct Pause {
   static constexpr auto kType = PeerType::pause;
@@ -167,14 +180,15 @@ struct Batch {
 
 struct QueryAnswer {
   static constexpr auto kType = PeerType::query_answer;
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8};
   Id flow;
   bool is_last;
   bool is_too_old;       ///< The stream no longer has what was asked for.
   Bytes rows;            ///< Each the varint index of a filter that may accept it, a varint length and a publication.
   bool may_lack_values;  ///< The stream has been started afresh.
   Offset start;
-  std::int64_t time;  ///< Zero if the stream has no such event.
+  std::int64_t time;     ///< Zero if the stream has no such event.
+  Offset early_through;  ///< Entries up to this one may have events from before the time that was asked for.
 };
 
 /// Every event that the stream has ever taken satisfies one of these terms. It only grows.

@@ -262,6 +262,12 @@ bool Replica::could_overrun_reserve(std::uint64_t waiting_bytes) const {
          bytes > spare_bytes() / kShareOfSpare;
 }
 
+std::uint64_t Replica::disk_capacity() const {
+  const std::uint64_t ours = storage_.services().journal.capacity();
+  const std::uint64_t theirs = state_.backup() ? state_.backup()->progress().disk_capacity : 0;
+  return theirs != 0 ? std::min(ours, theirs) : ours;
+}
+
 bool Replica::is_disk_exhausted() const {
   return storage_.services().journal.is_exhausted() || (state_.backup() && state_.backup()->progress().disk_exhausted);
 }

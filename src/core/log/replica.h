@@ -50,6 +50,8 @@ class Replica {
   bool is_stuck_without_backup() const;
   /// What the holder with less room may still write before it is nearly full.
   std::uint64_t spare_bytes() const;
+  /// Journal::capacity() of the holder that has less.
+  std::uint64_t disk_capacity() const;
   bool is_disk_nearly_full() const { return state_.is_disk_nearly_full(); }
   /// Whether a holder has no room even for refusals.
   bool is_disk_exhausted() const;

@@ -481,11 +481,15 @@ TEST_F(SmallDisks, DoNotYetAnswerAPublisherThatOpensWhileTheyAreExhausted) {
     ASSERT_LT(second, 60);
     keep_publishing(1s, 50ms);
   }
-  pubs[0]->app().kill();
-  pubs[0] = &app_near("a1").publisher(pubs[0]->name());
-  const Publication& event = pubs[0]->publish({"red"});
-  pass(30s);
-  EXPECTED_TO_FAIL(EXPECT_NE(event.answered, kNotYet));
+  // The first few may fit in what happens to be left.
+  bool is_answered = true;
+  for (int opened = 0; opened < 200 && is_answered; ++opened) {
+    pubs[0]->app().kill();
+    pubs[0] = &app_near("a1").publisher(pubs[0]->name());
+    const Publication& event = pubs[0]->publish({"red"});
+    is_answered = world.run_until([&] { return event.answered != kNotYet; }, 30s, 10ms);
+  }
+  EXPECTED_TO_FAIL(EXPECT_TRUE(is_answered));
   expect_recovery_once_the_subscriber_is_back();
 }
 

@@ -113,6 +113,7 @@ void CatchUp::make_live(Session& session) {
   WEIR_CHECK(!progress.has_gap && !progress.replayed);
   session.set_state(State::live);
   session.group->load_causes().on_caught_up(session.number());
+  if (session.is_diverted()) session.diversion()->end_waiting();
   dispatcher_.filters().borrowed().for_live_events |= 1u << session.borrows_from();
   progress.is_ahead_of_sent = false;
   progress.joined = nullptr;

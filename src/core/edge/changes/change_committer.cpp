@@ -114,10 +114,14 @@ void ChangeCommitter::start(Session& session, std::uint64_t client_has) {
     if (refusal.last > client_has) changes.unheard_refusal_bytes += refusal_bytes(refusal.message);
   changes.answered = outcomes.taken;
   changes.client_has = std::min(client_has, outcomes.taken);
+  changes.exact_start = session.record().exact_start;
   changes.may_need_queries = StreamQueries::starts_replay(session, changes.answered);
   // One that starts a replay is live until then, and is opened again afterwards.
   changes.is_owed_caught_up = session.options.wants_caught_up && !changes.may_need_queries;
-  if (session.options.conflate > 0s) writer_.divert(session);
+  if (session.options.conflate > 0s) {
+    Diversion& diversion = writer_.divert(session);
+    if (session.logged()) diversion.begin_waiting(session.logged());
+  }
   if (session.options.takes_leaves)
     for (const wire::SubscriptionId id : session.record().wanting_leaves) writer_.divert(session).set_leaves(id, true);
 }
@@ -276,6 +280,7 @@ void ChangeCommitter::open_batch(Session& session, flow::FenceNumber passed, con
   budget -= count * (session.state == State::live ? 1 : kWeightOfAChangeBehind);
   if (!session.logged()) changes.first_batch_at = at;
   catch_up_.note_sent(session, at);
+  if (session.is_diverted()) session.diversion()->end_waiting();
   if (changes.may_need_queries && queries_.begin(session, at, changes.snapshot_filters)) return;
   checkpoints_.add(session, CheckpointItem::Kind::change_batch, at);
   // The log does not say what an `ensure` became, so the client must have heard that before it is logged.
@@ -290,7 +295,13 @@ void ChangeCommitter::retire(Session& session, Version version) {
 void ChangeCommitter::close_if_finished(Session& session) {
   if (!session.is_active() || !session.changes().wants_to_close || !session.changes().pending.empty()) return;
   if (session.progress().is_ahead_of_sent) return;  // No offsets yet describe all that the client has been sent.
-  const OffsetVector last = offsets_.reached(session);
+  OffsetVector last = offsets_.reached(session);
+  if (session.is_diverted()) {
+    // Updates that are still waiting are left to the next process.
+    writer_.flush_ready(session, offsets_);
+    last = session.diversion()->take_confirmable(last);
+    session.diversion()->discard_queue();
+  }
   sessions_.stop(session);
   checkpoints_.add(session, CheckpointItem::Kind::close, last);
 }
@@ -317,6 +328,8 @@ void ChangeCommitter::log_batch(Session& session, const OffsetVector& offsets) {
   context_.telemetry.timings[metric::change_confirmed].record(context_.clock.now - batch.front()->arrived,
                                                               batch.size());
   std::uint64_t request = changes.answered + changes.logged;
+  if (changes.may_need_queries && StreamQueries::starts_replay(session, request))
+    group.write(SessionTable::ReplayStarted::of(number, *changes.exact_start));
   changes.logged += batch.size();
   Cost cost = session.logged_cost();
   for (const ChangePtr& logged : batch) {

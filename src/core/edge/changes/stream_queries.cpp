@@ -77,9 +77,13 @@ bool StreamQueries::begin(Session& session, const OffsetVector& at, std::vector<
     const Bytes terms = snapshot.filter.encoded_terms();
     encode(task.terms, task.terms.size() + terms.size() <= kMostBytesOfTerms ? terms : everything.encoded_terms());
   }
-  task.is_seeking_id = is_replay && !session.options.from_publisher.empty();
-  task.start_time = task.is_seeking_id ? 0 : session.options.from_time;
-  task.start = *at;
+  if (is_replay) {
+    const Session::Options& options = session.options;
+    const bool has_id = !options.from_publisher.empty();
+    task.stage = has_id ? Stage::seeking_id : Stage::seeking_start;
+    task.exact_start = {has_id ? 0 : options.from_time, options.from_publisher, options.from_number, *at};
+    task.start = *at;
+  }
   task.had_room_at = flows_.context.clock.now;
   ask_every_stream(task);
   return true;
@@ -95,15 +99,23 @@ void StreamQueries::refuse_replay(Session& session, const Error& why) {
 }
 
 void StreamQueries::ask_every_stream(Task& task) {
-  const Session::Options& options = task.session->options;
-  const Bytes publisher = task.is_seeking_id ? Bytes(options.from_publisher) : Bytes();
-  task.queries.clear();
-  for (flow::Stream stream = 0; stream < task.at->size(); ++stream) {
+  const ExactStart& exact = task.exact_start;
+  const SessionGroup& group = *task.session->group;
+  const auto request_to = [&](flow::Stream stream) -> Query::Request {
     const Offset at = (*task.at)[stream];
-    Query::Request request = flow::ReadValues{0, stream, at, task.terms.view()};
-    if (task.snapshots.empty())
-      request = flow::FindStart{0, stream, at, task.start_time, publisher, options.from_number};
-    task.queries.emplace_back(std::make_unique<Query>(flows_, request))->front();
+    if (task.stage == Stage::seeking_id) return flow::FindStart{0, stream, at, 0, exact.publisher, exact.number};
+    if (task.stage == Stage::seeking_start) return flow::FindStart{0, stream, at, exact.time};
+    if (task.stage == Stage::holding_start)
+      return flow::HoldStart{0, stream, task.start[stream], group.id(), group.log().saved()};
+    return flow::ReadValues{0, stream, at, task.terms.view()};
+  };
+  task.queries.clear();
+  task.queries.resize(task.at->size());
+  for (flow::Stream stream = 0; stream < task.at->size(); ++stream) {
+    // No low watermark has been beyond the offsets at which the batch opened.
+    if (task.stage == Stage::holding_start && task.start[stream] == (*task.at)[stream]) continue;
+    task.queries[stream] = std::make_unique<Query>(flows_, request_to(stream));
+    task.queries[stream]->front();
   }
 }
 
@@ -139,10 +151,7 @@ bool StreamQueries::advance(Task& task, std::int64_t& budget) {
       if (!page) break;
       take_rows(task, *page, budget);
       if (!page->rows.empty()) break;
-      if (task.is_seeking_id)
-        task.start_time = std::max(task.start_time, page->answer.time);
-      else if (task.snapshots.empty())
-        task.start[stream] = std::min(task.start[stream], page->answer.start);
+      take_answer(task, stream, page->answer);
       query->pop();
       if (query->is_done()) query.reset();
     }
@@ -153,13 +162,14 @@ bool StreamQueries::advance(Task& task, std::int64_t& budget) {
     return false;
   }
   if (std::ranges::any_of(task.queries, [](const auto& query) { return query != nullptr; })) return true;
-  if (!task.is_seeking_id || task.start_time == 0) {
-    finish(task);
-    return false;
-  }
-  task.is_seeking_id = false;
-  ask_every_stream(task);
-  return true;
+  return begin_next_stage(task);
+}
+
+void StreamQueries::take_answer(Task& task, flow::Stream stream, const flow::QueryAnswer& answer) {
+  if (task.stage == Stage::seeking_id) task.exact_start.time = std::max(task.exact_start.time, answer.time);
+  if (task.stage != Stage::seeking_start) return;
+  task.start[stream] = std::min(task.start[stream], answer.start);
+  task.exact_start.early_through[stream] = answer.early_through;
 }
 
 void StreamQueries::take_rows(Task& task, Query::Page& page, std::int64_t& budget) {
@@ -204,13 +214,27 @@ void StreamQueries::mark_incomplete(const Task& task, Snapshot& snapshot, const 
               wire::SnapshotIncomplete{task.session->channel, snapshot.change, why.code, why.message});
 }
 
-void StreamQueries::finish(Task& task) {
+bool StreamQueries::begin_next_stage(Task& task) {
   Session& session = *task.session;
-  if (task.is_seeking_id)
-    return refuse_replay(session, {Code::data_lost, "no event with that ID is kept; see the setting `keep`"});
-  checkpoints_.add(session, CheckpointItem::Kind::change_batch,
-                   task.snapshots.empty() ? offset_vector_at(std::move(task.start)) : task.at);
-  checkpoints_.insist(*session.connection);
+  Session::Changes& changes = changes_of(session);
+  if (task.stage == Stage::reading_values || task.stage == Stage::holding_start) {
+    checkpoints_.add(session, CheckpointItem::Kind::change_batch,
+                     task.snapshots.empty() ? changes.first_batch_at : task.at);
+    checkpoints_.insist(*session.connection);
+    return false;
+  }
+  if (task.stage == Stage::seeking_id && task.exact_start.time == 0) {
+    refuse_replay(session, {Code::data_lost, "no event with that ID is kept; see the setting `keep`"});
+    return false;
+  }
+  if (task.stage == Stage::seeking_start) {
+    changes.exact_start = std::make_shared<const ExactStart>(task.exact_start);
+    changes.first_batch_at = offset_vector_at(task.start);
+    session.group->lower_low_watermark(task.start);
+  }
+  task.stage = task.stage == Stage::seeking_id ? Stage::seeking_start : Stage::holding_start;
+  ask_every_stream(task);
+  return true;
 }
 
 void StreamQueries::work() {

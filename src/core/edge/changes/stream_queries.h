@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "core/edge/changes/change_step.h"
 #include "core/edge/delivery/checkpoints.h"
 #include "core/flow/query.h"
 #include "protocol/source.h"
@@ -16,9 +17,11 @@ namespace weir {
 /// or has forgotten those values, the session is redirected, and its client sends the change again.
 /// tests/model/snapshot.pml checks this.
 ///
-/// For the first batch of a session that is to *replay* the past, it finds where that starts in each stream. The batch
-/// is logged with those offsets. The session is then opened again, and catches up like any that has been away.
-class StreamQueries {
+/// For the first batch of a session that is to *replay* the past, it finds where that starts in each stream, lowers the
+/// group's low watermark, and has the streams save that they must keep what follows. Only then is the batch logged,
+/// with those offsets. The session is opened again, and catches up like any that has been away. tests/model/replay.pml
+/// checks this.
+class StreamQueries : ChangeStep {
  public:
   using Wake = std::function<void(Session&)>;
 
@@ -44,14 +47,15 @@ class StreamQueries {
     Filter filter;
     bool is_incomplete = false;
   };
+  enum class Stage { reading_values, seeking_id, seeking_start, holding_start };
   /// One session's batch.
   struct Task {
     SessionRef session;
     OffsetVector at;
     std::vector<Snapshot> snapshots;  ///< If there are none, it is for a replay.
     Buffer terms;
-    wire::EventTime start_time = 0;
-    bool is_seeking_id = false;
+    Stage stage = Stage::reading_values;
+    ExactStart exact_start;
     Offsets start;
     std::vector<std::unique_ptr<Query>> queries;  ///< By stream. Each is null once it is done.
     Instant had_room_at;
@@ -65,7 +69,9 @@ class StreamQueries {
   bool client_has_room(Task& task);
   void take_rows(Task& task, Query::Page& page, std::int64_t& budget);
   void mark_incomplete(const Task& task, Snapshot& snapshot, const Error& why);
-  void finish(Task& task);
+  void take_answer(Task& task, flow::Stream stream, const flow::QueryAnswer& answer);
+  /// Call it when every stream has answered. Returns false if the task is over.
+  bool begin_next_stage(Task& task);
 
   FlowTable& flows_;
   Network& network_;

@@ -90,13 +90,15 @@ void DeliveryWriter::pass_on(Session& session, Bytes frames) {
     Diversion& diversion = *session.diversion();
     const bool was_empty = diversion.queued_bytes() == 0;
     edited_.clear();
-    diversion.take(frames, edited_);
+    diversion.take(frames, replayed_stream_, edited_);
     frames = edited_.view();
     if (was_empty && diversion.queued_bytes() > 0) to_flush_.insert(Flush::of(session));
     if (diversion.queued_bytes() > context_.settings[setting::client_backlog_bytes] ||
         context_.tenants.accounts.checkpoint_bytes_of(session.account) >
-            context_.settings[setting::edge_backlog_bytes] / 2)
+            context_.settings[setting::edge_backlog_bytes] / 2) {
+      if (diversion.is_waiting()) context_.telemetry.notice("conflation_overflowed", session.name);
       flush(session);
+    }
   }
   if (frames.empty()) return;
   note_written(*session.connection);
@@ -111,11 +113,25 @@ Diversion& DeliveryWriter::divert(Session& session) {
   return *session.diversion();
 }
 
-void DeliveryWriter::flush(Session& session, OffsetVector reached) {
+void DeliveryWriter::flush(Session& session, OffsetVector reached, const std::vector<bool>& waiting) {
   Diversion& diversion = *session.diversion();
-  if (diversion.queued_bytes() > 0) note_written(*session.connection);
+  const std::size_t queued = diversion.queued_bytes();
   to_flush_.erase(Flush::of(session));
-  diversion.flush(network_.output(session.connection->id), context_.clock.now, std::move(reached));
+  diversion.flush(network_.output(session.connection->id), context_.clock.now, std::move(reached), waiting);
+  if (diversion.queued_bytes() < queued) note_written(*session.connection);
+  if (diversion.queued_bytes() > 0) to_flush_.insert(Flush::of(session));
+}
+
+void DeliveryWriter::flush_ready(Session& session, LiveOffsets& offsets) {
+  Diversion& diversion = *session.diversion();
+  const OffsetVector reached = offsets.reached(session);
+  if (!diversion.is_waiting() || diversion.queued_bytes() == 0) return flush(session, reached, {});
+  const Session::Barrier& barrier = session.progress().barrier;
+  for (flow::Stream stream = 0; stream < reached->size(); ++stream) {
+    if (offsets.passed(stream) >= session.join_fence()) diversion.note_opened_by(stream, offsets.cursor(stream));
+    if (barrier.fence >= session.join_fence()) diversion.note_opened_by(stream, (*barrier.offsets)[stream]);
+  }
+  flush(session, reached, diversion.streams_waiting_at(*reached));
 }
 
 void DeliveryWriter::flush_due(LiveOffsets& offsets) {
@@ -123,7 +139,7 @@ void DeliveryWriter::flush_due(LiveOffsets& offsets) {
   if (context_.clock.housekeeping) std::erase_if(to_flush_, [](const Flush& due) { return !due.session->is_active(); });
   while (next_flush() <= context_.clock.now) {
     const SessionRef session = to_flush_.extract(to_flush_.begin()).value().session;
-    if (session->is_active()) flush(*session, offsets.reached(*session));
+    if (session->is_active()) flush_ready(*session, offsets);
   }
 }
 

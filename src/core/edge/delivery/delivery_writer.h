@@ -29,9 +29,13 @@ class DeliveryWriter {
 
   /// Gives the session one, until a release() finds that it is not needed. No round may be matching its filters.
   Diversion& divert(Session& session);
-  /// Sends what a conflating session has queued.
-  void flush(Session& session, OffsetVector reached = nullptr);
-  /// Does so for those whose time has come. Call it between rounds.
+  /// Says which stream the next rounds of a replay are of.
+  void note_replayed_stream(flow::Stream stream) { replayed_stream_ = stream; }
+  /// Sends all that a conflating session has queued.
+  void flush(Session& session) { flush(session, nullptr, {}); }
+  /// Sends all of that which is not waiting for its replay. Call it between rounds.
+  void flush_ready(Session& session, LiveOffsets& offsets);
+  /// Does so for those whose time has come.
   void flush_due(LiveOffsets& offsets);
   Instant next_flush() const { return to_flush_.empty() ? kNever : to_flush_.begin()->at; }
 
@@ -61,6 +65,7 @@ class DeliveryWriter {
     bool operator<(const Flush& other) const { return std::tie(at, channel) < std::tie(other.at, other.channel); }
   };
 
+  void flush(Session& session, OffsetVector reached, const std::vector<bool>& waiting);
   void hold(Session& session, Bytes frames);
   void pass_on(Session& session, Bytes frames);
   void note_written(ClientConnection& connection);
@@ -71,6 +76,7 @@ class DeliveryWriter {
   std::vector<ClientConnection*> written_;
   std::size_t held_bytes_ = 0;
   std::set<Flush> to_flush_;  ///< One for each session that has something queued.
+  flow::Stream replayed_stream_ = 0;
   Buffer edited_;
 };
 

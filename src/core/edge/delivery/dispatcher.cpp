@@ -197,6 +197,7 @@ void Dispatcher::shorten_replay(const Account& account) {
 std::size_t Dispatcher::deliver_replayed(const flow::EventList& events, std::size_t first, flow::Stream stream,
                                          const Offsets& cursor, LongSearchResults& results, std::size_t end) {
   WEIR_CHECK(!is_in_round());
+  writer_.note_replayed_stream(stream);
   MatchingCosts& costs = charges_.replays();
   const Workers& workers = context_.workers;
   // A replay may consist of any number of short batches, so not even one event of each is certain.

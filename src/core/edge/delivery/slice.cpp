@@ -122,6 +122,10 @@ void Slice::run_replay(const Plan& plan, SliceScratch& scratch) {
   std::array<Offset, SliceScratch::kGroup> offsets;
   const auto is_served = [&](const Route& route, std::size_t event) {
     const Session& session = *route.session;
+    const wire::SplitPublication& publication = scratch.events[event];
+    if (const ExactStart* start = session.changes().exact_start.get();
+        start && start->excludes(plan.stream, offsets[event], wire::Source(publication.publisher), publication.number))
+      return false;
     return session.is_active() && session.progress().replayed == plan.job.replay->cursor &&
            offsets[event] > (*session.progress().sent)[plan.stream] &&
            (!session.earlier_entitlements ||

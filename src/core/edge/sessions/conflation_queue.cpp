@@ -30,6 +30,7 @@ bool has_key(const Update& update, Bytes key) {
 void ConflationQueue::push(Update update) {
   const auto latest = updates_.insert(updates_.end(), std::move(update));
   bytes_ += bytes_of_update(*latest);
+  streams_.insert(latest->stream);
   const wire::Source source(latest->source);
   if (source.kind() == wire::Source::Kind::unkeyed) return;
   wire::write_key(key_, Bytes(latest->event), source.key_positions());
@@ -44,11 +45,15 @@ void ConflationQueue::push(Update update) {
   of_key.push_back(latest);
 }
 
-std::list<Update> ConflationQueue::take_all() {
-  by_key_.clear();
-  by_key_.rehash(0);
-  bytes_ = 0;
-  return std::exchange(updates_, {});
+std::list<Update> ConflationQueue::take_all_but(const std::vector<bool>& waiting) {
+  const auto waits = [&](std::uint32_t stream) { return stream < waiting.size() && waiting[stream]; };
+  if (std::ranges::all_of(streams_, waits)) return {};
+  std::list<Update> taken = std::exchange(*this, {}).updates_;
+  taken.remove_if([&](const Update& update) {
+    if (waits(update.stream)) push(update);
+    return waits(update.stream);
+  });
+  return taken;
 }
 
 }  // namespace weir

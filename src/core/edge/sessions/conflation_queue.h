@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <list>
+#include <set>
 
 #include "base/keyed_hash.h"
 #include "protocol/client_messages.h"
@@ -15,6 +16,7 @@ struct Update {
   std::uint64_t number = 0;
   std::string event;                      ///< For a leave, the value that was replaced.
   std::vector<wire::SubscriptionId> ids;  ///< Ascending.
+  std::uint32_t stream = 0;               ///< It is known only for an update that a replay has brought.
 };
 
 /// The updates that a conflating session has yet to be sent, without those that later ones have made obsolete. They
@@ -24,12 +26,16 @@ class ConflationQueue {
   bool empty() const { return updates_.empty(); }
   std::size_t bytes() const { return bytes_; }
   void push(Update update);
-  std::list<Update> take_all();
+  /// The streams of which it has updates.
+  const std::set<std::uint32_t>& streams() const { return streams_; }
+  /// Leaves the updates of the streams that are marked in `waiting`, which may be empty.
+  std::list<Update> take_all_but(const std::vector<bool>& waiting);
 
  private:
   std::list<Update> updates_;
   /// By publisher and the key's stem. Each key has at most one event, and at most one leave for each subscription.
   boost::unordered_flat_map<std::string, std::vector<std::list<Update>::iterator>, KeyedHash> by_key_;
+  std::set<std::uint32_t> streams_;
   std::size_t bytes_ = 0;
   std::string key_, stem_and_name_;
 };

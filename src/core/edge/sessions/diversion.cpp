@@ -29,7 +29,8 @@ void Diversion::set_leaves(wire::SubscriptionId id, bool are_wanted) {
     wanting_leaves_.erase(id);
 }
 
-void Diversion::take(Bytes frames, Buffer& out) {
+void Diversion::take(Bytes frames, std::uint32_t stream, Buffer& out) {
+  stream_ = stream;
   std::string joined;
   for (Bytes frame, rest = frames; wire::split_frame(rest, frame, rest.size()) == wire::Split::frame;) {
     std::uint64_t bytes_to_follow = 0;
@@ -88,7 +89,7 @@ void Diversion::take(const wire::DeltaDecoder& event, Ids& ids, Bytes frames, Bu
   const bool is_leave = source.kind() == wire::Source::Kind::replaced;
   if (!is_wanted(source, event.number, ids)) return;
   if (conflate_ == 0s && !is_leave) return out.append(frames);
-  Update update{is_leave, std::string(event.publisher), event.number, {}, {ids.begin(), ids.end()}};
+  Update update{is_leave, std::string(event.publisher), event.number, {}, {ids.begin(), ids.end()}, stream_};
   update.event.reserve(event.shape.size() + event.values.size());
   update.event.append(event.shape).append(event.values);
   if (conflate_ == 0s) return write(update, out);
@@ -117,16 +118,45 @@ void Diversion::write(const Update& update, Buffer& out) const {
   wire::end_frame(out, start, wire::ClientType::deliveries);
 }
 
-void Diversion::flush(Buffer& out, Instant now, OffsetVector reached) {
-  if (!queue_.empty()) next_flush_ = now + conflate_;
-  for (const Update& update : queue_.take_all()) write(update, out);
-  reservation_ = {};
+void Diversion::flush(Buffer& out, Instant now, OffsetVector reached, const std::vector<bool>& waiting) {
+  constexpr Duration kPollWhileWaiting = 10ms;
+  const std::list<Update> updates = queue_.take_all_but(waiting);
+  for (const Update& update : updates) write(update, out);
+  if (!updates.empty())
+    next_flush_ = now + conflate_;
+  else if (!queue_.empty())
+    next_flush_ = std::max(next_flush_, now + kPollWhileWaiting);
+  reservation_ = MemoryReservation(tenants_bytes_, queue_.bytes());
+  if (!queue_.empty()) {
+    Offsets sent = *reached;
+    for (const std::uint32_t stream : queue_.streams()) sent[stream] = (*before_queue_)[stream];
+    reached = offset_vector_at(std::move(sent));
+  }
   flushed_ = std::move(reached);
+}
+
+void Diversion::discard_queue() {
+  queue_ = {};
+  reservation_ = {};
+}
+
+void Diversion::begin_waiting(const OffsetVector& confirmed) {
+  before_queue_ = confirmed;
+  opened_at_.assign(confirmed->size(), std::numeric_limits<Offset>::max());
+}
+
+std::vector<bool> Diversion::streams_waiting_at(const Offsets& reached) const {
+  std::vector<bool> waiting(opened_at_.size());
+  for (std::size_t stream = 0; stream < waiting.size(); ++stream)
+    waiting[stream] = reached[stream] < opened_at_[stream];
+  return waiting;
 }
 
 OffsetVector Diversion::take_confirmable(OffsetVector reached) {
   OffsetVector flushed = std::exchange(flushed_, nullptr);
-  return queue_.empty() ? reached : flushed;
+  OffsetVector confirmable = queue_.empty() ? std::move(reached) : std::move(flushed);
+  if (confirmable && is_waiting()) before_queue_ = confirmable;
+  return confirmable;
 }
 
 }  // namespace weir

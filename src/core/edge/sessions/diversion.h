@@ -31,6 +31,9 @@ class KeyOfLeave {
 ///
 /// A leave is a subscription that accepted the value which an event replaced, and does not accept the event
 /// (protocol/source.h). tests/model/leaves.pml checks that, together with conflation and failover.
+///
+/// An earlier process may have had later values than its session's offsets show. So a stream's updates *wait* until the
+/// replay of that stream has reached the point at which this process opened the session. Only the latest is then left.
 class Diversion {
  public:
   /// `conflate` is zero if the session does not. What is queued is added to `tenants_bytes`.
@@ -40,8 +43,9 @@ class Diversion {
   void set_leaves(wire::SubscriptionId id, bool are_wanted);
   bool is_needed() const { return conflate_ > 0s || !wanting_leaves_.empty(); }
 
-  /// Takes frames of deliveries, each with one event for this session alone. Writes what need not wait.
-  void take(Bytes frames, Buffer& out);
+  /// Takes frames of deliveries, each with one event for this session alone. Writes what need not be queued.
+  /// `stream` is that of the events, and matters only while it is waiting.
+  void take(Bytes frames, std::uint32_t stream, Buffer& out);
 
   bool conflates() const { return conflate_ > 0s; }
   /// Takes one event of a session that does not conflate, with the session's part of a delivery. Returns true if that
@@ -51,8 +55,19 @@ class Diversion {
   std::size_t queued_bytes() const { return queue_.bytes(); }
   /// When what is queued may be sent.
   Instant next_flush() const { return next_flush_; }
-  /// `reached`, if it is known, is how far the session has then been sent its events.
-  void flush(Buffer& out, Instant now, OffsetVector reached);
+  /// `reached`, if it is known, is how far the session has then been sent its events. The updates of the streams that
+  /// are marked in `waiting` stay in the queue.
+  void flush(Buffer& out, Instant now, OffsetVector reached, const std::vector<bool>& waiting = {});
+  void discard_queue();
+
+  /// Call it when a session is opened that has been confirmed up to those offsets.
+  void begin_waiting(const OffsetVector& confirmed);
+  bool is_waiting() const { return !opened_at_.empty(); }
+  /// Says that no earlier process has had an event of the stream beyond that offset.
+  void note_opened_by(std::size_t stream, Offset offset) { opened_at_[stream] = std::min(opened_at_[stream], offset); }
+  std::vector<bool> streams_waiting_at(const Offsets& reached) const;
+  void end_waiting() { opened_at_ = {}; }
+
   /// The offsets for a routine checkpoint, which must not pass a queued event. Null if there are no new ones.
   OffsetVector take_confirmable(OffsetVector reached);
 
@@ -75,12 +90,15 @@ class Diversion {
   boost::unordered_flat_set<wire::SubscriptionId, KeyedHash> wanting_leaves_;
 
   std::uint64_t& tenants_bytes_;
+  std::uint32_t stream_ = 0;
   ConflationQueue queue_;
   MemoryReservation reservation_;
   /// For each publisher and series, the number of the last update that was queued, and whether that was a leave.
   std::map<std::pair<std::string, std::uint16_t>, std::pair<std::uint64_t, bool>> last_queued_;
   Instant next_flush_;
   OffsetVector flushed_;
+  Offsets opened_at_;          ///< Empty unless it is waiting.
+  OffsetVector before_queue_;  ///< While it is waiting, every queued update lies beyond this.
 };
 
 }  // namespace weir

@@ -87,6 +87,7 @@ struct alignas(64) Session {
     std::uint64_t last_fence = 0;          ///< Once it has a gap, it is served up to this fence and then stopped.
     OffsetVector first_batch_at;           ///< Until `logged` is set, this is where its only open batch takes effect.
     std::vector<Filter> snapshot_filters;  ///< Of the admitted changes that want snapshots and are not yet open.
+    std::shared_ptr<const ExactStart> exact_start;  ///< That of its record, or of the replay that it is beginning.
   };
   /// A fence that has passed, and the edge's offsets at that time. A session that is behind cannot have been sent any
   /// event beyond those offsets, except by its replay.

@@ -80,8 +80,20 @@ void SessionGroup::detach(Session& session) {
 }
 
 void SessionGroup::save_low_watermark(Offsets low_watermark) {
-  if (low_watermark != low_watermark_)
-    when_saved([this, low_watermark = std::move(low_watermark)] { low_watermark_ = low_watermark; });
+  lower(low_watermark, std::exchange(replay_starts_, {}));
+  if (low_watermark == low_watermark_) return;
+  unsaved_low_watermarks_.push_back(std::move(low_watermark));
+  when_saved([this] {
+    low_watermark_ = std::move(unsaved_low_watermarks_.front());
+    unsaved_low_watermarks_.pop_front();
+  });
+}
+
+void SessionGroup::lower_low_watermark(const Offsets& start) {
+  if (replay_starts_.empty()) replay_starts_ = start;
+  lower(replay_starts_, start);
+  lower(low_watermark_, start);
+  for (Offsets& unsaved : unsaved_low_watermarks_) lower(unsaved, start);
 }
 
 }  // namespace weir

@@ -15,6 +15,7 @@ std::size_t SessionTable::Session::bytes_held() const {
   std::size_t bytes = sizeof *this + selectors.bytes_held() + outcomes.refusals.capacity() * sizeof(Refusal);
   for (const Refusal& refusal : outcomes.refusals) bytes += refusal.message.capacity();
   for (const WideningPoint& point : widening_points) bytes += sizeof point + point.until.size() * sizeof(Offset);
+  if (exact_start) bytes += exact_start->bytes_held();
   constexpr std::size_t kBytesOfANode = 48;
   return bytes + bookmark.size() + wanting_leaves.size() * kBytesOfANode;
 }
@@ -83,6 +84,11 @@ void SessionTable::apply(Session& session, const ReadSince& note) {
   for (const Epoch epoch : note.epochs) offsets.push_back(offset_at(epoch, 0));
   if (session.cursor) offsets.resize(session.cursor->size());
   session.read_since = offset_vector_at(std::move(offsets));
+}
+
+void SessionTable::apply(Session& session, const ReplayStarted& note) {
+  session.exact_start = std::make_shared<const ExactStart>(
+      ExactStart{note.time, std::string(note.publisher), note.number, note.early_through});
 }
 
 void SessionTable::apply(Session& session, const FilterRun& note) {
@@ -267,6 +273,7 @@ void SessionTable::restate(Buffer& out, const Session& session) {
   if (session.reported_by) wire::write(out, CrashReported{number, true, *session.reported_by});
   if (session.is_stopped_at_gap) wire::write(out, StoppedAtGap{number});
   for (const auto& [version, until] : session.widening_points) wire::write(out, Widened{number, version, until});
+  if (session.exact_start) wire::write(out, ReplayStarted::of(number, *session.exact_start));
   if (session.ended != Code::ok) wire::write(out, Ended{number, session.ended});
   if (!session.cursor) return;
   wire::write(out, CurrentOffsets{*session.cursor});

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "core/cluster/incarnation.h"
+#include "core/edge/sessions/exact_start.h"
 #include "core/edge/sessions/offset_vector.h"
 #include "core/edge/sessions/selectors.h"
 #include "core/log/storage/state_machine.h"
@@ -56,6 +57,7 @@ class SessionTable : public StateMachine {
     OffsetVector read_since;
     /// See wire::Close. A change drops it, since the offsets then cover all that earlier processes were sent.
     std::string bookmark;
+    std::shared_ptr<const ExactStart> exact_start;  ///< Null unless it began with a replay.
     std::set<wire::SubscriptionId> wanting_leaves;
     std::vector<WideningPoint> widening_points;  ///< Oldest first.
 
@@ -76,6 +78,7 @@ class SessionTable : public StateMachine {
     erased,
     leaves_wanted = 40,
     widened,
+    replay_started,
     started = 50,
     read_since,
     filter_cost = 32,
@@ -140,6 +143,20 @@ class SessionTable : public StateMachine {
     static constexpr int kFieldNumbers[] = {1, 2};
     Number session;
     wire::SubscriptionId id;
+  };
+  /// See ExactStart. It is written in the same entry as the replay's filters.
+  struct ReplayStarted {
+    static constexpr auto kType = Note::replay_started;
+    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
+    Number session;
+    wire::EventTime time;
+    Bytes publisher;
+    std::uint64_t number;
+    Offsets early_through;
+
+    static ReplayStarted of(Number session, const ExactStart& start) {
+      return {session, start.time, start.publisher, start.number, start.early_through};
+    }
   };
   /// Does what a FilterPut for each of many filters would. See Selectors::Run.
   struct FilterRun {
@@ -259,8 +276,8 @@ class SessionTable : public StateMachine {
 
  private:
   using Notes = wire::NoteReader<OffsetsReached, FilterPut, RequestsTaken, CurrentOffsets, FilterRemoved, FilterCost,
-                                 SessionOpened, Started, ReadSince, Refused, Ended, Erased, LoadAttempts, CrashReported,
-                                 StoppedAtGap, FilterRun, LeavesWanted, Widened>;
+                                 ReplayStarted, SessionOpened, Started, ReadSince, Refused, Ended, Erased, LoadAttempts,
+                                 CrashReported, StoppedAtGap, FilterRun, LeavesWanted, Widened>;
 
   /// Writes the notes that rebuild all of a session except its filters.
   static void restate(Buffer& out, const Session& session);
@@ -291,6 +308,7 @@ class SessionTable : public StateMachine {
   void forget_leaves(Session& session, wire::SubscriptionId id) const {
     if (has_had_leaves_) session.wanting_leaves.erase(id);
   }
+  void apply(Session& session, const ReplayStarted& note);
   void apply(Session& session, const FilterRun& note);
   void apply(Session& session, const Refused& note) { session.outcomes.refusals.push_back(note.refusal); }
   void apply(Session& session, const RequestsTaken& note);

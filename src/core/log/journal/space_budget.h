@@ -69,6 +69,8 @@ class SpaceBudget {
   /// Call it after each part of a snapshot that a log writes of its own state, with what was spare before that part.
   void note_rewrite(LogId log, Rewritten rewritten, Spare before);
 
+  /// How large the journal may become, if the disk has that much free.
+  std::uint64_t room(std::uint64_t free_bytes) const;
   /// How much more may be written before publishes are refused, if the disk has that much free.
   std::uint64_t spare_bytes(std::uint64_t free_bytes) const;
   Spare spare_by_limit(std::uint64_t free_bytes) const;
@@ -116,7 +118,6 @@ class SpaceBudget {
   /// The end of the reserve, which only what frees space may use.
   std::uint64_t last_of_reserve() const;
   std::uint64_t room_on_disk(std::uint64_t free_bytes) const;
-  std::uint64_t room(std::uint64_t free_bytes) const;
   /// The latest reading of room, or more if that may be too low, or may soon cease to matter.
   std::uint64_t room_to_plan_for() const;
 

@@ -105,6 +105,7 @@ void Follower::work() {
 
   // Fetched entries are written after the head, so they may be unflushed although the head is on disk.
   const bool has_tail_on_disk = *in_sync_at_ <= services.journal.flushed();
+  const std::uint64_t capacity = services.journal.capacity();
   const Progress progress{storage_.id(),
                           replication_id_,
                           storage_.local_log().head(),
@@ -116,7 +117,8 @@ void Follower::work() {
                           intent_,
                           services.journal.is_exhausted(),
                           lacks_room_,
-                          storage_.state_machine().is_warming()};
+                          storage_.state_machine().is_warming(),
+                          capacity - capacity % (std::bit_floor(capacity) / 16 + 1)};
   if (progress == reported_) return;
   // The source commits and acknowledges on this report, so it must not claim more than we hold, or less than the last.
   WEIR_CHECK(progress.flushed <= progress.head);

@@ -106,7 +106,7 @@ enum class Intent : std::uint8_t {
 /// Sent only by a follower that is in sync.
 struct Progress {
   static constexpr auto kType = PeerType::progress;
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 20, 21, 23};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 20, 21, 23, 30};
   LogId log;
   ReplicationId replication_id;
   Offset head, flushed;
@@ -114,9 +114,10 @@ struct Progress {
   bool complete, disk_nearly_full;
   Shortage shortage;
   Intent intent;
-  bool disk_exhausted = false;  ///< It has no room even for refusals.
-  bool lacks_room = false;      ///< It has stopped fetching the log's history, which would not fit.
-  bool is_warming = false;      ///< See StateMachine::is_warming().
+  bool disk_exhausted = false;      ///< It has no room even for refusals.
+  bool lacks_room = false;          ///< It has stopped fetching the log's history, which would not fit.
+  bool is_warming = false;          ///< See StateMachine::is_warming().
+  std::uint64_t disk_capacity = 0;  ///< Journal::capacity(), rounded down so that it seldom changes.
 
   friend bool operator==(const Progress&, const Progress&) = default;
 };

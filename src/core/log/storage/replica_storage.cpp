@@ -133,6 +133,8 @@ void ReplicaStorage::work() {
   // A partner that reconnects is sent the unsaved entries at once, and that must not have to wait for the disk.
   local_log_->evict(cache_bytes(), 2 * context.settings[setting::unsaved_bytes]);
   if (context.cluster.membership.is_stream(id_)) assess_shortage();
+  const std::uint64_t bulk = state_machine_->bulk_bytes();
+  growth_.set(bulk - std::min<std::uint64_t>(bulk, local_log_->snapshot_bytes() + (draft_ ? draft_->part_bytes : 0)));
   if (incoming_) return;
   // A draft's first part must be written in the turn that begins it, before any entry joins it.
   // A snapshot at the head would make a restart ignore the entries beyond it.
@@ -158,8 +160,10 @@ bool ReplicaStorage::wants_snapshot() {
   // Measuring takes time, so it is done only for a snapshot that is large beside the room that is left.
   constexpr std::uint64_t kShareOfRoom = 16;
   const std::size_t stored = local_log_->snapshot_bytes();
-  return stored > context.settings[setting::segment_bytes] && stored > services_.journal.spare_bytes() / kShareOfRoom &&
-         shrink_detector_.has_shrunk(context.clock.now, *state_machine_, local_log_->head(), stored);
+  has_shrunk_ =
+      stored > context.settings[setting::segment_bytes] && stored > services_.journal.spare_bytes() / kShareOfRoom &&
+      (has_shrunk_ || shrink_detector_.has_shrunk(context.clock.now, *state_machine_, local_log_->head(), stored));
+  return has_shrunk_;
 }
 
 /// On a full broker, each group's snapshot makes those of the others look old, so they would all write theirs for ever,
@@ -214,8 +218,9 @@ void ReplicaStorage::begin_draft_if_it_fits() {
   const std::uint64_t most_margin = services_.context.settings[setting::disk_reserve_bytes] / 4;
   const auto with_margin = [&](std::uint64_t bytes) { return bytes + std::min(bytes / 8, most_margin); };
   std::uint64_t bytes = 0;  // A stream's snapshot is usually small, and its history is not freed without it.
-  if (journal.is_session_group(id_) || !state_machine_->is_small()) {
-    bytes = local_log_->snapshot_bytes() + local_log_->bytes_since_snapshot();
+  const std::uint64_t bulk = state_machine_->bulk_bytes();
+  if (journal.is_session_group(id_) || bulk >= StateMachine::kSmallBulkBytes) {
+    bytes = bulk > 0 ? bulk : local_log_->snapshot_bytes() + local_log_->bytes_since_snapshot();
     if (with_margin(bytes) > journal.unclaimed_bytes()) {
       const std::optional<std::uint64_t> measured = size_meter_.measure(*state_machine_, local_log_->head());
       if (!measured || with_margin(*measured) > journal.unclaimed_bytes()) return;
@@ -223,6 +228,7 @@ void ReplicaStorage::begin_draft_if_it_fits() {
     }
   }
   size_meter_ = {};
+  has_shrunk_ = false;
   draft_.emplace(journal, with_margin(bytes));
 }
 
@@ -239,17 +245,27 @@ void ReplicaStorage::assess_shortage() {
 /// Each entry that joins a draft is written twice, so on a full disk a draft that took its time would outgrow its room.
 bool ReplicaStorage::is_draft_urgent() const { return draft_ && services_.journal.is_nearly_full(); }
 
+/// However fast entries join a draft, its parts are written faster, so that it ends little larger than the state.
+bool ReplicaStorage::is_draft_outrun() const {
+  constexpr std::uint64_t kPartsForAnEntry = 4;
+  const std::uint64_t all = draft_->bytes_written + draft_->bytes.size();
+  return draft_->part_bytes < kPartsForAnEntry * (all - draft_->part_bytes);
+}
+
 void ReplicaStorage::compact() {
   constexpr std::size_t kUrgentBytesInAStep = 32 << 10;
   Context& context = services_.context;
-  if (!context.clock.due(draft_->next_part)) return;
+  if (!context.clock.due(draft_->next_part) && !is_draft_outrun()) return;
   draft_->next_part = context.clock.now + 4ms;
   context.clock.wake_at(draft_->next_part);
-  // On a slow disk the whole snapshot would otherwise pile up in memory, and a tenant could be shed for it.
-  if (!draft_->is_whole && local_log_->is_draft_backed_up()) return;
+  // On a slow disk the whole snapshot would otherwise pile up in memory, and a tenant could be shed for it. Entries
+  // wait for the disk too, so the parts that keep up with them have a limit.
+  if (!draft_->is_whole && local_log_->is_draft_backed_up() && !is_draft_outrun()) return;
   while (!draft_->is_whole) {
+    const std::size_t before = draft_->bytes.size();
     draft_->is_whole = state_machine_->write_snapshot_part(draft_->bytes, draft_->cursor);
-    if (!is_draft_urgent() || draft_->bytes.size() >= kUrgentBytesInAStep) break;
+    draft_->part_bytes += draft_->bytes.size() - before;
+    if (!is_draft_outrun() && (!is_draft_urgent() || draft_->bytes.size() >= kUrgentBytesInAStep)) break;
   }
   write_out_draft();
   if (!draft_->is_whole) return;
@@ -268,6 +284,7 @@ void ReplicaStorage::write_out_draft() {
   const SpaceBudget::Spare spare = journal.spare_by_limit();
   const std::uint64_t unflushed = journal.unflushed_bytes();
   add_to_draft(draft_->bytes.view());
+  draft_->bytes_written += draft_->bytes.size();
   draft_->bytes.clear();
   const std::uint64_t written = journal.unflushed_bytes() - unflushed;
   draft_->bytes_in_journal += written;

@@ -81,6 +81,7 @@ class ReplicaStorage {
   bool has_many_entries_for_its_room() const;
   void begin_draft_if_it_fits();
   bool is_draft_urgent() const;
+  bool is_draft_outrun() const;
   void compact();
   void write_out_draft();
   void add_to_draft(Bytes parts);
@@ -98,8 +99,10 @@ class ReplicaStorage {
     Buffer bytes;  ///< Not yet in the journal.
     StateMachine::Cursor cursor;
     Instant next_part;
+    std::uint64_t bytes_written = 0;  ///< Without the headers of its records.
     std::uint64_t bytes_in_journal = 0;
     std::uint64_t entry_bytes = 0;  ///< Of the entries that have joined it.
+    std::uint64_t part_bytes = 0;   ///< Of the state's own parts.
     bool is_whole = false;          ///< It lacks only its end.
   };
   /// The LocalLog can hold only one draft, so at most one of these two is set.
@@ -119,6 +122,8 @@ class ReplicaStorage {
   std::uint64_t assessed_ = 0;  ///< The number of the assessment that `shortage_` comes from.
   SegmentCleaner cleaner_{services_.context, services_.journal, *local_log_};
   Repairer repairer_{services_.context, services_.journal, *local_log_};
+  GrowthReservation growth_{services_.journal};
+  bool has_shrunk_ = false;  ///< A snapshot is due for that reason, however long it takes to find room for it.
   SizeMeter size_meter_;
   ShrinkDetector shrink_detector_{services_.context.settings[setting::watermark_interval]};
 };

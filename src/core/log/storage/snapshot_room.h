@@ -29,6 +29,21 @@ class RoomClaim {
   std::uint64_t bytes_;
 };
 
+/// The journal keeps room to write each stored snapshot again. This adds what a state has grown by since its snapshot.
+class GrowthReservation {
+ public:
+  explicit GrowthReservation(Journal& journal) : journal_(journal) {}
+  GrowthReservation(const GrowthReservation&) = delete;
+  GrowthReservation& operator=(const GrowthReservation&) = delete;
+  ~GrowthReservation() { set(0); }
+
+  void set(std::uint64_t bytes) { journal_.note_snapshot(std::exchange(bytes_, bytes), bytes); }
+
+ private:
+  Journal& journal_;
+  std::uint64_t bytes_ = 0;
+};
+
 /// Finds out how large a snapshot would be, by making its parts and only counting their bytes. It does no I/O.
 class SizeMeter {
  public:

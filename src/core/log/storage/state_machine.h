@@ -53,8 +53,10 @@ class StateMachine {
     return std::string(snapshot.view());
   }
 
-  /// Whether its snapshot is sure to fit in the reserve of a disk.
-  virtual bool is_small() const { return true; }
+  /// The most that the bulk of its snapshot would take, if it keeps count of that. Room is reserved for so much.
+  virtual std::uint64_t bulk_bytes() const { return 0; }
+  /// A smaller bulk is sure to fit in the reserve of a disk.
+  static constexpr std::uint64_t kSmallBulkBytes = 1 << 20;
   /// Adds the next part of a snapshot to `out`, and returns true after the last.
   virtual bool write_snapshot_part(Buffer& out, Cursor& cursor) const = 0;
   /// Adds an entry that has been applied since the snapshot's first part was written.

@@ -21,6 +21,14 @@ std::size_t writes_for_an_entry(const Membership& membership) {
 
 }  // namespace
 
+/// Events that have no time count as saved just now, so that no replay from an earlier time is thought to be complete.
+EntryBuilder::EntryBuilder(Context& context, Replica& replica, PublisherChannels& channels)
+    : context_(context), replica_(replica), channels_(channels) {
+  if (!table_.ends_with_untimed_events()) return;
+  previous_time_ = stamp();
+  wire::write(notes_, PublisherTable::Stamp{previous_time_});
+}
+
 bool EntryBuilder::is_backed_up() const {
   const std::size_t waiting_bytes = append_queue_.waiting_bytes();
   return replica_.is_congested() || waiting_bytes > context_.settings[setting::unsaved_bytes] ||

@@ -13,8 +13,7 @@ namespace weir {
 /// The StreamWriter owns it.
 class EntryBuilder {
  public:
-  EntryBuilder(Context& context, Replica& replica, PublisherChannels& channels)
-      : context_(context), replica_(replica), channels_(channels) {}
+  EntryBuilder(Context& context, Replica& replica, PublisherChannels& channels);
 
   Buffer& notes() { return notes_; }
   void add_event(const wire::Publication& publication) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <vector>
 
 #include "core/flow/messages.h"
@@ -9,6 +10,10 @@ namespace weir {
 
 /// The low watermark that each session group has reported for one stream. The stream's StreamSender owns it. A group
 /// that has not reported one may need the whole stream.
+///
+/// A report stays true until a session of the group begins a replay. Reports from before that may still be on their
+/// way, or be repeated by a deposed primary, so they are limited to the replay's start until a later one has come, and
+/// ignored afterwards.
 class GroupLowWatermarks {
  public:
   /// Groups are the logs from `first_group` up to, but not including, `log_count`. The latter only grows.
@@ -17,11 +22,25 @@ class GroupLowWatermarks {
     groups_.resize(log_count - first_group);
   }
 
-  void note(const flow::LowWatermark& low_watermark) {
-    if (raw(low_watermark.group) < first_group_ || raw(low_watermark.group) - first_group_ >= groups_.size()) return;
-    flow::LowWatermark& known = groups_[raw(low_watermark.group) - first_group_];
-    if (low_watermark.as_of > known.as_of) known = low_watermark;
-    known.offset = std::max(known.offset, low_watermark.offset);
+  /// The group needs what follows `start`, which only its reports beyond `as_of` take into account.
+  void hold(LogId group, Offset as_of, Offset start) {
+    Offset& held = replays_[group].starts.try_emplace(as_of, start).first->second;
+    held = std::min(held, start);
+    if (flow::LowWatermark* known = find(group)) known->offset = std::min(known->offset, start);
+  }
+
+  void note(flow::LowWatermark report) {
+    flow::LowWatermark* const known = find(report.group);
+    if (!known) return;
+    if (const auto found = replays_.find(report.group); found != replays_.end()) {
+      auto& [starts, first_valid] = found->second;
+      if (report.as_of < first_valid) return;
+      for (; !starts.empty() && starts.begin()->first < report.as_of; starts.erase(starts.begin()))
+        first_valid = std::max(first_valid, starts.begin()->first + 1);
+      for (const auto& [as_of, start] : starts) report.offset = std::min(report.offset, start);
+    }
+    if (report.as_of > known->as_of) *known = report;
+    known->offset = std::max(known->offset, report.offset);
   }
 
   /// The stream may be trimmed this far.
@@ -30,8 +49,19 @@ class GroupLowWatermarks {
   }
 
  private:
+  struct Replays {
+    std::map<Offset, Offset> starts;  ///< By `as_of`, those that no report has covered yet.
+    Offset first_valid = 0;           ///< Reports from this one on cover all the others.
+  };
+
+  flow::LowWatermark* find(LogId group) {
+    const bool is_known = raw(group) >= first_group_ && raw(group) - first_group_ < groups_.size();
+    return is_known ? &groups_[raw(group) - first_group_] : nullptr;
+  }
+
   std::uint32_t first_group_ = 0;
   std::vector<flow::LowWatermark> groups_;
+  std::map<LogId, Replays> replays_;
 };
 
 }  // namespace weir

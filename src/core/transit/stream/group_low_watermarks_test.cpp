@@ -33,5 +33,21 @@ TEST(GroupLowWatermarks, FallsOnlyByALaterReport) {
   EXPECT_EQ(low_watermarks.lowest(), 20);
 }
 
+TEST(GroupLowWatermarks, AReportFromBeforeAReplayNeverPassesItsStart) {
+  GroupLowWatermarks low_watermarks;
+  low_watermarks.set_groups(2, 3);
+  low_watermarks.note({LogId{2}, 0, 50, 7});
+  low_watermarks.hold(LogId{2}, 8, 20);
+  low_watermarks.hold(LogId{2}, 9, 30);
+  EXPECT_EQ(low_watermarks.lowest(), 20);
+  low_watermarks.note({LogId{2}, 0, 60, 8});
+  EXPECT_EQ(low_watermarks.lowest(), 20);
+  low_watermarks.note({LogId{2}, 0, 60, 9});
+  EXPECT_EQ(low_watermarks.lowest(), 30);
+  low_watermarks.note({LogId{2}, 0, 40, 10});
+  low_watermarks.note({LogId{2}, 0, 60, 9});
+  EXPECT_EQ(low_watermarks.lowest(), 40);
+}
+
 }  // namespace
 }  // namespace weir

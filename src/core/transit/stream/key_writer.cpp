@@ -69,10 +69,19 @@ std::uint64_t KeyWriter::bytes_of_tenant(Bytes tenant) const {
   return found == applied_bytes_.end() ? 0 : found->second;
 }
 
-Error KeyWriter::check_room() const {
+/// The streams that a broker may come to hold share a part of its memory and of its disk equally, so a failover always
+/// finds room. A disk needs room for the values' snapshot, for the next one, and for the entries in between.
+Error KeyWriter::check_room(std::uint64_t disk_capacity) const {
+  constexpr std::uint64_t kShareOfMemory = 4, kShareOfDisk = 4;
   if (growth() <= 0) return {};
-  std::uint64_t limit = context_.settings[setting::last_value_bytes];
-  if (const std::uint64_t memory = context_.settings[setting::memory_limit]) limit = std::min(limit, memory / 4);
+  const std::uint64_t streams = context_.cluster.layout.most_streams_held();
+  const std::uint64_t memory = context_.settings[setting::memory_limit];
+  using Limit = std::pair<std::uint64_t, std::string_view>;
+  auto [limit, remedy] =
+      std::min({Limit{context_.settings[setting::last_value_bytes], "raise `last_value_bytes`"},
+                Limit{memory ? memory / kShareOfMemory / streams : UINT64_MAX, "raise `memory_limit`"},
+                Limit{std::max(disk_capacity / kShareOfDisk / streams, StateMachine::kSmallBulkBytes),
+                      "give its brokers more disk"}});
   // The values of known keys vary a little in size, and should not be refused because new keys have filled the table.
   if (!replaced_.empty()) limit += limit / 8;
   const std::uint64_t more = unapplied_growth_ + growth();
@@ -81,7 +90,7 @@ Error KeyWriter::check_room() const {
   if (context_.tenants.is_secure() && 2 * needed > limit)
     needed += bytes_of_tenant(table_.find(event_.publisher)->tenant) + more;
   if (needed <= limit) return {};
-  return {Code::quota_exceeded, "the stream's table of keys is full; delete keys, or raise `last_value_bytes`"};
+  return {Code::quota_exceeded, "the stream's table of keys is full; delete keys, or " + std::string(remedy)};
 }
 
 std::span<const wire::Publication> KeyWriter::take(wire::EventTime time) {

@@ -27,8 +27,8 @@ class KeyWriter {
 
   /// The bytes must last until take() has been called.
   Error read(const wire::Publication& event, const Key& key);
-  /// Fails with `quota_exceeded`.
-  Error check_room() const;
+  /// Fails with `quota_exceeded`. `disk_capacity` is that of the holder which has less.
+  Error check_room(std::uint64_t disk_capacity) const;
   /// Returns what to add to the entry. It is valid until the next call.
   std::span<const wire::Publication> take(wire::EventTime time);
   /// Everything that was taken has now been applied to the table.

@@ -52,6 +52,8 @@ class LastValues {
 
   const Tables& tables() const { return tables_; }
   std::uint64_t bytes() const { return bytes_; }
+  /// The same with the history.
+  std::uint64_t bytes_held() const { return bytes_ + history_bytes_; }
   /// The key's present `stored`, which is empty if it has none.
   Bytes find(Bytes publisher, Bytes key) const;
   /// The other keys with the same stem (wire::write_key), including those that were deleted lately.

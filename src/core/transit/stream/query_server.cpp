@@ -25,11 +25,14 @@ LogSearch::Test is_before_event(std::string publisher, std::uint64_t number, wir
 
 }  // namespace
 
-QueryServer::QueryServer(Context& context, Peers& peers, Replica& replica)
+QueryServer::QueryServer(Context& context, Peers& peers, Replica& replica, EntryBuilder& entry,
+                         GroupLowWatermarks& low_watermarks)
     : context_(context),
       peers_(peers),
       replica_(replica),
-      table_(static_cast<const PublisherTable&>(replica.state_machine())) {}
+      table_(static_cast<const PublisherTable&>(replica.state_machine())),
+      entry_(entry),
+      low_watermarks_(low_watermarks) {}
 
 QueryServer::~QueryServer() {
   for (const Query& query : queries_) dismiss(query);
@@ -51,11 +54,17 @@ void QueryServer::on(Link from, const flow::FindStart& request) {
   if (request.publisher.empty() && (time < now - context_.settings[setting::keep] || time > now + 1s))
     return peers_.send(from, flow::QueryAnswer{.flow = request.flow, .is_last = true, .is_too_old = true});
   Query& query = queries_.emplace_back(from, request.flow);
-  if (request.publisher.empty())
-    query.start_search.emplace(replica_, request.time);
-  else
+  if (request.publisher.empty()) {
+    query.time = request.time;
+    query.time_comes_at = context_.clock.now + std::max<Duration>(time - now, 0s);
+  } else {
     query.id_search.emplace(table_.find(request.publisher) ? replica_.committed() : 0,
                             is_before_event(std::string(request.publisher), request.number, query.time));
+  }
+}
+
+void QueryServer::on(Link from, const flow::HoldStart& request) {
+  queries_.emplace_back(from, request.flow).hold = request;
 }
 
 QueryServer::Queries::iterator QueryServer::find(Link from, flow::Id flow) {
@@ -75,16 +84,24 @@ bool QueryServer::receive(Link from, const flow::Detach& detach) {
   return true;
 }
 
+QueryServer::Outcome QueryServer::refuse(const Query& query) {
+  peers_.send(query.link, flow::QueryAnswer{.flow = query.flow, .is_last = true, .is_too_old = true});
+  return Outcome::finished;
+}
+
+QueryServer::Outcome QueryServer::advance(Query& query, std::int64_t& budget) {
+  if (!peers_.is_alive(query.link)) return Outcome::finished;
+  if (query.hold) return advance_hold(query);
+  return query.scan ? advance_scan(query, budget) : advance_search(query, budget);
+}
+
 QueryServer::Outcome QueryServer::advance_scan(Query& query, std::int64_t& budget) {
   // A primary that has been deposed lacks entries that the edge has had.
   if (query.scan->at() > replica_.committed()) {
     dismiss(query);
     return Outcome::finished;
   }
-  if (!table_.last_values().can_read_at(query.scan->at())) {
-    peers_.send(query.link, flow::QueryAnswer{.flow = query.flow, .is_last = true, .is_too_old = true});
-    return Outcome::finished;
-  }
+  if (!table_.last_values().can_read_at(query.scan->at())) return refuse(query);
   if (query.credit == 0) return Outcome::waits;
   const std::size_t page_bytes = context_.settings[setting::chunk_bytes] / 2;
   const bool is_last = query.scan->run(table_.last_values(), query.rows, page_bytes, budget);
@@ -103,18 +120,43 @@ QueryServer::Outcome QueryServer::advance_scan(Query& query, std::int64_t& budge
 QueryServer::Outcome QueryServer::advance_search(Query& query, std::int64_t& budget) {
   LocalLog& log = replica_.local_log();
   if (!log.is_complete()) return Outcome::waits;  // What it seeks may be among the entries that are being fetched.
+  if (!query.id_search && !query.start_search) {
+    if (!context_.clock.due(query.time_comes_at) || !replica_.can_append()) return Outcome::waits;
+    entry_.append();  // Every event from before that time must be in the log.
+    query.start_search.emplace(replica_, query.time);
+    query.awaited = log.head();
+    context_.clock.wake_at(context_.clock.now);
+  }
+  if (replica_.committed() < query.awaited) return Outcome::waits;
   const LogSearch::Progress progress =
       query.id_search ? query.id_search->run(log, budget) : query.start_search->run(log, budget);
   if (progress == LogSearch::Progress::awaits_disk) return Outcome::waits;
   if (progress == LogSearch::Progress::out_of_budget) return Outcome::has_more;
   flow::QueryAnswer answer{.flow = query.flow, .is_last = true, .time = query.time};
   if (query.start_search) {
-    answer.start = std::min(query.start_search->start(), replica_.committed());
-    answer.is_too_old = answer.start < log.trimmed();
-    if (!answer.is_too_old)
-      starts_[answer.start] = context_.clock.now + 10s + 4 * context_.settings[setting::watermark_interval];
+    answer.start = query.start_search->start();
+    answer.early_through = query.start_search->early_through(log);
+    answer.is_too_old = answer.start < log.trimmed() || query.start_search->is_among_untimed_events();
   }
   peers_.send(query.link, answer);
+  return Outcome::finished;
+}
+
+/// A later primary reads the note, and so does not trim by a report that knows nothing of the replay.
+QueryServer::Outcome QueryServer::advance_hold(Query& query) {
+  const flow::HoldStart& hold = *query.hold;
+  if (query.awaited == 0) {
+    // An exhausted disk is about to give the events up, and could not if the replay waited for room.
+    if (hold.start < replica_.local_log().trimmed() || replica_.is_disk_exhausted()) return refuse(query);
+    if (!replica_.can_append()) return Outcome::waits;
+    low_watermarks_.hold(hold.group, hold.as_of, hold.start);
+    wire::write(entry_.notes(), PublisherTable::ReplayBegun{hold.group, hold.as_of});
+    entry_.append();
+    query.awaited = replica_.local_log().head();
+    context_.clock.wake_at(context_.clock.now);
+  }
+  if (replica_.committed() < query.awaited) return Outcome::waits;
+  peers_.send(query.link, flow::QueryAnswer{.flow = query.flow, .is_last = true});
   return Outcome::finished;
 }
 
@@ -125,9 +167,7 @@ void QueryServer::work() {
   std::size_t left = queries_.size();
   bool has_more = false;
   for (; left > 0 && budget > 0; --left) {
-    Query& query = queries_.front();
-    Outcome outcome = Outcome::finished;
-    if (peers_.is_alive(query.link)) outcome = query.scan ? advance_scan(query, budget) : advance_search(query, budget);
+    const Outcome outcome = advance(queries_.front(), budget);
     has_more |= outcome == Outcome::has_more;
     if (outcome == Outcome::finished)
       queries_.pop_front();
@@ -142,7 +182,6 @@ void QueryServer::work() {
 }
 
 void QueryServer::find_what_to_keep() {
-  std::erase_if(starts_, [this](const auto& start) { return start.second <= context_.clock.now; });
   const Duration keep = context_.settings[setting::keep];
   if (!keep_search_) {
     if (keep == 0s || context_.clock.now < next_keep_search_) return;
@@ -157,8 +196,7 @@ void QueryServer::find_what_to_keep() {
 }
 
 Offset QueryServer::trim_limit() const {
-  Offset limit = context_.settings[setting::keep] == 0s ? ~Offset{0} : too_old_;
-  if (!starts_.empty()) limit = std::min(limit, starts_.begin()->first);
+  const Offset limit = context_.settings[setting::keep] == 0s ? ~Offset{0} : too_old_;
   return std::max(limit, replica_.shortage().trim_soon);
 }
 

@@ -5,7 +5,8 @@
 #include "core/cluster/peers.h"
 #include "core/flow/messages.h"
 #include "core/log/replica.h"
-#include "core/transit/stream/start_search.h"
+#include "core/transit/stream/entry_builder.h"
+#include "core/transit/stream/group_low_watermarks.h"
 #include "core/transit/stream/value_scan.h"
 
 namespace weir {
@@ -16,12 +17,14 @@ namespace weir {
 /// The queries take turns at a small budget in each turn of the loop, so live events do not wait for a long one.
 class QueryServer {
  public:
-  QueryServer(Context& context, Peers& peers, Replica& replica);
+  QueryServer(Context& context, Peers& peers, Replica& replica, EntryBuilder& entry,
+              GroupLowWatermarks& low_watermarks);
   /// Dismisses the queries that are left.
   ~QueryServer();
 
   void on(Link from, const flow::ReadValues& request);
   void on(Link from, const flow::FindStart& request);
+  void on(Link from, const flow::HoldStart& request);
   /// Each returns false unless the message is for one of its queries.
   bool receive(Link from, const flow::ReplayCredit& credit);
   bool receive(Link from, const flow::Detach& detach);
@@ -38,18 +41,25 @@ class QueryServer {
     Link link;
     flow::Id flow;
     std::uint32_t credit = flow::kQueryWindow;
-    std::optional<ValueScan> scan;  ///< Either this is set, or one of the searches is.
+    /// At most one of `scan`, `id_search` and `hold` is set. If none is, it is for the start of a replay.
+    std::optional<ValueScan> scan;
     Buffer rows;
     std::optional<LogSearch> id_search;
+    std::optional<flow::HoldStart> hold;
     std::optional<StartSearch> start_search;
-    wire::EventTime time = 0;  ///< That of the event with the ID, once it is found.
+    wire::EventTime time = 0;  ///< That of the start, or of the event with the ID once that is found.
+    Instant time_comes_at;     ///< A start that is a moment ahead is sought only then.
+    Offset awaited = 0;        ///< The answer waits until the log has been committed this far.
   };
   enum class Outcome { finished, waits, has_more };
   using Queries = std::list<Query>;
 
   Queries::iterator find(Link from, flow::Id flow);
   Outcome advance_scan(Query& query, std::int64_t& budget);
+  Outcome advance(Query& query, std::int64_t& budget);
   Outcome advance_search(Query& query, std::int64_t& budget);
+  Outcome advance_hold(Query& query);
+  Outcome refuse(const Query& query);
   void dismiss(const Query& query);
   void find_what_to_keep();
 
@@ -57,13 +67,13 @@ class QueryServer {
   Peers& peers_;
   Replica& replica_;
   const PublisherTable& table_;
+  EntryBuilder& entry_;
+  GroupLowWatermarks& low_watermarks_;
   Queries queries_;  ///< The first has the next turn.
 
   std::optional<StartSearch> keep_search_;
   Instant next_keep_search_;
   Offset too_old_ = 0;  ///< The last entry that `keep` does not cover.
-  /// The starts that were given out lately are kept until their sessions' low watermarks have had time to arrive.
-  std::map<Offset, Instant> starts_;
 };
 
 }  // namespace weir

@@ -11,7 +11,8 @@ inline const Time keep("keep", 0s, {0s, 10'000h},
                        "room keeps less.");
 
 inline const Size last_value_bytes("last_value_bytes", kGiB, {kKiB, kMaxMemory},
-                                   "Memory for one stream's last values, up to a quarter of `memory_limit`. In a "
+                                   "Memory for one stream's last values. Those of a broker's streams come on top of "
+                                   "`memory_limit`, and share a quarter as much. In a "
                                    "secure cluster a tenant may take half of what the others leave.");
 
 }  // namespace weir::setting

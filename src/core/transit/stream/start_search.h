@@ -31,6 +31,13 @@ class StartSearch {
   Offset start() const {
     return previous_time_ < time_ && !has_break_in_between() ? search_.before_the_rest() : search_.last_before();
   }
+  /// Whether some events of that time may be among those that have none. Version 0.2.0 did not record when they ended.
+  bool is_among_untimed_events() const { return follows_untimed_ && (previous_time_ == 0 || previous_time_ >= time_); }
+  /// The last entry that may have events from before that time, as well as later ones.
+  Offset early_through(const LocalLog& log) const {
+    const LocalLog::Iterator first_late = log.after(search_.before_the_rest());
+    return has_found_late_ && first_late != log.end() ? first_late->offset : search_.before_the_rest();
+  }
 
  private:
   /// The entry after a break knows nothing of the lost events, which may be of any time before that start.
@@ -44,13 +51,19 @@ class StartSearch {
   std::optional<bool> is_too_early(Bytes entry) {
     if (StreamEntry::read(entry).events.empty()) return std::nullopt;
     const PublisherTable::Stamp stamp = PublisherTable::stamp_of(entry);
-    if (stamp.time >= time_) previous_time_ = stamp.previous_time;
-    return stamp.time < time_;
+    if (stamp.time < time_) {
+      follows_untimed_ = stamp.time == 0;
+      return true;
+    }
+    has_found_late_ = true;
+    previous_time_ = stamp.previous_time;
+    return false;
   }
 
   const LogHistory& history_;
   const wire::EventTime time_;
   wire::EventTime previous_time_;  ///< That of the event before the earliest entry that was found late enough.
+  bool has_found_late_ = false, follows_untimed_ = false;
   LogSearch search_;
 };
 

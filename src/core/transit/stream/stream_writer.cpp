@@ -89,7 +89,7 @@ Error StreamWriter::check_keyed(PublisherChannel& channel, const wire::Publicati
   const wire::LastSequence last_taken = channel.last_taken;
   Error error = entry_.keys().read(event, channel.key);
   if (error.code == Code::ok && !channel.sequence.empty()) error = check_sequence(channel, event.event);
-  if (error.code == Code::ok) error = entry_.keys().check_room();
+  if (error.code == Code::ok) error = entry_.keys().check_room(disk_capacity_);
   if (error.code != Code::ok) channel.last_taken = last_taken;
   return error;
 }
@@ -99,6 +99,7 @@ Error StreamWriter::take(PublisherChannel& channel, Bytes events, bool is_full) 
   Error stopped;
   const Bytes source = wire::Source::write(source_, channel.name, entry_.stamp());
   const bool has_key = !channel.key.attributes.empty(), has_sequence = !channel.sequence.empty();
+  if (has_key) disk_capacity_ = replica_.disk_capacity();
   for (Reader in(events); !in.empty();) {
     ++channel.taken;
     const wire::Publication publication{channel.name, channel.id_base + channel.taken, in.sized_bytes()};

@@ -24,6 +24,7 @@ class StreamWriter {
   }
   bool is_accepting() const { return replica_.can_append() && !replica_.is_stuck_without_backup(); }
   const PublisherTable& publisher_table() const { return publisher_table_; }
+  EntryBuilder& entry() { return entry_; }
   std::size_t publishers() const { return channels_.size(); }
   /// How many publishers have requests that can be neither accepted nor refused until the disks have free space.
   std::size_t publishers_awaiting_room() const { return channels_.count_awaiting_room(); }
@@ -63,6 +64,7 @@ class StreamWriter {
   EntryBuilder entry_{context_, replica_, channels_};
   StandbyService standby_service_{context_, replica_.id(), publisher_table_, channels_};
   PublisherOpener opener_{context_, replica_, publisher_table_, channels_, entry_, standby_service_};
+  std::uint64_t disk_capacity_ = 0;  ///< As of the frame that is being taken.
   std::string source_;
   Instant uncongested_at_ = context_.clock.now;
 };

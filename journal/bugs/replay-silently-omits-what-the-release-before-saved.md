@@ -1,0 +1,16 @@
+# A replay silently omitted what version 0.1.0 saved
+
+**How it showed.** Five events were saved by 0.1.0 and five after an upgrade. A replay from before the first got the last five, and no error.
+
+**Cause.** Events of 0.1.0 have the time 0, which the search took for earlier than any start.
+
+**Fix.** The first primary after the upgrade logs its time as that of the last event. A start that is no later is refused with `data_lost`. Version 0.2.0 logged no such
+time, so where it did the upgrade, a start is refused if an event without a time comes directly before it.
+
+**Test.** `test_a_replay_from_before_events_had_times_is_refused`.
+
+**Cost.** None.
+
+**What is not covered.** If 0.2.0 did the upgrade, and has trimmed every event without a time but not the first that has one, nothing shows that there were any.
+
+**Found by** an independent test of keys and replay.

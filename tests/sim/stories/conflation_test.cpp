@@ -1,0 +1,70 @@
+// Tests conflation across processes, failovers and time limits.
+
+#include "core/edge/sessions/settings.h"
+#include "tests/sim/stories/keyed_story.h"
+#include "tests/support/known_issue.h"
+
+namespace weir::sim {
+namespace {
+
+using testing::ElementsAre;
+
+class Conflating : public Keyed {
+ protected:
+  /// Returns a process that has had a key's first value and its last, and has gone without confirming the last.
+  Subscriber& leave_a_value_unconfirmed() {
+    Publisher& feed = keyed();
+    Subscriber& first = screen(5s);
+    acknowledged(first.subscribe(1, everything()));
+    until_received(first, feed.publish({"oak"}));
+    pass(1s);
+    first.app().set_confirming(false);
+    until_received(first, cluster->history().events[publish_bulk(feed, "oak", 1000).back()]);
+    first.drop();
+    return first;
+  }
+};
+
+TEST_F(Conflating, TheNextProcessGetsNoValueThatTheLastWasSpared) {
+  begin();
+  Subscriber& first = leave_a_value_unconfirmed();
+  Subscriber& second = successor(first);
+  pass(15s);
+  EXPECT_THAT(second.received(), ElementsAre(first.received().back()));
+}
+
+TEST_F(Conflating, NorDoesOneThatClosesWhileItCatchesUp) {
+  begin();
+  Subscriber& first = leave_a_value_unconfirmed();
+  Subscriber& second = successor(first);
+  ASSERT_TRUE(world.run_until([&] { return cluster->report().totals["events_replayed"] > 100; }, 5s, 1ms));
+  second.close();
+  EXPECT_EQ(ending_of(second), Code::closed);
+  EXPECT_THAT(second.received(), testing::IsEmpty());
+  Subscriber& third = successor(second);
+  pass(15s);
+  EXPECT_THAT(third.received(), ElementsAre(first.received().back()));
+}
+
+/// The first process leaves more unconfirmed than the second's queue can hold.
+TEST_F(Conflating, AQueueThatOverflowsStillLetsAnOlderValueThrough) {
+  plan.settings[setting::client_backlog_bytes] = 64 << 10;
+  begin();
+  Publisher& feed = keyed();
+  Subscriber& first = screen(200ms);
+  acknowledged(first.subscribe(1, everything()));
+  first.app().set_confirming(false);
+  for (int tick = 0; tick < 400; ++tick) {
+    feed.publish({"oak"});
+    feed.publish({.topic = fmt::format("k{}", tick), .payload_bytes = 1000});
+    pass(10ms);
+  }
+  until_received(first, feed.publish({"oak"}));
+  first.drop();
+  Subscriber& second = successor(first);
+  pass(5s);
+  EXPECTED_TO_FAIL(EXPECT_TRUE(std::ranges::includes(first.received(), second.received())));
+}
+
+}  // namespace
+}  // namespace weir::sim

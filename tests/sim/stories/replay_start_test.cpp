@@ -1,0 +1,108 @@
+// Tests that a replay begins exactly at its start, and that its events are kept once it has been acknowledged.
+
+#include "tests/sim/stories/keyed_story.h"
+
+namespace weir::sim {
+namespace {
+
+class Replaying : public Keyed {
+ protected:
+  /// Returns a process that left as soon as its replay was acknowledged.
+  Subscriber& begin_replay(
+      const ReplayStart& start, const Then& then = [] {}) {
+    Subscriber& first = screen({}, start);
+    acknowledged(first.subscribe(1, everything(), [&first, then] {
+      first.drop();
+      then();
+    }));
+    return first;
+  }
+  void expect_on_resuming(Subscriber& first, const std::vector<std::uint64_t>& expected) {
+    Subscriber& second = successor(first);
+    until_received(second, cluster->history().events[expected.back()]);
+    EXPECT_EQ(second.received(), expected);
+  }
+  void cut_the_sites_apart() {
+    for (Machine* one : cluster->machines())
+      for (Machine* other : cluster->machines())
+        if (one->host().site != other->host().site) hold(one->host(), other->host());
+  }
+};
+
+TEST_F(Replaying, ItsEventsAreKeptThoughItsSiteIsCutOffAtOnceAndTheStreamFailsOver) {
+  plan.settings[setting::keep] = 10s;
+  begin();
+  const Time start = time_now();
+  const std::vector<std::uint64_t> expected = publish_bulk(publisher(), "oak", 100);
+  pass(5s);
+  Subscriber& first = begin_replay({start}, [&] { cut_the_sites_apart(); });
+  pass(30s);
+  kill_for_good(primary());
+  pass(30s);
+  release_all();
+  expect_on_resuming(first, expected);
+}
+
+TEST_F(Replaying, APrimaryThatIsCutOffTrimsNothingThatItsSuccessorMayReplay) {
+  plan.settings[setting::keep] = 10s;
+  begin();
+  publish_bulk(publisher(), "oak", 100);
+  pass(5s);
+  const auto trimmed = [&] {
+    ClusterReport report = cluster->report();
+    return std::ranges::find(report.logs[kStream], primary().name(), &ClusterReport::Copy::broker)->trimmed;
+  };
+  const Offset when_cut_off = trimmed();
+  isolate(primary());
+  pass(20s);
+  EXPECT_EQ(trimmed(), when_cut_off);
+  release_all();
+}
+
+TEST_F(Replaying, AStreamIsTrimmedThoughReplaysKeepBeginning) {
+  plan.settings[setting::keep] = 2s;
+  begin();
+  Publisher& feed = publisher();
+  publish_bulk(feed, "oak", 10);
+  const Offset old = cluster->report().find(kStream, "primary")->head;
+  for (const Duration end = world.now() + 15s; world.now() < end;) {
+    const Time start = time_now();
+    acknowledged(feed.publish({"ash"}));
+    Subscriber& subscriber = screen({}, ReplayStart{start});
+    acknowledged(subscriber.subscribe(1, topic_is("elm")));
+    subscriber.erase();
+  }
+  EXPECT_GE(cluster->report().find(kStream, "primary")->trimmed, old);
+}
+
+TEST_F(Replaying, ALaterProcessGetsNothingFromBeforeTheStart) {
+  plan.settings[setting::keep] = 1h;
+  begin();
+  Publisher& feed = publisher();
+  std::vector<std::uint64_t> serials(20);
+  for (std::uint64_t& serial : serials) serial = feed.publish({"oak"}).serial;  // They share an entry.
+  until([&] { return feed.unanswered() == 0; });
+  Subscriber& first = begin_replay({.publisher = "feed", .number = cluster->history().events[serials[10]].number});
+  kill_for_good(edge());
+  until_replicated();
+  expect_on_resuming(first, {serials.begin() + 10, serials.end()});
+}
+
+TEST_F(Replaying, AStartAMomentAheadLeavesOutWhatIsSavedUntilThen) {
+  plan.settings[setting::keep] = 1h;
+  begin();
+  Publisher& feed = publisher();
+  const Time start = time_now() + 1s;
+  Subscriber& subscriber = screen({}, ReplayStart{start});
+  const Change& change = subscriber.subscribe(1, everything());
+  pass(start - time_now() - 100ms);
+  feed.publish({"early"});
+  pass(200ms);
+  const Publication& late = feed.publish({"late"});
+  acknowledged(change);
+  until_received(subscriber, late);
+  EXPECT_THAT(subscriber.received(), testing::ElementsAre(late.serial));
+}
+
+}  // namespace
+}  // namespace weir::sim
