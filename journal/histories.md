@@ -67,6 +67,8 @@ A refused connection is taken for a stopped broker, or every recovery would take
 
 ## What remains
 
+- A stream whose two disks go back forgets takeovers. Two attempts to make a deposed edge deliver in that way failed in the simulator. In the one that was traced, it learnt of the new placement first.
+- A restore of snapshots between which etcd was emptied may need `weir recover`. That was seen twice, and not traced.
 - Clients of earlier releases have no receipts, so they show a loss only for their own names, or by a position.
 - The minute does not protect holders behind a firewall that refuses connections, holders that are cut off from their own site or together with another site, or holders that still reach etcd.
 - A folder that missed a restore is not recognised if the restored cluster has since rebuilt etcd more often than that folder knows.

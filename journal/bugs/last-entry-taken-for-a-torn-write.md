@@ -27,6 +27,7 @@ damage then undoes the same sectors. The disks are alike byte for byte, and the 
 acknowledgement would double its latency, and the argument would still hold for damage to both flushes, which usually share a block.
 `TheLastEntry.PassesForATornWrite...` shows this. Damage to many bits of a reused or nearly full file, to one bit in the body of a record of more than 4 KiB in such a file, or
 to several bits of a record's first or last fields, is not told from a tear either. That would take a stamp in every sector, and so a new format.
+That has not been tried, and `ABadLastEntry.IsNotYetKnown...` is expected to fail.
 Writing the small record on an exhausted disk too was tried, and used up the reserve (`SmallDisks.HaveRoomForABurstOfNewSessions`).
 
 **Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.

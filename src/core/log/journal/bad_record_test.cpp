@@ -6,6 +6,7 @@
 
 #include "core/log/journal/journal.h"
 #include "core/log/settings.h"
+#include "tests/support/known_issue.h"
 #include "tests/support/memory_disk.h"
 
 namespace weir {
@@ -71,6 +72,13 @@ TEST(ABadLastEntry, IsKnownToBeDamagedIfItsBodyIsOverwrittenInANewFile) {
     bytes.replace(50'000, 3000, 3000, '?');
     EXPECT_TRUE(is_found_spoiled(bytes));
   }
+}
+
+/// This shows a known issue. No interrupted write leaves a sector partly new, but only a stamp in each would show that.
+TEST(ABadLastEntry, IsNotYetKnownToBeDamagedIfAFewBytesAreOverwrittenInAReusedFile) {
+  std::string bytes = Segment(400, 2000).bytes + "the old contents of a reused file";
+  bytes.replace(2 * kSector + 100, 10, 10, '?');
+  EXPECTED_TO_FAIL(EXPECT_TRUE(is_found_spoiled(bytes)));
 }
 
 TEST(ABadLastEntry, IsNeverCalledDamagedIfOnlySomeOfItsSectorsWereWritten) {
