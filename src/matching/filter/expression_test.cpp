@@ -139,5 +139,17 @@ TEST(Operands, ConditionsShareOneAllowanceEvenIfTheyAreThenDropped) {
   }
 }
 
+TEST(Operands, OnlyATestThatCanNeverBeTrueIsRefusedAsSuch) {
+  const Event event = Event().set("x", 1).set("y", 3);
+  for (const Bytes selector :
+       {"NOT (x IN (1, 'a') AND y = 2)", "NOT (y = 2 AND x IN (1, 'a'))", "NOT ((x IN (1, 'a')) IS NULL)",
+        "x IN (1, NULL)", "x NOT BETWEEN 2 AND NULL", "NOT (x NOT IN (1, NULL))"}) {
+    const Result<Filter> filter = Filter::parse(selector);
+    EXPECT_TRUE(filter && filter->accepts(event.view())) << selector;
+  }
+  for (const Bytes selector : {"NOT (x IN (1, 'a'))", "y = 3 AND NOT x IN (1, NULL)", "x NOT BETWEEN NULL AND NULL"})
+    EXPECT_FALSE(Filter::parse(selector)) << selector;
+}
+
 }  // namespace
 }  // namespace weir

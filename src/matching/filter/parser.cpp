@@ -19,6 +19,19 @@ bool begins_test(Token token) {
          token == Token::in || token == Token::like;
 }
 
+struct NeverTrue {
+  std::size_t place;
+  std::string_view reason;
+};
+
+std::optional<NeverTrue> if_compared_with_null(const Operand& subject, const Operand& other) {
+  const bool depends_on_event = subject.is_variable() || subject.kind == Operand::Kind::condition;
+  if (!depends_on_event || other.kind != Operand::Kind::unknown) return std::nullopt;
+  return NeverTrue{
+      other.place,
+      "this has no value, so the comparison is never true: to test for an absent attribute, write IS NULL"};
+}
+
 struct Limits {
   std::size_t bytes, depth, comparisons;
 };
@@ -86,7 +99,8 @@ class Parser {
   }
 
   Operand factor(bool negated) {
-    const bool has_not = lexer_.token() == Token::not_;
+    const bool has_not = lexer_.token() == Token::not_, is_within_not = negated;
+    const std::size_t tests_before = tests_read_;
     while (lexer_.take(Token::not_)) negated = !negated;
     test_place_ = lexer_.place();
     operators_ = 0;
@@ -101,17 +115,21 @@ class Parser {
     } else {
       return subject;
     }
+    // Within a NOT that is about other tests too, a test that cannot pass still has its use.
+    if (never_true_ && !is_within_not && tests_read_ == tests_before + 1) refuse(*never_true_);
     subject.kind = Kind::condition;
     return subject;
   }
 
   void make_condition(const Operand& operand, bool negated) {
     if (operand.kind == Kind::condition) return;
+    never_true_.reset();
     writer_.is_true(operand, negated);
     count_test(operand.place);
   }
 
   void count_test(std::size_t place) {
+    ++tests_read_;
     if (exceeds(++comparisons_, limits_.comparisons, "comparisons") || !tests_) return;
     const Bytes test = selector_.substr(place, lexer_.place() - place);
     while (!tests_->empty() && tests_->back().data() >= test.data()) tests_->pop_back();
@@ -119,11 +137,12 @@ class Parser {
   }
 
   void test(const Operand& subject, bool negated) {
+    never_true_.reset();
     if (const Token comparison = lexer_.token(); is_comparison(comparison)) {
       lexer_.advance();
       const Operand other = operand();
-      refuse_null(subject, other);
-      refuse_null(other, subject);
+      if (const auto never = if_compared_with_null(subject, other)) refuse(*never);
+      if (const auto never = if_compared_with_null(other, subject)) refuse(*never);
       return writer_.compare(subject, comparison, other, negated);
     }
     if (lexer_.take(Token::is)) {
@@ -145,15 +164,14 @@ class Parser {
     const Operand low = operand();
     expect(Token::and_, "expected AND");
     const Operand high = operand();
-    if (!negated) refuse_null(subject, low.kind == Kind::unknown ? low : high);
+    if (!negated || low.kind == high.kind)
+      never_true_ = if_compared_with_null(subject, low.kind == Kind::unknown ? low : high);
     writer_.between(subject, low, high, negated);
   }
 
-  /// For a test that can never be true if `other` has no value. Earlier versions refused it only for an attribute.
-  void refuse_null(const Operand& subject, const Operand& other) {
-    const bool is_computed = subject.kind == Kind::arithmetic || subject.kind == Kind::condition;
-    if (is_computed && other.kind == Kind::unknown && lexer_.origin() == SelectorOrigin::offered)
-      lexer_.fail(other.place, kHasNoValue);
+  /// For a test that can never be true. Earlier versions accepted some of those.
+  void refuse(const NeverTrue& test) {
+    if (lexer_.origin() == SelectorOrigin::offered) lexer_.fail(test.place, test.reason);
   }
 
   void in(const Operand& subject, bool negated) {
@@ -166,7 +184,11 @@ class Parser {
       Operand member = operand();
       place = member.place;
       const bool is_alone = constants.empty() && others.empty() && lexer_.token() == Token::close;
-      if (negated || is_alone) refuse_null(subject, member);
+      if (const auto never = if_compared_with_null(subject, member); never && (negated || is_alone))
+        never_true_ = never;
+      if (negated && subject.is_variable() && member.kind == Kind::constant && !constants.empty() &&
+          member.value.type != constants.front().type)
+        never_true_ = {place, "no value is unequal to values of different types: give the list one type"};
       if (member.kind == Kind::constant)
         constants.push_back(member.value);
       else if (!exceeds(++comparisons_, limits_.comparisons, "comparisons"))
@@ -346,7 +368,8 @@ class Parser {
   TestWriter writer_;
   const Limits limits_;
   std::vector<Bytes>* const tests_;
-  std::size_t depth_ = 0, comparisons_ = 0, members_ = 0, operators_ = 0, test_place_ = 0;
+  std::size_t depth_ = 0, comparisons_ = 0, members_ = 0, operators_ = 0, test_place_ = 0, tests_read_ = 0;
+  std::optional<NeverTrue> never_true_;  ///< Set if the last test cannot pass, with the NOTs that apply to it.
 };
 
 }  // namespace

@@ -66,8 +66,6 @@ void TestWriter::compare(const Operand& left, Token comparison, const Operand& r
   } else if (left.kind == OperandKind::constant && right.is_variable()) {
     compare_variable(attribute_of(right, left.value.type), mirrored(comparison), left, negated);
   } else if (left.kind == OperandKind::unknown || right.kind == OperandKind::unknown) {
-    if (left.kind == OperandKind::attribute || right.kind == OperandKind::attribute)
-      lexer_.fail((left.kind == OperandKind::unknown ? left : right).place, kHasNoValue);
     result(std::nullopt, negated);
   } else if (left.kind == OperandKind::condition || right.kind == OperandKind::condition) {
     compare_conditions(left, right, negated != (comparison == Token::unequal));
@@ -128,8 +126,6 @@ void TestWriter::in(const Operand& subject, std::span<Literal> constants, std::s
   const bool is_mixed = std::ranges::adjacent_find(constants, differ_in_type) != constants.end();
   if (subject.is_variable() && !is_mixed && others.empty())
     return members(attribute_of(subject, constants.front().type), constants, place, negated);
-  if (is_mixed && negated && subject.is_variable())
-    return lexer_.fail(place, "no value is unequal to values of different types: give the list one type");
   std::ranges::sort(constants, {}, &Literal::type);
   Step{negated ? Op::all : Op::any}.write(out_, [&] {
     while (!constants.empty() && lexer_.is_ok()) {

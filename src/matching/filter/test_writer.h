@@ -7,9 +7,6 @@
 
 namespace weir {
 
-inline constexpr std::string_view kHasNoValue =
-    "this has no value, so the comparison is never true: to test for an absent attribute, write IS NULL";
-
 /// Writes the steps of the tests that the parser has read, whatever their operands are. A test on constants becomes its
 /// result, and a comparison of two variables a test on an expression. `negated` asks for the steps that pass where the
 /// test is false. Operands that do not suit the test are reported to the lexer.
