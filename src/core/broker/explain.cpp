@@ -74,6 +74,11 @@ std::vector<wire::SubscriptionId> read_selectors(json::object& hop, const Sessio
     const auto filter = account ? account->entitlement.confine(selector, SelectorOrigin::stored)
                                 : Filter::parse(selector, SelectorOrigin::stored);
     if (!filter) continue;
+    // An entitlement, or a test that repeats its operands, can make a short selector slow to compile.
+    constexpr std::size_t kCompiledBytesForAByte = 8;
+    bytes += std::max((filter->encoded_terms().size() + filter->remainder().size()) / kCompiledBytesForAByte,
+                      selector.size()) -
+             selector.size();
     if (filter->accepts(event)) accepting.push_back(id);
     for (const Term& term : filter->terms())
       if (nearest.consider(term)) hop["nearest"] = describe_subscription(record, id);

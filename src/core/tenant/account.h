@@ -43,6 +43,7 @@ struct Account {
   /// The part of `here.filter_bytes` that is counted twice: in the records of sessions that have stopped, and in
   /// `summary_bytes` until their filters have all been retired.
   std::uint64_t departing_bytes = 0;
+  std::uint64_t loaded_bytes = 0;      ///< The cost of its filters that are compiled here.
   std::uint64_t form_terms = 0;        ///< Of the different forms among its filters here. See FormCounts.
   std::uint64_t publishers_bound = 0;  ///< How many bindings this process has written for its publishers.
 

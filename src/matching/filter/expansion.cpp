@@ -243,6 +243,7 @@ class Expander {
     }
     switch (step.op) {
       case Op::all:
+      case Op::shared:
         WEIR_CHECK(!is_conjunction(step));
         return;
       case Op::any:

@@ -39,18 +39,19 @@ std::size_t longest_searched_by(Bytes steps, EventView event) {
 
 }  // namespace
 
-Filter::Filter(Bytes encoded_terms, Bytes remainder, std::size_t handled) {
+Filter::Filter(Bytes encoded_terms, Bytes remainder, std::size_t handled, const Block* shared) {
   char* const block = std::allocator<char>().allocate(sizeof(Block) + remainder.size() + encoded_terms.size());
   store_bytes(store_bytes(block + sizeof(Block), remainder), encoded_terms);
-  code_.reset(new (block)
-                  Block{1, static_cast<std::uint32_t>(remainder.size()),
-                        static_cast<std::uint32_t>(encoded_terms.size()), Footprint(encoded_terms, remainder, handled)},
+  code_.reset(new (block) Block{1, static_cast<std::uint32_t>(remainder.size()),
+                                static_cast<std::uint32_t>(encoded_terms.size()),
+                                Footprint(encoded_terms, remainder, handled), shared},
               /*add_ref=*/false);
 }
 
 void Filter::Block::destroy() const {
-  std::allocator<char>().deallocate(reinterpret_cast<char*>(const_cast<Block*>(this)),
-                                    sizeof(Block) + remainder_bytes + term_bytes);
+  const std::size_t bytes = sizeof(Block) + remainder_bytes + term_bytes;
+  std::destroy_at(this);
+  std::allocator<char>().deallocate(reinterpret_cast<char*>(const_cast<Block*>(this)), bytes);
 }
 
 Result<Filter> Filter::parse(Bytes selector, SelectorOrigin origin) {

@@ -97,6 +97,7 @@ class Filter {
     mutable std::atomic<std::uint32_t> references;
     std::uint32_t remainder_bytes, term_bytes;
     Footprint footprint;
+    boost::intrusive_ptr<const Block> shared;  ///< It holds the program of an Op::shared in the remainder.
 
     Bytes remainder() const { return {reinterpret_cast<const char*>(this + 1), remainder_bytes}; }
     Bytes terms() const { return {remainder().data() + remainder_bytes, term_bytes}; }
@@ -111,7 +112,7 @@ class Filter {
   static constexpr std::size_t kUsualBytes = 176, kUsualRemainderBytes = 64;
 
   friend class Restriction;
-  Filter(Bytes encoded_terms, Bytes remainder, std::size_t handled = 0);
+  Filter(Bytes encoded_terms, Bytes remainder, std::size_t handled = 0, const Block* shared = nullptr);
   static Filter compile(Bytes program);
 
   boost::intrusive_ptr<const Block> code_;

@@ -24,7 +24,8 @@ std::optional<bool> LongCheck::run_steps(Bytes steps, bool any, Slice& slice) co
     const Step step = Step::take(steps);
     if (static_cast<std::size_t>(steps.data() - remainder_.data()) <= slice.position) continue;
     std::optional<bool> passes;
-    if (step.op == Op::all || step.op == Op::any) {
+    // A shared program has no positions here, so it runs as one test.
+    if (const Op op = load<StepHeader>(from.data()).op; op == Op::all || op == Op::any) {
       passes = run_steps(step.operand, step.op == Op::any, slice);
     } else if (slice.work > slice.allowance) {
       slice.position = from.data() - remainder_.data();

@@ -21,6 +21,8 @@ enum class Op : std::uint8_t {
   member,   ///< The operand is Members.
   range,    ///< The operand is a Range.
   like,     ///< The operand is a compiled pattern.
+  /// The operand is the Bytes of a program elsewhere in memory. Step::take() reads it as `all` of that program.
+  shared,
 };
 
 /// One step of a program, read in place.
@@ -62,6 +64,8 @@ inline Step Step::take(Bytes& steps) {
   const Bytes attribute(steps.data() + sizeof header, header.attribute_bytes);
   const Bytes operand(attribute.data() + attribute.size(), header.operand_bytes);
   steps.remove_prefix(sizeof header + attribute.size() + operand.size());
+  if (header.op == Op::shared) [[unlikely]]
+    return {.op = Op::all, .operand = load<Bytes>(operand.data())};
   return {header.op, header.negated != 0, header.type, attribute, operand};
 }
 

@@ -18,7 +18,7 @@ Error parse_both_readings(Bytes selector, Buffer& program) {
 
 }  // namespace
 
-Restriction::Parts::Parts(Bytes compiled) : filter(Filter::compile(compiled)), program(compiled) {
+Restriction::Parts::Parts(Bytes compiled) : filter(Filter::compile(compiled)), holder({}, compiled) {
   if (filter.terms_are_exact()) exact_terms = filter.terms();
 }
 
@@ -46,14 +46,28 @@ bool Restriction::covers(const Restriction& other) const {
   // This is enough for the largest selectors in any order, and takes about a tenth of a second.
   constexpr std::size_t kMostWork = kMaxSelectorComparisons * kMaxSelectorComparisons;
   return !parts_ || covers(other.parts_ ? other.parts_->filter.terms() : std::vector<Term>(1)) ||
-         parts_->conclusion.follows_from(other.parts_ ? Bytes(other.parts_->program) : Bytes(), kMostWork);
+         parts_->conclusion.follows_from(other.parts_ ? other.parts_->program : Bytes(), kMostWork);
 }
 
 Result<Filter> Restriction::confine(Bytes selector, SelectorOrigin origin) const {
+  return confine(selector, origin, /*may_copy=*/true);
+}
+
+Result<Filter> Restriction::confine_by_reference(Bytes selector, SelectorOrigin origin) const {
+  return confine(selector, origin, /*may_copy=*/false);
+}
+
+Result<Filter> Restriction::confine(Bytes selector, SelectorOrigin origin, bool may_copy) const {
   auto alone = Filter::parse(selector, origin);
   if (!alone || !parts_) return alone;
   // Most filters already lie within the restriction, and then need not carry a copy of it.
   if (covers(alone->terms())) return alone;
+  if (!may_copy) {
+    Buffer remainder;
+    remainder.append(alone->remainder());
+    Step{Op::shared}.write(remainder, [&] { remainder.append_fixed(parts_->program); });
+    return Filter(alone->encoded_terms(), remainder.view(), /*handled=*/0, parts_->holder.code_.get());
+  }
 
   Buffer both;
   const std::size_t opened = Step{Op::all}.open(both);

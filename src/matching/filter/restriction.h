@@ -20,6 +20,9 @@ class Restriction {
   /// Compiles a filter that accepts only what both `selector` and this restriction do. The two are joined as programs
   /// and not as text, so that no selector can escape the restriction, and errors point into the caller's own text.
   Result<Filter> confine(Bytes selector, SelectorOrigin origin = SelectorOrigin::offered) const;
+  /// The same, but the filter refers to the restriction instead of having a copy. It stays small however large that is,
+  /// but no index or summary can use the restriction to rule events out.
+  Result<Filter> confine_by_reference(Bytes selector, SelectorOrigin origin) const;
 
   /// True only if it accepts every event that `other` does. It may err toward false.
   bool covers(const Restriction& other) const;
@@ -28,12 +31,14 @@ class Restriction {
 
  private:
   bool covers(const std::vector<Term>& terms) const;
+  Result<Filter> confine(Bytes selector, SelectorOrigin origin, bool may_copy) const;
 
   struct Parts {
     explicit Parts(Bytes compiled);
 
     Filter filter;
-    std::string program;
+    Filter holder;  ///< Of `program`, as its remainder.
+    Bytes program = holder.remainder();
     Conclusion conclusion{program};
     std::vector<Term> exact_terms;  ///< Empty if the terms accept more than the filter does.
   };

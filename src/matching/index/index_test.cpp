@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "matching/filter/restriction.h"
 #include "matching/index/kernels.h"
 #include "tests/support/filter_families.h"
 #include "tests/support/random_selectors.h"
@@ -733,6 +734,27 @@ TEST(Index, NarrowBandsDoNotGiveEachFilterOfAFormATreeOfItsOwn) {
   event.clear().set("k", "HOT");
   for (int n = 0; n < 6; ++n) event.set("a" + std::to_string(n), n == 0 ? 10000.0011 : 10000.0005);
   EXPECT_THAT(matches(index, event.bytes()), IsEmpty());
+}
+
+TEST(SharedRestriction, IsAppliedToEveryFilterThatRefersToIt) {
+  RandomSelectors random(3);
+  Index index;
+  std::vector<Filter> copying;
+  for (std::uint32_t tag = 0; tag < 2000; ++tag) {
+    const Restriction restriction = *Restriction::parse(random.selector(tag % 3).text);
+    const std::string selector = random.selector(tag / 3 % 3).text;
+    index.add(*restriction.confine_by_reference(selector, SelectorOrigin::stored), tag);
+    copying.push_back(*restriction.confine(selector));
+  }
+  for (int count = 0; count < 300; ++count) {
+    const Event event = random.event();
+    std::vector<std::uint32_t> found, expected;
+    index.match(event.bytes(), found);
+    std::ranges::sort(found);
+    for (std::uint32_t tag = 0; tag < copying.size(); ++tag)
+      if (copying[tag].accepts(event.view())) expected.push_back(tag);
+    ASSERT_EQ(found, expected);
+  }
 }
 
 }  // namespace

@@ -11,6 +11,11 @@ constexpr std::size_t kMostDeferredBytes = 4 << 20, kMostAxisBytes = 8 << 20;
 /// The cache misses of so many updates of the index overlap.
 constexpr std::size_t kUpdatedTogether = 16, kNotesTogether = 16 * kUpdatedTogether;
 using Handles = boost::container::static_vector<Index::Handle, kUpdatedTogether>;
+bool is_far_larger_than_its_text(const Filter& filter, Bytes selector) {
+  constexpr std::size_t kForAny = 4096, kForAByte = 64;
+  return filter.footprint().cost(selector.size()).bytes > kForAny + kForAByte * selector.size();
+}
+
 }  // namespace
 
 void BackupIndex::follow(Number session, std::string name, std::shared_ptr<const Restriction> entitlement) {
@@ -149,8 +154,9 @@ Work BackupIndex::index(const Deferred& deferred, Bytes selector, Blame& blame) 
   const StepMarker<const Suspect*>::Step step(blame.marker, &blame.suspect);
   const Result<Filter> filter = entitlement ? entitlement->confine(selector, SelectorOrigin::stored)
                                             : Filter::parse(selector, SelectorOrigin::stored);
-  // A session's stored cost need not show the dimensions that its filters test.
-  if (!filter || index_.axis_bytes() > kMostAxisBytes) {
+  // A session's stored cost need not show the dimensions that its filters test, or copies of a wider entitlement.
+  if (!filter || (entitlement && is_far_larger_than_its_text(*filter, selector)) ||
+      index_.axis_bytes() > kMostAxisBytes) {
     apply(SessionTable::FilterRemoved{deferred.session, deferred.id});
     return cost_of_text(selector.size()).work_to_load();
   }

@@ -21,6 +21,7 @@ Version FilterTable::create(Session& session, wire::SubscriptionId id, const Com
   session.loaded.edit() += cost(version);
   if (Account* const account = session.account) {
     const std::uint64_t bytes_of_dimensions = forms_.add(*account, compiled.form, compiled.filter);
+    account->loaded_bytes += entry.bytes;
     entry.form = compiled.form.hash;
     entry.counted = keys_.add(*account, compiled.keys, counted(replaces) ? &versions_[replaces].counted : nullptr);
     entry.counted.share += bytes_of_dimensions;
@@ -95,6 +96,7 @@ void FilterTable::retire(Version version) {
   entry.session->loaded.edit() -= cost(version);
   if (counted(version)) {
     entry.session->summary_share.edit() -= entry.counted.share;
+    entry.session->account->loaded_bytes -= entry.bytes;
     keys_.remove(*entry.session->account, entry.counted);
   }
   const IndexUpdater::Removal removal{version, /*is_retired=*/true, cost(version).work_to_load()};

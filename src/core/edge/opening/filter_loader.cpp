@@ -20,6 +20,17 @@ Error reason_for_bad_filter(wire::SubscriptionId id, const Error& error) {
               std::to_string(id) + " (" + error.message + "); delete the session to start afresh"};
 }
 
+/// A filter may carry a copy of its tenant's entitlement, so a wider one can make stored filters far larger than they
+/// were when the quotas admitted them. They may grow only until the tenant has much of its quota or of the memory.
+bool has_outgrown_its_room(const Session& session, std::size_t filters, std::uint64_t memory_limit) {
+  if (!session.account) return false;
+  const std::uint64_t held = session.account->loaded_bytes + session.account->summary_bytes;
+  const std::uint64_t quota = session.account->tenant.quotas.most.filter_bytes;
+  const bool lacks_room = (memory_limit && held > memory_limit / 4) || (quota && held > quota / 2);
+  const std::uint64_t admitted = session.logged_cost().bytes / filters * (session.changes().versions.size() + 1);
+  return lacks_room && session.loaded().bytes > admitted;
+}
+
 }  // namespace
 
 FilterLoader::FilterLoader(Context& context, Upstream& upstream, SessionRegistry& sessions, FilterTable& filters,
@@ -126,11 +137,13 @@ FilterLoader::Outcome FilterLoader::load(Session& session, int& budget) {
   const Selectors& selectors = session.record().selectors;
   const std::size_t already_loaded = session.changes().versions.size();
   WEIR_CHECK(session.changes().admitted == 0 && already_loaded <= selectors.size());
-  const FilterCompiler compiler(session.account);
+  FilterCompiler compiler(session.account);
   CompiledFilter compiled;
   for (auto next = selectors.after(already_loaded); next != selectors.end(); ++next) {
     if (budget <= 0 || !has_room_in_index()) return Outcome::out_of_budget;
     if (load_pacer_.must_wait(session, context_.clock.now)) return Outcome::paced;
+    compiler.set_shares_entitlement(
+        has_outgrown_its_room(session, selectors.size(), context_.settings[setting::memory_limit]));
     filters_.prepare_to_add();
     Stopwatch stopwatch(context_.work_clock);
     const LoadMarker::Step step(filters_.load_marker(), &session);

@@ -7,7 +7,8 @@ namespace weir {
 
 Error FilterCompiler::compile(Bytes selector, CompiledFilter& compiled, SelectorOrigin origin) const {
   compiled.text_bytes = selector.size();
-  auto filter = entitlement_.confine(selector, origin);
+  auto filter = shares_entitlement_ ? entitlement_.confine_by_reference(selector, origin)
+                                    : entitlement_.confine(selector, origin);
   if (!filter) {
     compiled.cost = cost_of_text(selector.size());
     return filter.error();

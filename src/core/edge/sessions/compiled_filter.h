@@ -36,10 +36,13 @@ class FilterCompiler {
   /// Restricts the filter to what the tenant is entitled to. It reuses the memory of `compiled`, whose cost and size it
   /// sets even if it fails.
   Error compile(Bytes selector, CompiledFilter& compiled, SelectorOrigin origin = SelectorOrigin::offered) const;
+  /// See Restriction::confine_by_reference().
+  void set_shares_entitlement(bool shares) { shares_entitlement_ = shares; }
 
  private:
   Restriction entitlement_;
   std::uint64_t tenant_;  ///< It seeds the hashes.
+  bool shares_entitlement_ = false;
 };
 
 }  // namespace weir
