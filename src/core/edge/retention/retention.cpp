@@ -196,6 +196,13 @@ void Retention::charge(SessionGroup& group, GroupState& state, const SessionTabl
   const Offsets& edge = *offsets_.current();
   const SessionTable::Number number = record.number;
   if (record.ended != Code::ok) {
+    // The record stays so that its client can be told, but nobody will delete a temporary one.
+    if (sessions_.is_temporary(record.name)) {
+      Duration& ended_for = state.sessions[number].ended_for;
+      ended_for += ended.length;
+      if (ended_for < context_.settings[setting::temporary_session_limit]) return;
+      sessions_.erase(group, &record, record.name, record.binding);
+    }
     state.sessions.erase(number);
     return;
   }

@@ -52,6 +52,7 @@ class Retention {
     bool has_returned = false;  ///< Its client has been here since the group last failed to serve.
     Duration suspect_for{};     ///< For how long it has been away while opening it would have put it in quarantine.
     Duration shed_for{};        ///< For how long its tenant has been unloaded for memory, since it last kept up.
+    Duration ended_for{};       ///< For how long a temporary one has been only a tombstone.
     /// The part of a round for which it has waited for its tenant's share of time, and has not been charged yet.
     double rounds_waited = 0;
     /// The process that its name ends with, if any, and when the name was first read here.

@@ -278,5 +278,18 @@ TEST(LoadCauses, AnExcuseOutlastsAFewInterruptionsAndNoMore) {
   expect_excused_as(LoadCause::cluster, 6);
 }
 
+TEST_F(RetentionTest, ATemporarySessionThatWasEndedIsDeletedAtItsLimit) {
+  context.settings[setting::temporary_session_limit] = 30s;
+  for (const auto& [name, code] :
+       {std::pair("~narrowed", Code::entitlement_changed), {"~lost", Code::data_lost}, {"named", Code::data_lost}}) {
+    add_absent_session(name);
+    sessions.end_permanently(*group, *log->table.find(name), code);
+  }
+  run_for(25s);
+  EXPECT_THAT(erased, ElementsAre());
+  run_for(20s);
+  EXPECT_THAT(erased, ElementsAre("~narrowed", "~lost"));
+}
+
 }  // namespace
 }  // namespace weir
