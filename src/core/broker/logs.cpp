@@ -54,12 +54,33 @@ void Logs::ask_holders(LogId log) {
   }
 }
 
+/// What tenants have in the log moves between their usage here and their usage elsewhere.
 void Logs::on_leading(LogId log, bool leading) {
+  Context& context = services_.context;
+  Accounts& accounts = context.tenants.accounts;
+  const auto recount = [&] {
+    if (!accounts.empty()) edge_.count_usage();
+    for (auto& [name, account] : accounts) {
+      account.here.publishers = 0;
+      for (const auto& [id, stream] : streams_)
+        account.here.publishers += stream.stream_writer.publisher_table().usage_of(name).names;
+    }
+  };
+  const Duration timeout = context.settings[setting::heartbeat_timeout];
+  accounts.unsettle(context.clock.now, timeout);
+  accounts.has_moved_a_log = true;
+  if (leading) accounts.double_counted_until = context.clock.now + 2 * timeout;
+  recount();
+  std::vector<std::pair<Account*, Usage>> before;
+  for (auto& [name, account] : accounts) before.emplace_back(&account, account.usage_here());
+  start_or_stop_serving(log, leading);
+  recount();
+  for (const auto& [account, usage] : before) account->note_moved_usage(usage);
+}
+
+void Logs::start_or_stop_serving(LogId log, bool leading) {
   Replica& replica = *replicas_.at(log);
   WEIR_CHECK(leading != (streams_.contains(log) || edge_.groups().contains(log)));
-  if (leading)
-    services_.context.tenants.accounts.double_counted_until =
-        services_.context.clock.now + 2 * services_.context.settings[setting::heartbeat_timeout];
   if (!services_.context.cluster.membership.is_stream(log)) {
     if (leading) return edge_.lead(replica);
     return edge_.stop_leading(log);

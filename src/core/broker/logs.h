@@ -42,6 +42,7 @@ class Logs {
   void ask_holders(LogId log);
   void keep_warm_backups();
   void on_leading(LogId log, bool leading);
+  void start_or_stop_serving(LogId log, bool leading);
 
   LogServices& services_;
   Network& network_;

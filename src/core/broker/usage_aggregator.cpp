@@ -1,6 +1,7 @@
 #include "core/broker/usage_aggregator.h"
 
 #include "base/check.h"
+#include "core/cluster/settings.h"
 
 namespace weir {
 namespace {
@@ -39,6 +40,7 @@ void UsageAggregator::receive(Link from, const UsageReport& message) {
   const bool is_from_child = message.from_tier > message.to_tier;
   const UsageNode::SideId side = is_from_child ? std::uint64_t{raw(from.peer)} << 32 | message.from_tier : kParent;
   if (is_from_child && message.kind == Kind::joining) {
+    node.is_unsettled |= node.attachments.contains(side);
     node.attachments[side] = {from, message.from_tier, message.attachment};
     return node.usage_node.join(side);
   }
@@ -46,6 +48,7 @@ void UsageAggregator::receive(Link from, const UsageReport& message) {
   if (attachment == node.attachments.end() || attachment->second.link != from ||
       attachment->second.number != message.attachment)
     return;
+  node.is_unsettled |= message.is_unsettled || message.kind == Kind::leaving;
   if (message.kind != Kind::leaving) return node.usage_node.receive(side, message.readings);
   node.attachments.erase(attachment);
   node.usage_node.leave(side);
@@ -62,6 +65,7 @@ void UsageAggregator::work() {
       const bool is_needed = tier == kLeaf ? has_quotas_ : node.attachments.size() > node.attachments.count(kParent);
       set_parent(tier, is_needed && tier > 0 ? choose_parent(tier) : Attachment{});
     }
+    node.is_unsettled &= node.usage_node.has_updates();
     if (node.usage_node.has_updates() && (tier == kLeaf || context_.clock.due(node.next_update))) send_updates(tier);
   }
 }
@@ -80,6 +84,8 @@ std::size_t UsageAggregator::count_tenants_in_use() const {
 void UsageAggregator::report_own_usage() {
   const bool may_be_double_counted = context_.clock.now < context_.tenants.accounts.double_counted_until;
   context_.tenants.accounts.has_unreported_usage = may_be_double_counted;
+  if (!may_be_double_counted)
+    nodes_[kLeaf].is_unsettled |= std::exchange(context_.tenants.accounts.has_moved_a_log, false);
   has_quotas_ = false;
   std::vector<Reading> readings;
   for (auto& [name, account] : context_.tenants.accounts) {
@@ -119,6 +125,7 @@ void UsageAggregator::drop_dead_attachments(Node& node) {
   std::erase_if(node.attachments, [&](const auto& attachment) {
     if (peers_.is_alive(attachment.second.link)) return false;
     node.usage_node.leave(attachment.first);
+    node.is_unsettled = true;
     return true;
   });
 }
@@ -139,6 +146,7 @@ void UsageAggregator::set_parent(std::uint32_t tier, Attachment parent) {
     peers_.send(old.link, UsageReport{Kind::leaving, tier, old.tier, old.number});
     node.attachments.erase(found);
     node.usage_node.leave(kParent);
+    node.is_unsettled = true;
   }
   if (!parent.link) return;
   WEIR_CHECK(parent.tier < tier);  // Otherwise the tree could have a cycle.
@@ -151,11 +159,14 @@ void UsageAggregator::set_parent(std::uint32_t tier, Attachment parent) {
 void UsageAggregator::send_updates(std::uint32_t tier) {
   Node& node = nodes_[tier];
   node.next_update = context_.clock.now + kUpdateInterval;
+  const bool is_unsettled = std::exchange(node.is_unsettled, false);
   node.usage_node.send_updates([&](UsageNode::SideId side, std::vector<Reading> readings) {
+    if (side == kOwnAccounts && is_unsettled)
+      context_.tenants.accounts.unsettle(context_.clock.now, context_.settings[setting::heartbeat_timeout]);
     if (side == kOwnAccounts) return apply_usage_elsewhere(readings);
     const Attachment& attachment = node.attachments.at(side);
-    peers_.send(attachment.link,
-                UsageReport{Kind::readings, tier, attachment.tier, attachment.number, std::move(readings)});
+    peers_.send(attachment.link, UsageReport{Kind::readings, tier, attachment.tier, attachment.number,
+                                             std::move(readings), is_unsettled});
   });
 }
 

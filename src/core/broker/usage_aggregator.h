@@ -14,12 +14,13 @@ class UsageAggregator {
  public:
   struct UsageReport {
     static constexpr auto kType = wire::PeerType::usage;
-    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
+    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6};
     enum class Kind : std::uint8_t { joining, readings, leaving };
     Kind kind;
     std::uint32_t from_tier, to_tier;
     std::uint64_t attachment;  ///< Numbers the attachment, so that late messages from an earlier one are ignored.
     std::vector<Reading> readings;
+    bool is_unsettled = false;  ///< They may have fallen only because a link has broken or a log has moved.
   };
 
   UsageAggregator(Context& context, Peers& peers, Placements& placements);
@@ -43,6 +44,7 @@ class UsageAggregator {
     UsageNode usage_node;
     std::map<UsageNode::SideId, Attachment> attachments;
     Instant next_update;
+    bool is_unsettled = false;  ///< For its next update. See UsageReport.
   };
 
   std::size_t count_tenants_in_use() const;

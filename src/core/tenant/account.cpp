@@ -51,9 +51,27 @@ Error Account::refusal(const Resource& resource) const {
   return {Code::quota_exceeded, name + " may have at most " + most + ' ' + std::string(resource.noun)};
 }
 
+void Account::note_moved_usage(const Usage& before) {
+  for (const Resource& resource : kResources) {
+    const std::uint64_t total = least_elsewhere.*resource.amount + before.*resource.amount;
+    least_elsewhere.*resource.amount = total - std::min(total, usage_here().*resource.amount);
+  }
+}
+
+void Accounts::unsettle(Instant now, Duration heartbeat_timeout) {
+  // This is time enough for a failover, and for the new primary to report what it has taken over.
+  constexpr int kTimeoutsToSettle = 8;
+  if (now < std::exchange(unsettled_until, now + kTimeoutsToSettle * heartbeat_timeout)) return;
+  for (auto& [name, account] : *this) {
+    account.least_elsewhere = account.elsewhere;
+    account.least_elsewhere.connections = 0;  // Those of a dead broker must be made again. Any excess is closed later.
+  }
+}
+
 bool Accounts::has_room(const Account& account, const Resource& resource, std::uint64_t more, Instant now) const {
   const std::uint64_t most = account.tenant.quotas.most.*resource.amount;
-  const std::uint64_t elsewhere = now < double_counted_until ? 0 : account.elsewhere.*resource.amount;
+  const std::uint64_t elsewhere = std::max(now < double_counted_until ? 0 : account.elsewhere.*resource.amount,
+                                           now < unsettled_until ? account.least_elsewhere.*resource.amount : 0);
   return most == 0 || account.usage_here().*resource.amount + elsewhere + more <= most;
 }
 

@@ -22,6 +22,8 @@ struct Account {
 
   Usage here;       ///< As last counted, and raised for all that has been allowed since.
   Usage elsewhere;  ///< At all other brokers, a moment ago.
+  /// While the counts are unsettled: what was elsewhere before, allowing for the logs that have come and gone here.
+  Usage least_elsewhere;
   RateLimiter changes, publishing;
   RateLimiter matching;  ///< Of this broker's time for matching its filters.
   /// Of this broker's time for compiling and indexing its filters, and for compiling its advertisements.
@@ -54,6 +56,9 @@ struct Account {
 
   /// What counts against its quotas at this broker.
   Usage usage_here() const;
+
+  /// A log has come or gone, and has changed usage_here() from that. The total stays as it was.
+  void note_moved_usage(const Usage& before);
 
   /// The name under which the cluster keeps one of the tenant's sessions: TENANT/NAME.
   std::string session_name(std::string_view own_name) const { return name + '/' + std::string(own_name); }
@@ -98,6 +103,8 @@ struct Accounts : std::map<std::string, Account, std::less<>> {
   }
 
   bool has_room(const Account& account, const Resource& resource, std::uint64_t more, Instant now) const;
+  /// Call it before taking in counts that may be too low.
+  void unsettle(Instant now, Duration heartbeat_timeout);
   /// Without security there is no account, and all clients count as one tenant.
   std::uint64_t& pending_bytes_of(Account* account) { return account ? account->pending_bytes : pending_bytes; }
   std::uint64_t& queued_event_bytes_of(Account* account) {
@@ -113,8 +120,11 @@ struct Accounts : std::map<std::string, Account, std::less<>> {
   }
 
   /// When a log moves to this broker, its former primary may go on counting its sessions and publishers until this
-  /// time. Meanwhile usage elsewhere is ignored, because it is better to allow too much than to refuse wrongly.
+  /// time. Meanwhile only Account::least_elsewhere is believed.
   Instant double_counted_until;
+  /// Until then, usage elsewhere may seem to have fallen only because a link has broken or a log has moved.
+  Instant unsettled_until;
+  bool has_moved_a_log = false;  ///< Since the other brokers were last told of this one's usage.
   /// More than one tenant is connected to the cluster, with sessions or publishers. A tenant that is alone can delay
   /// nobody else, so it is not held to a share of a broker's time.
   bool has_several_in_use = false;
