@@ -275,8 +275,11 @@ std::string sessions(const Caller& caller, const json::object& request, Roles& r
 
 Error check_right(const Caller& caller, const json::object& request) {
   const std::string op = text(request, "op");
+  if (caller.may_administer() || op == "brokers" || (op == "sessions" && caller.may_monitor())) return {};
   // These confine themselves to the caller's own sessions.
-  if (caller.may_administer() || op == "brokers" || op == "sessions" || op == "session" || op == "explain") return {};
+  if (op == "sessions" || op == "session" || op == "explain")
+    return caller.account->tenant.rights.subscribe ? Error{}
+                                                   : Error{Code::forbidden, "that takes the right to subscribe"};
   if ((op != "report" && op != "membership") || request.contains("before_order"))
     return {Code::forbidden, "that takes the right to administer"};
   return caller.may_monitor() ? Error{} : Error{Code::forbidden, "that takes the right to administer or to monitor"};
