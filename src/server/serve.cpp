@@ -176,6 +176,7 @@ BrokerOptions broker_options(const Config& config, loop::EventLoop& loop, worker
                           .with(setting::relay_work, relay_work_of(config.tuning)),
           .seed = random_number(),
           .notice = os::log,
+          .audit = std::bind_front(os::log_for_sure, "audit"),
           .operator_hash = config.security ? config.security->operator_hash : "",
           .add_to_report = add_to_report,
           .runtime = std::move(runtime),

@@ -2,9 +2,10 @@
 
 import json
 import re
+import subprocess
 import unittest
 
-from harness import wait_until, weir
+from harness import WEIR, is_listening, wait_until, weir
 from secure_harness import SecureTest
 
 
@@ -83,6 +84,24 @@ class Administration(SecureTest):
             self.assertRegex(self.run_as(monitor, *order).stderr, "the right to administer$", order)
         for question in ("session", "delete", "acme/one"), ("session", "show", "acme/one"), ("explain", "--session", "acme/one", "{}"):
             self.assertEqual(self.run_as(monitor, *question).returncode, 1, question)
+
+    def test_only_a_tenant_that_may_subscribe_asks_about_its_sessions(self):
+        self.listen(self.acme, "desk")
+        self.tenant("set", "acme", "--rights", "publish,public-names")
+        for question in ("session", "list"), ("session", "show", "desk"), ("explain", "--session", "desk", "{}"):
+            self.assert_refused(self.run_as(self.acme, *question), "the right to subscribe")
+
+    def test_a_broker_that_cannot_write_its_log_takes_no_order(self):
+        self.kill("a3")
+        wait_until(lambda: not is_listening(self.brokers["a3"]["client"]), "a3's port to close")
+        with open("/dev/full", "w") as full:
+            self.brokers["a3"]["pid"] = self.spawn(*self.brokers["a3"]["command"], stderr=full).pid
+        self.await_health()
+        order = self.spawn(WEIR, "tenant", "add", "boss", "--server", self.brokers["a3"]["client"], stderr=subprocess.PIPE)
+        with order.stderr:
+            self.assertTrue(any("audit line" in line for line in order.stderr))
+            order.kill()
+        self.assertNotIn("boss", self.tenant("list"))
 
     def test_each_order_is_logged_with_who_gave_it_and_no_secret(self):
         [deputy] = self.lines(self.operator, "tenant", "add", "deputy", "--rights", "administer")

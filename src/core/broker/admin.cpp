@@ -75,6 +75,11 @@ Moment moment_of(const Roles& roles) {
   return {roles.services.peers.incarnation(), context.read_boot_clock ? context.read_boot_clock() : context.clock.now};
 }
 
+Error check_still_holds(const json::object& order, const Roles& roles) {
+  const Error expired = check_moment(order, moment_of(roles));
+  return expired.code == Code::ok ? check_sender(order, roles.services.context.tenants.accounts) : expired;
+}
+
 void set_state(Member& member, std::string_view state) {
   if (state == "stopped") {
     member.is_stopped = member.retired;
@@ -94,7 +99,7 @@ void drain(const json::object& request, const Roles& roles, MembershipWatcher& m
     set_state(member, state);
     const Error outdated =
         check_revision(request, roles.services.context.cluster.membership_revision, "the membership");
-    return outdated.code == Code::ok ? check_moment(request, moment_of(roles)) : outdated;
+    return outdated.code == Code::ok ? check_still_holds(request, roles) : outdated;
   };
   membership_watcher.update(text(request, "broker"), change, [reply](const Error& error) { reply(outcome(error)); });
 }
@@ -102,7 +107,7 @@ void drain(const json::object& request, const Roles& roles, MembershipWatcher& m
 void clear_names_lost(const json::object& request, const Roles& roles, MembershipWatcher& membership_watcher,
                       Reply reply) {
   Error outdated = check_revision(request, roles.services.context.cluster.membership_revision, "the membership");
-  if (outdated.code == Code::ok) outdated = check_moment(request, moment_of(roles));
+  if (outdated.code == Code::ok) outdated = check_still_holds(request, roles);
   if (outdated.code != Code::ok) return reply(outcome(outdated));
   const auto done = [reply = std::move(reply)](bool is_set) {
     reply(outcome(is_set ? Error{} : Error{Code::unavailable, "etcd did not take the change"}));
@@ -144,15 +149,14 @@ void recover(const json::object& request, Roles& roles, Reply reply) {
   const bool empty = request.contains("empty") && request.at("empty") == true;
   with_placement(request, roles, reply, [=, &roles](LogId log, const Placement& present) {
     Error outdated = check_revision(request, present.revision, "the log's placement");
-    if (outdated.code == Code::ok) outdated = check_moment(request, moment_of(roles));
+    if (outdated.code == Code::ok) outdated = check_still_holds(request, roles);
     if (outdated.code != Code::ok) return reply(outcome(outdated));
     const std::uint64_t id = number(request, "order");
-    roles.logs.replica(log)->recover(
-        {.id = id != 0 ? id : roles.services.context.random() | 1,
-         .revision = present.revision,
-         .empty = empty,
-         .check_expiry = [request, &roles] { return check_moment(request, moment_of(roles)); },
-         .done = [reply](const Error& error) { reply(outcome(error)); }});
+    roles.logs.replica(log)->recover({.id = id != 0 ? id : roles.services.context.random() | 1,
+                                      .revision = present.revision,
+                                      .empty = empty,
+                                      .check_expiry = [request, &roles] { return check_still_holds(request, roles); },
+                                      .done = [reply](const Error& error) { reply(outcome(error)); }});
   });
 }
 
@@ -292,16 +296,42 @@ bool is_order(const json::object& request) {
          (op == "rebuild" && request.contains("replace"));
 }
 
-/// The line is written before the order can act, so that no crash leaves an act without one. A failure gets another.
-Reply audit(const Caller& caller, json::object order, const Telemetry& telemetry, Reply reply) {
+void obey(const json::object& order, Roles& roles, MembershipWatcher& membership_watcher, Reply reply) {
+  const std::string op = text(order, "op");
+  if (op == "tenant") return tenants(order, roles, std::move(reply));
+  if (op == "drain") return drain(order, roles, membership_watcher, std::move(reply));
+  if (op == "clear_names_lost") return clear_names_lost(order, roles, membership_watcher, std::move(reply));
+  if (op == "recover") return recover(order, roles, std::move(reply));
+  if (op == "settle") return settle(order, roles, std::move(reply));
+  reply(rebuild(order, roles));
+}
+
+std::string audit_line(const Caller& caller, json::object order) {
   if (order.contains("hash")) order["id"] = credential_id(text(order, "hash"));
   for (const char* unwanted : {"hash", "pseudonym_key", "moment"}) order.erase(unwanted);
-  const std::string what = caller.describe() + " orders " + json::serialize(order);
-  telemetry.audit(what);
-  return [what, &telemetry, reply = std::move(reply)](std::string answer) {
-    if (answer.starts_with(R"({"error")")) telemetry.audit(what + ", and is answered " + answer);
+  return caller.describe() + " orders " + json::serialize(order);
+}
+
+/// The line is written before the order can act, so that no crash leaves an act without one. A failure gets another.
+void audit_and_obey(const Caller& caller, json::object order, Roles& roles, MembershipWatcher& membership_watcher,
+                    Reply reply) {
+  Context& context = roles.services.context;
+  order.erase("by");
+  const std::string line = audit_line(caller, order);
+  if (caller.account)
+    order["by"] = json::object{{"tenant", caller.account->name}, {"credential", caller.credential_id}};
+  const Reply audited_reply = [line, &context, reply](std::string answer) {
+    if (answer.starts_with(R"({"error")")) context.telemetry.audit.write(line + ", and is answered " + answer);
     reply(std::move(answer));
   };
+  context.telemetry.audit.write_before(
+      line, context.clock.now, [=, &context, &roles, &membership_watcher](const Error& unwritten) {
+        if (unwritten.code != Code::ok) return reply(outcome(unwritten));
+        if (const Error revoked = check_sender(order, context.tenants.accounts); revoked.code != Code::ok)
+          return audited_reply(outcome(revoked));
+        obey(order, roles, membership_watcher, audited_reply);
+      });
+  context.clock.wake_at(context.clock.now);
 }
 
 std::string report(Roles* roles, const AddToReport& add_to_report, HealthCheck::Number check = 0) {
@@ -332,7 +362,7 @@ void answer_question(const Caller& caller, std::string_view question, directory:
   const std::string op = text(request, "op");
 
   if (Error error = check_right(caller, request); error.code != Code::ok) return reply(outcome(error));
-  if (roles && is_order(request)) reply = audit(caller, request, roles->services.context.telemetry, std::move(reply));
+  if (roles && is_order(request)) return audit_and_obey(caller, request, *roles, membership_watcher, std::move(reply));
 
   if (op == "report") {
     const bool wants_tenants = roles && request.contains("tenants");
@@ -356,11 +386,7 @@ void answer_question(const Caller& caller, std::string_view question, directory:
     // The answer quotes filters, which may hold any bytes, and may have been cut in the middle of a character.
     return reply(hop ? as_utf8(json::serialize(*hop)) : outcome(hop.error()));
   }
-  if (op == "drain") return drain(request, *roles, membership_watcher, std::move(reply));
-  if (op == "clear_names_lost") return clear_names_lost(request, *roles, membership_watcher, std::move(reply));
   if (op == "placement") return placement(request, *roles, std::move(reply));
-  if (op == "recover") return recover(request, *roles, std::move(reply));
-  if (op == "settle") return settle(request, *roles, std::move(reply));
   if (op != "membership") return reply(outcome({Code::invalid_request, "unknown op: " + op}));
   if (request.contains("cached") && request.at("cached") == true)
     return reply(json::serialize(describe(roles->services.context.cluster)));

@@ -29,6 +29,8 @@ struct BrokerOptions {
   std::uint64_t seed = 0;  ///< Different for every start of a process.
   /// Called for every rare event, such as a takeover or a repaired gap: `what` is a stable snake_case name.
   std::function<void(std::string_view what, std::string_view detail)> notice;
+  /// Starts to write an audit line, and returns a test of whether that has been done. It may be null.
+  std::function<std::function<bool()>(std::string_view line)> audit;
   /// The hash of the first operator's credential (core/tenant/credential.h). If it is empty, clients need none and may
   /// do anything.
   std::string operator_hash;

@@ -6,6 +6,8 @@
 #include <boost/json/object.hpp>
 #include <utility>
 
+#include "core/tenant/account.h"
+#include "core/tenant/credential.h"
 #include "ports/directory.h"
 #include "protocol/order_lifetime.h"
 #include "weir/error.h"
@@ -22,6 +24,17 @@ inline Error check_revision(const boost::json::object& order, Directory::Revisio
   if (malformed) return {Code::invalid_request, "a revision is a whole number"};
   if (revision == present) return {};
   return {Code::conflict, std::string(subject).append(" has changed since the command read it")};
+}
+
+/// The broker notes in an order who it is "by". An order may wait, and must not act once its sender has been revoked.
+/// Call this just before the change is made.
+inline Error check_sender(const boost::json::object& order, const Accounts& accounts) {
+  const boost::json::value* by = order.if_contains("by");
+  if (!by) return {};
+  const Tenant& tenant = accounts.at(std::string(by->at("tenant").as_string())).tenant;
+  if (std::ranges::count(tenant.hashes, std::string(by->at("credential").as_string()), credential_id) == 0)
+    return {Code::unauthenticated, "the credential has been revoked"};
+  return tenant.rights.administer ? Error{} : Error{Code::forbidden, "that takes the right to administer"};
 }
 
 /// A reading of the clock of one broker's process, which only that process can interpret.

@@ -203,6 +203,7 @@ void administer_tenants(const json::object& request, TenantRegistry& tenants, co
     if (!request.contains("dry_run")) {
       Error outdated = check_revision(request, revision_of(accounts, name), "the tenant");
       if (outdated.code == Code::ok) outdated = check_moment(request, now());
+      if (outdated.code == Code::ok) outdated = check_sender(request, accounts);
       if (outdated.code != Code::ok) return outdated;
     }
     const Error error = apply(tenant, request);

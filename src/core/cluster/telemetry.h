@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "base/metric.h"
+#include "core/cluster/audit_trail.h"
 #include "core/cluster/notices.h"
 #include "core/cluster/turn_clock.h"
 
@@ -19,14 +20,11 @@ struct Telemetry {
   Timings timings;
   Notices notices;
   std::function<void(std::string_view what, std::string_view detail)> listener;
+  AuditTrail audit;  ///< Its lines are only in the log, which a monitor cannot read.
 
   /// Records that something rare has happened. The listener writes it to the log, unless it is being repeated often.
   void notice(std::string_view what, std::string_view detail = {}) {
     if (notices.add(what, detail, clock.now) && listener) listener(what, detail);
-  }
-  /// Records an administrator's act. It is never dropped, and is only in the log, which a monitor cannot read.
-  void audit(std::string_view detail) const {
-    if (listener) listener("audit", detail);
   }
 };
 

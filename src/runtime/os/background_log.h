@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <functional>
 #include <mutex>
@@ -13,7 +14,8 @@ namespace weir::os {
 /// further lines are dropped, and a later line says how many. Any thread may call add().
 class BackgroundLog {
  public:
-  using Writer = std::function<void(std::string_view lines)>;
+  /// Returns whether it wrote them all.
+  using Writer = std::function<bool(std::string_view lines)>;
   static constexpr std::size_t kMostWaitingBytes = 1 << 20;
 
   explicit BackgroundLog(Writer writer) : writer_(std::move(writer)) {}
@@ -21,6 +23,10 @@ class BackgroundLog {
   ~BackgroundLog();
 
   void add(std::string_view line);
+  /// Such a line is never dropped, and is tried again until it is written. Lines that are added meanwhile may pass it.
+  /// Returns its number.
+  std::uint64_t add_for_sure(std::string_view line);
+  bool has_written(std::uint64_t number) const { return sure_written_ >= number; }
 
  private:
   void run();
@@ -28,7 +34,9 @@ class BackgroundLog {
   const Writer writer_;
   std::mutex mutex_;
   std::condition_variable wake_;
-  std::string waiting_;
+  std::string waiting_, sure_waiting_;
+  std::uint64_t sure_added_ = 0;
+  std::atomic<std::uint64_t> sure_written_ = 0;
   std::size_t dropped_ = 0;
   bool is_stopping_ = false;
   std::thread thread_{&BackgroundLog::run, this};

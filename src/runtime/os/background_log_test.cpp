@@ -11,7 +11,10 @@ namespace {
 TEST(BackgroundLog, WritesEveryLineInOrderBeforeItIsDestroyed) {
   std::string written, expected;
   {
-    BackgroundLog log([&](std::string_view lines) { written += lines; });
+    BackgroundLog log([&](std::string_view lines) {
+      written += lines;
+      return true;
+    });
     for (int number = 0; number < 1000; ++number) {
       log.add(std::to_string(number) + "\n");
       expected += std::to_string(number) + "\n";
@@ -30,6 +33,7 @@ TEST(BackgroundLog, NeitherWaitsNorGrowsWhileItsWriterHangs) {
         mended.get_future().wait();
       }
       written += lines;
+      return true;
     });
     log.add("first\n");
     hanging.get_future().wait();
@@ -39,6 +43,18 @@ TEST(BackgroundLog, NeitherWaitsNorGrowsWhileItsWriterHangs) {
   }
   EXPECT_EQ(std::ranges::count(written, '\n'), 1 + 1024 + 1);
   EXPECT_THAT(written, testing::EndsWith("log_lines_dropped 1976\n"));
+}
+
+TEST(BackgroundLog, ALineThatMustBeWrittenOutlastsFailures) {
+  std::string written;
+  std::atomic<int> tries = 0;
+  BackgroundLog log([&](std::string_view lines) {
+    if (++tries < 3) return false;
+    written += lines;
+    return true;
+  });
+  for (const std::uint64_t number = log.add_for_sure("audit\n"); !log.has_written(number);) std::this_thread::yield();
+  EXPECT_EQ(written, "\naudit\n");
 }
 
 }  // namespace

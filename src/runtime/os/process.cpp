@@ -20,7 +20,9 @@ namespace {
 
 BackgroundLog* background_log = nullptr;  ///< Owned by the LoggingInBackground, if there is one.
 
-void write_to_stderr(std::string_view lines) { std::fwrite(lines.data(), 1, lines.size(), stderr); }
+bool write_to_stderr(std::string_view lines) {
+  return std::fwrite(lines.data(), 1, lines.size(), stderr) == lines.size();
+}
 
 }  // namespace
 
@@ -47,6 +49,11 @@ std::string log_line(std::string_view what, std::string_view detail) {
 void log(std::string_view what, std::string_view detail) {
   if (background_log) return background_log->add(log_line(what, detail));
   log_now(what, detail);
+}
+
+std::function<bool()> log_for_sure(std::string_view what, std::string_view detail) {
+  return
+      [number = background_log->add_for_sure(log_line(what, detail))] { return background_log->has_written(number); };
 }
 
 void log_now(std::string_view what, std::string_view detail) { write_to_stderr(log_line(what, detail)); }

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string_view>
 
@@ -16,6 +17,9 @@ Error last_error(std::string_view doing);
 void log(std::string_view what, std::string_view detail);
 /// As log(), but the line has been written when this returns. It is for a process that is about to exit.
 void log_now(std::string_view what, std::string_view detail);
+/// As log(), but the line is never dropped, and the result tells whether it has been written yet. It needs a
+/// LoggingInBackground.
+std::function<bool()> log_for_sure(std::string_view what, std::string_view detail);
 /// Formats a line as log() would write it.
 std::string log_line(std::string_view what, std::string_view detail);
 

@@ -225,8 +225,11 @@ void NameResolver::open_or_redirect(ChannelKey key, const wire::Open& open, LogI
                (open.erase && account->tenant.rights.administer));
   if (account && open.role == wire::Role::publisher) WEIR_CHECK(account->tenant.rights.publish);
   if (!logs_.is_accepting(log)) return redirect(key, log);
-  if (account && open.erase && context_.tenants.accounts.owner_of(open.name) != account)
-    context_.telemetry.audit(connections_.caller_of(key.connection).describe() + " deletes " + std::string(open.name));
+  if (account && open.erase && context_.tenants.accounts.owner_of(open.name) != account) {
+    const std::string line = connections_.caller_of(key.connection).describe() + " deletes " + std::string(open.name);
+    if (!context_.telemetry.audit.has_written(line, context_.clock.now)) return redirect(key, log);
+    if (open.claim != wire::kUnclaimed) context_.telemetry.audit.use_up(line);
+  }
 
   // A tenant that has been unloaded may still publish and delete sessions, but may not open one.
   const LoadShedder& shedder = context_.tenants.shedder;
