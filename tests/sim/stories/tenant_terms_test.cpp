@@ -1,0 +1,96 @@
+// A tenant's quotas, rights and entitlement hold while they change, and while brokers fail.
+
+#include <gmock/gmock.h>
+
+#include <boost/json.hpp>
+
+#include "core/cluster/settings.h"
+#include "tests/sim/stories/secure_cluster.h"
+
+namespace weir::sim {
+namespace {
+
+using wire::Role;
+
+bool is_delivery(Bytes frame) { return frame.front() == raw(wire::ClientType::deliveries); }
+
+struct TenantTerms : testing::Test {
+  RawChannel open(const std::string& tenant, Role role, std::string_view name, std::string_view broker = "a1") {
+    return secure.open(tenant, secure.connect(tenant, broker), role, name);
+  }
+  boost::json::value ask(std::string_view broker, const boost::json::object& request) {
+    return boost::json::parse(cluster.ask(cluster.machine(broker), boost::json::serialize(request)));
+  }
+  /// Of the tenant whose name sorts first.
+  boost::json::value listed_terms() { return ask("a1", {{"op", "tenant"}, {"action", "list"}}).at("tenants").at(0); }
+
+  SecureCluster secure{{}, /*streams=*/3};
+  Cluster& cluster = secure.cluster();
+  World& world = secure.world();
+};
+
+/// The parameters are the broker that goes, and whether it stops cleanly.
+struct AUsedUpQuota : TenantTerms, testing::WithParamInterface<std::tuple<std::string, bool>> {};
+INSTANTIATE_TEST_SUITE_P(, AUsedUpQuota, testing::Combine(testing::Values("a1", "a2", "a3"), testing::Bool()));
+
+TEST_P(AUsedUpQuota, StaysUsedUpWhenABrokerGoes) {
+  const auto& [victim, is_clean] = GetParam();
+  secure.add_tenant("acme", R"(,"subscriptions":10)");
+  RawChannel full = open("acme", Role::subscriber, "full", "a2");
+  for (int n = 0; n < 10; ++n) full.subscribe("n = 1");
+  secure.until([&] { return full.is_answered(); }, "the quota to be used");
+  RawChannel asker = open("acme", Role::subscriber, "asker", victim == "a3" ? "a1" : "a3");
+  world.run_for(15s);
+  if (is_clean)
+    cluster.machine(victim).stop();
+  else
+    cluster.machine(victim).crash();
+  for (int n = 0; n < 200; ++n) {
+    asker.subscribe("n = 2");
+    world.run_for(50ms);
+  }
+  EXPECT_EQ(asker.connection->received<wire::Refused>().size(), 200u);
+}
+
+TEST_F(TenantTerms, AnOrderThatWaitsDoesNotActOnceItsSenderIsRevoked) {
+  secure.add_tenant("acme", R"(,"entitlement":"n = 1")");
+  secure.add_tenant("deputy");
+  secure.set_terms("deputy", R"(,"rights":["administer"])");
+  RawConnection& deputy = secure.connect("deputy");
+  world.run_for(1s);
+  const std::vector<Host*> others{&cluster.machine("a3").host()};  // It leads a stream, which the order waits for.
+  cluster.cut({&cluster.machine("a1").host()}, others);
+  boost::json::object order = ask("a1", {{"op", "tenant"}, {"action", "refresh"}, {"name", "acme"}}).as_object();
+  order.insert({{"op", "tenant"}, {"action", "set"}, {"name", "acme"}, {"entitlement", ""}});
+  deputy.send(wire::AdminRequest{1, boost::json::serialize(order)});
+  world.run_for(20ms);
+  ASSERT_EQ(ask("a1", {{"op", "tenant"}, {"action", "revoke"}, {"name", "deputy"}}), boost::json::object());
+  cluster.heal({&cluster.machine("a1").host()}, others);
+  world.run_for(5s);
+  EXPECT_EQ(listed_terms().at("entitlement"), "n = 1");
+}
+
+TEST_F(TenantTerms, AWiderEntitlementCannotMakeStoredFiltersOutgrowTheirQuota) {
+  constexpr std::int64_t kQuota = 8'000'000;
+  secure.add_tenant("acme", fmt::format(R"(,"entitlement":"symbol = 0","filter_bytes":{})", kQuota));
+  secure.add_tenant("vendor");
+  RawChannel desk = open("acme", Role::subscriber, "desk");
+  for (int n = 0; n < 300; ++n) desk.subscribe(fmt::format("price > {}", n));
+  secure.until([&] { return desk.is_answered(); }, "the subscriptions");
+  std::string symbols = "0";
+  for (int n = 1; n < 500; ++n) symbols += fmt::format(",{}", n);
+  secure.set_terms("acme", fmt::format(R"x(,"entitlement":"symbol IN ({})")x", symbols));
+  desk = open("acme", Role::subscriber, "desk");
+  world.run_for(10s);
+  EXPECT_LT(listed_terms().at("used").at("filter_bytes").as_int64(), kQuota);
+
+  RawChannel feed = open("vendor", Role::publisher, "feed");
+  for (const std::int64_t symbol : {500, 499}) {
+    feed.publish({Event().set("symbol", symbol).set("price", 1000)});
+    world.run_for(1s);
+    EXPECT_EQ(std::ranges::any_of(desk.connection->frames(), is_delivery), symbol == 499);
+  }
+}
+
+}  // namespace
+}  // namespace weir::sim
