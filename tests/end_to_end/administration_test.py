@@ -103,6 +103,12 @@ class Administration(SecureTest):
             order.kill()
         self.assertNotIn("boss", self.tenant("list"))
 
+    @unittest.expectedFailure
+    def test_a_forbidden_order_is_logged(self):
+        self.assert_refused(self.run_as(self.acme, "tenant", "revoke", "operator"), "the right to administer")
+        self.tenant("add", "later")  # Its line is written before it is answered, and after any earlier one.
+        self.assertRegex("".join(file.read_text() for file in (self.plan / "logs").glob("a*.log")), r"audit.*acme \(credential")
+
     def test_each_order_is_logged_with_who_gave_it_and_no_secret(self):
         [deputy] = self.lines(self.operator, "tenant", "add", "deputy", "--rights", "administer")
         self.listen(self.acme, "desk")

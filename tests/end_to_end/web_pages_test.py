@@ -49,7 +49,8 @@ class WebPages(WeirTest):
         self.up("--brokers", 2, "--sites", 1)
         self.expect_etcd_to_hang_up("/v3/kv/range", UPGRADE | EVIL)
 
-    def test_a_cluster_whose_etcd_had_no_certificates_resumes_and_can_be_given_them(self):
+    def up_without_etcd_certificates(self):
+        """Returns the inventory's path."""
         inventory = self.folder / "cluster" / "inventory.toml"
         inventory.parent.mkdir()
         sites = (f'[[site]]\nname = "{name}"\nbrokers = ["127.{n}.0.1"]\n' for n, name in enumerate("abc", 1))
@@ -57,6 +58,15 @@ class WebPages(WeirTest):
         for name in "founders.toml", "unfounded":
             (inventory.parent / name).touch()
         self.up()
+        return inventory
+
+    @unittest.expectedFailure
+    def test_a_foreign_page_cannot_write_to_an_etcd_without_certificates(self):
+        self.up_without_etcd_certificates()
+        self.assertEqual(self.ask(self.etcd[0]["client"], "/v3/kv/put", EVIL, '{"key": "YQ==", "value": "YQ=="}').status, 403)
+
+    def test_a_cluster_whose_etcd_had_no_certificates_resumes_and_can_be_given_them(self):
+        inventory = self.up_without_etcd_certificates()
         stop(self.subscribe("a1", "away", "n > 0").process)
         stop(self.process)
         self.up()

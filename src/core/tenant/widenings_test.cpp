@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "tests/support/known_issue.h"
 #include "weir/event.h"
 
 namespace weir {
@@ -73,6 +74,16 @@ TEST_F(EntitlementHistory, NoChangeOpensThePast) {
   EXPECT_FALSE(admits(10, 2));
   EXPECT_FALSE(admits(30, 4));
   EXPECT_TRUE(admits(31, 4));
+}
+
+TEST_F(EntitlementHistory, StillForgetsTheOldestOfManyWidenings) {
+  for (int bound = 3; bound < 20; ++bound) ASSERT_EQ(set("n < " + std::to_string(bound), 10 * bound), Code::ok);
+  EXPECTED_TO_FAIL(EXPECT_FALSE(admits(1, 2)));
+}
+
+TEST(StoredEntitlement, StillAdmitsWhatItsRoundedNumberEquals) {
+  const Result<Restriction> stored = Restriction::parse("card = 89990000000000000001", SelectorOrigin::stored);
+  EXPECTED_TO_FAIL(EXPECT_FALSE(stored && stored->accepts(Event().set("card", 8.999e19).view())));
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 
 #include "core/cluster/settings.h"
 #include "tests/sim/stories/secure_cluster.h"
+#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -90,6 +91,51 @@ TEST_F(TenantTerms, AWiderEntitlementCannotMakeStoredFiltersOutgrowTheirQuota) {
     world.run_for(1s);
     EXPECT_EQ(std::ranges::any_of(desk.connection->frames(), is_delivery), symbol == 499);
   }
+}
+
+TEST_F(TenantTerms, AQuotasRoomCanStillBeTakenOnceAtEachBroker) {
+  secure.add_tenant("acme", R"(,"subscriptions":10)");
+  std::vector desks{open("acme", Role::subscriber, "one", "a1"), open("acme", Role::subscriber, "two", "a2")};
+  for (RawChannel& desk : desks)
+    for (int n = 0; n < 10; ++n) desk.subscribe("n = 1");
+  world.run_for(5s);
+  EXPECTED_TO_FAIL(EXPECT_LE(listed_terms().at("used").at("subscriptions").as_int64(), 10));
+}
+
+TEST_F(TenantTerms, ADeletedTenantsPublishersStillCountAgainstItsSuccessor) {
+  secure.add_tenant("acme");
+  open("acme", Role::publisher, "feed");
+  for (const char* action : {"revoke", "delete"})
+    ASSERT_EQ(ask("a1", {{"op", "tenant"}, {"action", action}, {"name", "acme"}}), boost::json::object());
+  secure.add_tenant("acme");
+  world.run_for(30s);
+  EXPECTED_TO_FAIL(EXPECT_EQ(listed_terms().at("used").at("publishers"), 0));
+}
+
+TEST(ASessionBeyondTheMemoryLimit, StillCannotBeOpenedToUnsubscribe) {
+  constexpr std::uint64_t kLimit = 1 << 30;
+  SecureCluster secure(Settings().with(setting::memory_limit, kLimit));
+  secure.add_tenant("acme");
+  const auto open = [&] { return secure.open("acme", secure.connect("acme"), Role::subscriber, "desk"); };
+  RawChannel desk = open();
+  for (int n = 0; n < 100; ++n) desk.subscribe(fmt::format("n = {}", n));
+  secure.world().run_for(2s);
+  secure.cluster().machine("a1").memory_in_use = 2 * kLimit;
+  secure.until([&] { return !desk.connection->received<wire::Ended>().empty(); }, "the tenant to be unloaded");
+  EXPECTED_TO_FAIL(EXPECT_NO_THROW(open()));
+}
+
+TEST(AClaim, StillDependsOnWhatOtherTenantsDo) {
+  const auto claim_after = [](int names_of_rival) {
+    SecureCluster secure;
+    for (const char* tenant : {"acme", "rival"}) secure.add_tenant(tenant);
+    RawConnection &acme = secure.connect("acme"), &rival = secure.connect("rival");
+    for (int n = 0; n < names_of_rival; ++n) secure.open("rival", rival, Role::subscriber, std::to_string(n));
+    return secure.open("acme", acme, Role::subscriber, "desk").connection->received<wire::Opened>().back().claim;
+  };
+  const wire::Claim alone = claim_after(0), beside_a_rival = claim_after(3);
+  ASSERT_EQ(claim_after(0), alone);
+  EXPECTED_TO_FAIL(EXPECT_EQ(beside_a_rival, alone));
 }
 
 }  // namespace
