@@ -268,6 +268,7 @@ void ProtocolHandler::send_connected(Version version, const Heartbeats& heartbea
   stage_ = Stage::connected;
   client_.version = version;
   heartbeats_ = heartbeats;
+  if (heartbeats_.send_due() != kNever) transport().expect_heartbeats();
   decoder_ = Decoder(client_.version, kFrameLimits);
   const std::string name(kVersionNames[raw(version)]);
   const Frame connected{"CONNECTED",

@@ -801,10 +801,12 @@ TEST_F(Stomp, InVersionOneAnAckMayCarryAnIdOfItsOwn) {
 /// A client may wait for one interval and a half, and some misread two heartbeats that have gathered meanwhile.
 TEST_F(Stomp, HeartbeatsComeAtTheAgreedRate) {
   Caller caller(gateway, "accept-version:1.2\nheart-beat:0,4000");
+  std::string output;
   for (Duration waited = 100ms; waited <= 7500ms; waited += 100ms) {
     caller.pass(100ms);
+    output += caller.protocol.transport().output().view();
+    caller.protocol.transport().output().clear();
     if (waited < 4s) continue;
-    const Bytes output = caller.protocol.transport().output().view();
     ASSERT_EQ(output.substr(output.find('\0') + 1), "\n");
   }
 }
