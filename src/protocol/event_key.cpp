@@ -62,12 +62,11 @@ Value stem_value(const KeyPart& part) {
 }
 
 /// A form is one of these, then its text, if any, and then a zero byte.
-enum FormKind : char { kTyped = 't', kString = 's', kUntyped = 'u', kUntypedFraction = 'f' };
+enum FormKind : char { kTyped = 't', kString = 's', kUntyped = 'u' };
 
-FormKind kind_of_form(const KeyPart& part, const Value& stem) {
+FormKind kind_of_form(const KeyPart& part) {
   if (!part.text) return kTyped;
-  if (!part.reading) return kString;
-  return type_of(stem) == Type::real ? kUntypedFraction : kUntyped;
+  return part.reading ? kUntyped : kString;
 }
 
 Bytes take_form(Bytes& forms) {
@@ -77,8 +76,7 @@ Bytes take_form(Bytes& forms) {
 }
 
 bool are_equal_forms(Bytes one, Bytes other) {
-  const bool needs_same_text =
-      one[0] == kString || other[0] == kString || (one[0] == kUntypedFraction && other[0] == kUntypedFraction);
+  const bool needs_same_text = one[0] == kString || other[0] == kString || (one[0] == kUntyped && other[0] == kUntyped);
   return !needs_same_text || one.substr(1) == other.substr(1);
 }
 
@@ -153,7 +151,7 @@ void write_key(std::string& key, EventView event, Bytes positions) {
     if (const auto* integer = std::get_if<std::int64_t>(&value)) append_number(key, *integer);
     if (const double* real = std::get_if<double>(&value)) append_number(key, *real);
     if (const bool* boolean = std::get_if<bool>(&value)) append_number(key, *boolean);
-    forms.append(1, kind_of_form(part, value)).append(part.text.value_or("")).append(1, '\0');
+    forms.append(1, kind_of_form(part)).append(part.text.value_or("")).append(1, '\0');
   }
   const StemSize stem_size = key.size();
   key += forms;

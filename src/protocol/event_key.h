@@ -31,7 +31,7 @@ Bytes stem_of(Bytes key);
 bool has_other_forms(Bytes key);
 /// Whether an event with one of these keys replaces a value with the other. As in a selector, untyped text is equal to
 /// its string and to its number, though those differ from each other, and 1.0 is equal to 1. But a code such as 007 is
-/// only text, and two texts with different fractions differ, since 1.10 may be a later version than 1.1.
+/// only text, and two texts are equal only if they are spelled alike, since 250 and 250.0 may be different codes.
 bool are_same_key(Bytes one, Bytes other);
 /// The first eight bytes of the keys that begin with this number or boolean. For a small whole number or a boolean it
 /// is the matching Key of its usual spelling, so that a filter on either finds all forms.
