@@ -11,4 +11,7 @@ unread, so no heartbeat was sent, and it took the frame's line feed for one.
 
 **Test.** `Stomp.HeartbeatsComeAtTheAgreedRate`, which now reads the output as a client would.
 
+**Cost.** PHP's client cannot read heartbeats: its `readFrame()` returns false at a line feed before a frame. If it asks for them
+all the same, that now happens before the first heartbeat too. Without a `heart-beat` header it is not affected.
+
 **Found by** an independent test of that fix.
