@@ -169,6 +169,13 @@ bool are_same_key(Bytes one, Bytes other) {
   return true;
 }
 
+std::string key_attributes(EventView event, Bytes positions) {
+  std::string names;
+  for (const char position : positions)
+    if (const auto attribute = attribute_at(event, position)) names.append(attribute->name) += ',';
+  return names;
+}
+
 Event key_alone(EventView event, Bytes positions) {
   Event key;
   for (const char position : positions)

@@ -38,5 +38,7 @@ bool are_same_key(Bytes one, Bytes other);
 Key key_prefix(const Value& value);
 /// The key's attributes, and nothing else.
 Event key_alone(EventView event, Bytes positions);
+/// The names of the attributes at those positions, each followed by a comma.
+std::string key_attributes(EventView event, Bytes positions);
 
 }  // namespace weir::wire

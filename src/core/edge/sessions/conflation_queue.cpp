@@ -25,6 +25,16 @@ bool has_key(const Update& update, Bytes key) {
   return wire::are_same_key(its_key, key);
 }
 
+/// A name may take another key once it has deleted its values, and the new one's values may be the same. What tells a
+/// session of such a deletion must not then be replaced.
+bool is_end_of_another_key(const Update& earlier, const Update& later) {
+  if (wire::Source(earlier.source).kind() == wire::Source::Kind::value) return false;
+  const auto attributes = [](const Update& update) {
+    return wire::key_attributes(Bytes(update.event), wire::Source(update.source).key_positions());
+  };
+  return attributes(earlier) != attributes(later);
+}
+
 }  // namespace
 
 void ConflationQueue::push(Update update) {
@@ -37,7 +47,8 @@ void ConflationQueue::push(Update update) {
   stem_and_name_.assign(wire::stem_of(key_)).append(source.name()) += static_cast<char>(source.name().size());
   auto& of_key = by_key_[stem_and_name_];
   std::erase_if(of_key, [&](std::list<Update>::iterator earlier) {
-    if (!has_key(*earlier, key_) || !supersede(*earlier, *latest)) return false;
+    if (!has_key(*earlier, key_) || is_end_of_another_key(*earlier, *latest) || !supersede(*earlier, *latest))
+      return false;
     bytes_ -= bytes_of_update(*earlier);
     updates_.erase(earlier);
     return true;

@@ -7,7 +7,9 @@ namespace weir {
 Result<KeyWriter::Key> KeyWriter::key_for(const wire::Open& open) const {
   const PublisherTable::Publisher* known = table_.find(open.name);
   if (open.key.empty()) return Key{known ? known->key : ""};
-  if (known && known->key != open.key && table_.last_values().tables().contains(open.name))
+  const LastValues::Tables& tables = table_.last_values().tables();
+  const auto values = tables.find(open.name);
+  if (known && known->key != open.key && values != tables.end() && values->second.bytes > 0)
     return Error{Code::invalid_request, "this name's key is '" + known->key + "'; use another name for another key"};
   return Key{std::string(open.key), /*is_required=*/true};
 }

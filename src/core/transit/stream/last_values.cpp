@@ -19,6 +19,8 @@ void note_first_attribute(LastValues::Table& table, EventView event, Bytes posit
     if (position > static_cast<std::uint8_t>(positions.front())) return;
     if (position < static_cast<std::uint8_t>(positions.front())) continue;
     if (table.first_attribute.empty()) table.first_attribute = at.name();
+    // The name has taken another key, and a reader may still want the values of the old one.
+    if (table.first_attribute != at.name()) table.is_indexed_by_text = table.is_indexed_by_reading = false;
     const Key prefix = load<Key>(key.data());
     if (at.type() == Type::string) {
       table.is_indexed_by_text &= text_key(event.text(at.index())) == prefix;

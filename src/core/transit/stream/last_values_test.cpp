@@ -85,6 +85,17 @@ TEST_F(LastValuesTest, AFilterThatNamesItsKeyReadsNoOthers) {
   EXPECT_EQ(numbers_in(rows, filter), std::multiset<std::uint64_t>{78});
 }
 
+TEST_F(LastValuesTest, AScanFindsTheValuesOfANameThatHasTakenAnotherKey) {
+  put("feed", Event().set("k", 1));
+  put("feed", Event().set("k", 1), wire::Source::Kind::deletion);
+  put("feed", Event().set("j", 5).set("k", 2));
+  const Filter filter = *Filter::parse("k = 2");
+  Buffer rows;
+  std::int64_t budget = 10'000;
+  EXPECT_TRUE(scan_of(filter).run(values, rows, SIZE_MAX, budget));
+  EXPECT_EQ(numbers_in(rows, filter), std::multiset<std::uint64_t>{3});
+}
+
 TEST_F(LastValuesTest, DeletedKeysTakeNoMemoryOnceTheirHistoryIsForgotten) {
   for (const auto kind : {wire::Source::Kind::value, wire::Source::Kind::deletion})
     for (std::int64_t key = 0; key < 1000; ++key) put("gone", Event().set("k", key), kind);
