@@ -32,6 +32,7 @@ SessionChannel::SessionChannel(SessionOptions options, bool temporary, Inbox& in
       temporary_(temporary),
       mode_(options.from && !options.from->or_resume && options.mode == OpenMode::either ? OpenMode::create
                                                                                          : options.mode),
+      insists_on_new_(options.from && options.mode == OpenMode::create),
       accept_gap_(options.accept_gap),
       on_answer_(std::move(options.on_answer)),
       on_waiting_(std::move(options.on_waiting)),
@@ -235,6 +236,7 @@ wire::Open SessionChannel::open_message() const {
   open.conflate_ms = conflate_.count();
   open.wants_sources = wants_times_ || open.takes_leaves || open.conflate_ms > 0 || from_;
   if (from_) {
+    open.insists_on_new = insists_on_new_;
     open.replayed_changes = from_->subscriptions;
     open.from_time = std::max<wire::EventTime>(from_->time.time_since_epoch() / 1ns, 1);
     open.from_publisher = from_->publisher;

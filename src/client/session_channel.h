@@ -100,6 +100,7 @@ class SessionChannel final : public Channel {
   Listener& listener_;
   bool temporary_;
   OpenMode mode_;
+  const bool insists_on_new_;  ///< See wire::Open.
   bool accept_gap_;
   bool is_own_name_ = true;
   bool close_sent_ = false, takes_bookmark_ = false;

@@ -181,6 +181,8 @@ struct Open {
   Bytes receipt;                 ///< The last that an Opened, Receipt or StandingBy has brought.
   bool is_lost = false;          ///< A Redirect has said so. The loss is recorded under the name, for its next process.
   bool takes_receipts = false;   ///< The client understands Receipt.
+  /// With `create` and a replay: the application asked for `create`, so even a session without filters is refused.
+  bool insists_on_new = false;
 
   bool is_first_of_a_session() const { return role == Role::subscriber && !resuming && !erase; }
   bool must_be_new() const { return is_first_of_a_session() && mode == OpenMode::create; }
