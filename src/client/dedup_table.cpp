@@ -33,6 +33,12 @@ void DedupTable::lay_out(std::size_t width) {
   width_ = width;
 }
 
+bool DedupTable::is_column_clear(std::uint32_t column) const {
+  for (std::uint32_t row = 0; column < width_ && row < rows_; ++row)
+    if (cells_[row * width_ + column] != 0) return false;
+  return true;
+}
+
 void DedupTable::clear_column(std::uint32_t column) {
   for (std::uint32_t row = 0; column < width_ && row < rows_; ++row) cells_[row * width_ + column] = 0;
 }

@@ -39,6 +39,7 @@ class DedupTable {
   /// Valid until a row or a column is added.
   std::uint64_t* cells() { return cells_.data(); }
 
+  bool is_column_clear(std::uint32_t column) const;
   void clear_column(std::uint32_t column);
   void clear() { *this = {}; }
 

@@ -54,6 +54,8 @@ class Inbox {
   std::uint64_t& last_left(const Listener& listener, Bytes publisher, std::uint64_t number) {
     return cell_of(leaves_table_, listener, publisher, number);
   }
+  /// A leave counts as an event.
+  bool has_had_no_events(const Listener& listener) const { return dedup_table_.is_column_clear(listener.column); }
   std::size_t dedup_table_bytes() const { return dedup_table_.bytes() + leaves_table_.bytes(); }
   void prefetch_for_turn() const {
     if (columns_ > 0) prefetch(&listeners_.front(), sizeof(Listener));

@@ -237,6 +237,8 @@ wire::Open SessionChannel::open_message() const {
   open.wants_sources = wants_times_ || open.takes_leaves || open.conflate_ms > 0 || from_;
   if (from_) {
     open.insists_on_new = insists_on_new_;
+    // A replay begins with a redirect. Its broker must not take that for a failover, after which a close waits.
+    open.has_had_no_events = !search.open() && listener_.listening && inbox_.has_had_no_events(listener_);
     open.replayed_changes = from_->subscriptions;
     open.from_time = std::max<wire::EventTime>(from_->time.time_since_epoch() / 1ns, 1);
     open.from_publisher = from_->publisher;

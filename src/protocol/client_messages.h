@@ -183,6 +183,7 @@ struct Open {
   bool takes_receipts = false;   ///< The client understands Receipt.
   /// With `create` and a replay: the application asked for `create`, so even a session without filters is refused.
   bool insists_on_new = false;
+  bool has_had_no_events = false;  ///< It is resuming, but has nothing beyond the offsets that its session has stored.
 
   bool is_first_of_a_session() const { return role == Role::subscriber && !resuming && !erase; }
   bool must_be_new() const { return is_first_of_a_session() && mode == OpenMode::create; }

@@ -66,7 +66,7 @@ void CatchUp::expect(Session& session, bool is_resuming) {
   progress.sent = session.logged();
   progress.has_gap = has_gap(progress.sent) || session.group->session_table().is_in_doubt(session.record());
   if (progress.has_gap) progress.beyond_gaps = progress.sent;
-  progress.is_ahead_of_sent = is_resuming;
+  progress.is_ahead_of_sent = is_resuming && !session.options.has_had_no_events;
   const std::string token = std::exchange(session.options.position, {});
   if (is_resuming) skip_to_position(session, token);
   if (!has_failed_over(flows_, session)) return;

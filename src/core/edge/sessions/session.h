@@ -61,7 +61,7 @@ struct alignas(64) Session {
     std::uint64_t from_number = 0;
     bool wants_caught_up = false, takes_existed = false;
     std::string position = {};
-    bool takes_receipts = false;
+    bool takes_receipts = false, has_had_no_events = false;
   };
   struct Changes {
     using Pending = boost::container::small_vector<ChangePtr, 4>;
