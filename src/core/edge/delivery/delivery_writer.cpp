@@ -8,15 +8,7 @@
 namespace weir {
 
 void DeliveryWriter::write(const Shard& shard) {
-  std::uint64_t& all_deliveries = context_.telemetry.counters[metric::deliveries];
-  const auto count = [&all_deliveries](const auto& piece) {
-    all_deliveries += piece.deliveries;
-    if (!piece.account) return;
-    piece.account->delivered.events += piece.deliveries;
-    piece.account->delivered.bytes += piece.bytes;
-  };
-  std::ranges::for_each(shard.sent, count);
-  std::ranges::for_each(shard.held, count);
+  for (const auto& piece : shard.sent) count(piece.account, piece.deliveries, piece.bytes);
   using Piece = Shard::Piece<ClientConnection>;
   const std::shared_ptr<const void> owner = shard.frames;
   for_each_pipelined(
@@ -48,6 +40,23 @@ void DeliveryWriter::write(const Shard& shard) {
       },
       [&](const Held& piece) { hold(*piece.recipient, shard.held_frames.view().substr(piece.start, piece.bytes)); });
   for (const auto& [connection, channel] : shard.overflowed) overflows_.add(*connection->sessions().at(channel));
+}
+
+void DeliveryWriter::count(Account* account, std::uint64_t deliveries, std::size_t bytes) {
+  context_.telemetry.counters[metric::deliveries] += deliveries;
+  if (!account) return;
+  account->delivered.events += deliveries;
+  account->delivered.bytes += bytes;
+}
+
+void DeliveryWriter::count_singles(const Session& session, Bytes frames) {
+  std::uint64_t deliveries = 0;
+  for (Bytes frame, rest = frames; wire::split_frame(rest, frame, rest.size()) == wire::Split::frame;) {
+    bool is_last_part = true;
+    wire::dispatch<wire::Part>(frame, [&](const wire::Part& part) { is_last_part = part.bytes_to_follow == 0; });
+    deliveries += is_last_part;
+  }
+  count(session.account, deliveries, frames.size());
 }
 
 void DeliveryWriter::note_written(ClientConnection& connection) {
@@ -101,6 +110,7 @@ void DeliveryWriter::pass_on(Session& session, Bytes frames) {
     }
   }
   if (frames.empty()) return;
+  count_singles(session, frames);
   note_written(*session.connection);
   network_.output(session.connection->id).append(frames);
 }
@@ -117,7 +127,10 @@ void DeliveryWriter::flush(Session& session, OffsetVector reached, const std::ve
   Diversion& diversion = *session.diversion();
   const std::size_t queued = diversion.queued_bytes();
   to_flush_.erase(Flush::of(session));
-  diversion.flush(network_.output(session.connection->id), context_.clock.now, std::move(reached), waiting);
+  Buffer& out = network_.output(session.connection->id);
+  const std::size_t start = out.size();
+  diversion.flush(out, context_.clock.now, std::move(reached), waiting);
+  count_singles(session, out.view().substr(start));
   if (diversion.queued_bytes() < queued) note_written(*session.connection);
   if (diversion.queued_bytes() > 0) to_flush_.insert(Flush::of(session));
 }

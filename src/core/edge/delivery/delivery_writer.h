@@ -68,6 +68,9 @@ class DeliveryWriter {
   void flush(Session& session, OffsetVector reached, const std::vector<bool>& waiting);
   void hold(Session& session, Bytes frames);
   void pass_on(Session& session, Bytes frames);
+  void count(Account* account, std::uint64_t deliveries, std::size_t bytes);
+  /// For frames that were held or queued, each of which has one delivery, or a part of one.
+  void count_singles(const Session& session, Bytes frames);
   void note_written(ClientConnection& connection);
 
   Context& context_;
