@@ -124,7 +124,9 @@ bool StreamQueries::client_has_room(Task& task) {
   Context& context = flows_.context;
   const std::size_t most_unread =
       std::min(4 * context.settings[setting::chunk_bytes], context.settings[setting::client_backlog_bytes] / 4);
-  if (task.snapshots.empty() || network_.backlog(task.session->connection->id) <= most_unread) {
+  const bool has_room = task.snapshots.empty() || network_.backlog(task.session->connection->id) <= most_unread;
+  changes_of(*task.session).awaits_reader = !has_room;
+  if (has_room) {
     task.had_room_at = context.clock.now;
     return true;
   }

@@ -265,6 +265,7 @@ bool Retention::has_outlived_its_owner(const SessionTable::Session& record, Sess
 }
 
 bool Retention::is_waiting_for_client(const Session& session, Instant began) const {
+  if (session.changes().awaits_reader) return true;
   const ClientConnection& connection = *session.connection;
   // One burst can overfill any connection, so a backlog counts only if there has lately been one for most of the time.
   const ClientConnection::Backlog& backlog = connection.backlog();
