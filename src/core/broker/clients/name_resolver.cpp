@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "core/broker/clients/metrics.h"
 #include "core/broker/clients/open_checks.h"
+#include "core/edge/sessions/time_limit.h"
 
 namespace weir {
 namespace {
@@ -52,7 +53,8 @@ void NameResolver::open(ConnectionId connection, const wire::Open& open) {
   const Account* account = connections_.account_of(connection);
   if (!has_valid_name(account, open))
     return refuse(key, {Code::invalid_name, "a name is 1 to 128 printable ASCII characters, without spaces"});
-  if (const Error error = check_options(open); error.code != Code::ok) return refuse(key, error);
+  if (const Error error = check_options(open, time_limit_for(account, context_.settings)); error.code != Code::ok)
+    return refuse(key, error);
   if (!account) return route(key, open);
   const auto name = cluster_name(*account, open);
   if (!name) return refuse(key, name.error());

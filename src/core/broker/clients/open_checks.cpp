@@ -28,11 +28,17 @@ bool has_valid_name(const Account* account, const wire::Open& open) {
   return is_tenant_name(open.name.substr(0, slash)) && is_valid_name(open.name.substr(slash + 1));
 }
 
-Error check_options(const wire::Open& open) {
+Error check_options(const wire::Open& open, Duration time_limit) {
   if (open.sequence.size() > kMaxAttributeNameBytes)
     return {Code::invalid_request, "the name of the sequence attribute is too long"};
   if ((open.takes_leaves || open.conflate_ms > 0) && !open.wants_sources)
     return {Code::invalid_request, "leaves and conflation need wants_sources"};
+  const Duration conflate = open.conflate_ms * 1ms;
+  if (conflate > 1h) return {Code::invalid_request, "conflate may be at most an hour"};
+  // The streams keep everything for as long as an event waits to be conflated.
+  if (conflate > time_limit && open.is_first_of_a_session())
+    return {Code::invalid_request,
+            "conflate may be at most the session's time limit, which is " + std::to_string(time_limit / 1ms) + " ms"};
   if (open.replayed_changes > wire::kMaxReplayedChanges)
     return {Code::invalid_request, "a replay may begin with at most 256 filters"};
   if (open.replayed_changes > 0 && open.mode == wire::OpenMode::resume)

@@ -7,6 +7,7 @@
 #include "core/cluster/session_owner.h"
 #include "core/cluster/settings.h"
 #include "core/edge/sessions/settings.h"
+#include "core/edge/sessions/time_limit.h"
 #include "core/log/settings.h"
 
 namespace weir {
@@ -266,6 +267,9 @@ bool Retention::has_outlived_its_owner(const SessionTable::Session& record, Sess
 
 bool Retention::is_waiting_for_client(const Session& session, Instant began) const {
   if (session.changes().awaits_reader) return true;
+  // No checkpoint passes a conflation queue. So long an interval is refused, unless the limit was lowered later.
+  if (session.is_diverted() && session.options.conflate > time_limit_for(session.account, context_.settings))
+    return true;
   const ClientConnection& connection = *session.connection;
   // One burst can overfill any connection, so a backlog counts only if there has lately been one for most of the time.
   const ClientConnection::Backlog& backlog = connection.backlog();
@@ -327,15 +331,8 @@ bool Retention::is_kept_out(const SessionTable::Session& record, SessionState& s
 
 Duration Retention::time_limit_of(const SessionTable::Session& record) const {
   const Settings& settings = context_.settings;
-  Duration limit = settings[setting::session_limit];
-  if (sessions_.is_temporary(record.name)) limit = std::min(limit, settings[setting::temporary_session_limit]);
-  const Account* account = context_.tenants.accounts.owner_of(record.name);
-  if (account && account->tenant.quotas.lag_seconds > 0) {
-    constexpr std::uint64_t kLongest = kNoTimeLimit / 1s;
-    limit = std::min<Duration>(
-        limit, 1s * Duration::rep(std::min<std::uint64_t>(account->tenant.quotas.lag_seconds, kLongest)));
-  }
-  return limit;
+  const Duration limit = time_limit_for(context_.tenants.accounts.owner_of(record.name), settings);
+  return sessions_.is_temporary(record.name) ? std::min(limit, settings[setting::temporary_session_limit]) : limit;
 }
 
 bool Retention::make_room(SessionGroup& group, Review& review, const SessionTable::Session& record) {
