@@ -14,6 +14,8 @@ constexpr Work kMostWorkOfARow = 1'000'000;
 constexpr std::size_t kMostBytesOfTerms = 2 << 20;
 /// A client that leaves its rows unread for this long gives up its place, if another wants that.
 constexpr Duration kPatienceWithAReader = 5s;
+/// It allows for a failover, and for making a link.
+constexpr Duration kPatienceWithAStream = 2s;
 
 const Error kStartIsGone{Code::data_lost,
                          "the start of the replay is no longer kept (see the setting `keep`), or is in the future"};
@@ -84,7 +86,7 @@ bool StreamQueries::begin(Session& session, const OffsetVector& at, std::vector<
     task.exact_start = {has_id ? 0 : options.from_time, options.from_publisher, options.from_number, *at};
     task.start = *at;
   }
-  task.had_room_at = flows_.context.clock.now;
+  task.began_at = task.had_room_at = flows_.context.clock.now;
   ask_every_stream(task);
   return true;
 }
@@ -141,7 +143,10 @@ bool StreamQueries::advance(Task& task, std::int64_t& budget) {
     std::unique_ptr<Query>& query = task.queries[stream];
     while (query && budget > 0 && client_has_room(task)) {
       Query::Page* page = query->front();
-      if (query->has_failed() || (page && page->answer.is_too_old)) {
+      // Once it is sent again, the change waits behind its fence, where it holds no other stream's events back.
+      const bool is_out_of_reach = !page && !query->is_attached() && !task.snapshots.empty() &&
+                                   flows_.context.clock.now - task.began_at > kPatienceWithAStream;
+      if (query->has_failed() || is_out_of_reach || (page && page->answer.is_too_old)) {
         if (task.snapshots.empty()) {
           refuse_replay(session, kStartIsGone);
         } else {

@@ -58,7 +58,7 @@ class StreamQueries : ChangeStep {
     ExactStart exact_start;
     Offsets start;
     std::vector<std::unique_ptr<Query>> queries;  ///< By stream. Each is null once it is done.
-    Instant had_room_at;
+    Instant began_at, had_room_at;
   };
 
   bool has_place_for(const Account* account) const;
