@@ -8,7 +8,7 @@ namespace {
 
 /// An edge asks for values as of an offset that is a few round trips old.
 constexpr wire::EventTime kHistoryTime = 2s / 1ns;
-constexpr std::uint64_t kMostHistoryBytes = 64 << 20, kMostPinnedHistoryBytes = 256 << 20;
+constexpr std::uint64_t kMostHistoryBytes = 64 << 20, kMostKeptBytes = 256 << 20;
 /// So much is kept however old it is, which lets an edge that lags read a quiet stream.
 constexpr std::uint64_t kLeastHistoryBytes = 64 << 10;
 
@@ -70,11 +70,22 @@ std::vector<std::string> LastValues::forms_to_replace(Bytes publisher) const {
   return others;
 }
 
-Bytes LastValues::stored_at(const Value& value, Offset offset) const {
+Bytes LastValues::stored_at(Bytes publisher, Bytes key, const Value& value, Offset offset) const {
   WEIR_CHECK(can_read_at(offset));
   const Value* then = &value;
-  while (then->offset > offset) then = &history_.at(then->previous - first_in_history_).value;
-  return then->stored;
+  while (then->offset > offset && then->previous >= first_in_history_)
+    then = &history_.at(then->previous - first_in_history_).value;
+  if (then->offset <= offset) return then->stored;
+  for (auto [next, end] = kept_.equal_range({std::string(publisher), std::string(key)}); next != end; ++next)
+    if (next->second.value.offset <= offset && offset < next->second.replaced_at) return next->second.value.stored;
+  return {};
+}
+
+void LastValues::pin(std::set<Offset> offsets) const {
+  std::erase_if(offsets, [this](Offset offset) { return !can_read_at(offset); });
+  // Nothing is kept for an offset that the history still covers.
+  has_lost_a_pin_ |= !std::includes(offsets.begin(), offsets.end(), pinned_.begin(), pinned_.lower_bound(forgotten_));
+  pinned_ = std::move(offsets);
 }
 
 LastValues::Value LastValues::put(const wire::Publication& event, Offset offset, std::uint64_t previous, Owner owner) {
@@ -139,26 +150,54 @@ void LastValues::restore(const wire::Publication& event, Owner owner) {
 void LastValues::advance_to(wire::EventTime time) {
   time_ = time;
   for (; !history_.empty(); history_.pop_front()) {
-    const Replaced& oldest = history_.front();
-    const bool is_needed = oldest.replaced_at > pinned_, is_recent = oldest.time > time - kHistoryTime;
-    if (history_bytes_ <= (is_needed ? kMostPinnedHistoryBytes : is_recent ? kMostHistoryBytes : kLeastHistoryBytes))
-      return;
+    Replaced& oldest = history_.front();
+    if (history_bytes_ <= (oldest.time > time - kHistoryTime ? kMostHistoryBytes : kLeastHistoryBytes)) break;
     ++first_in_history_;
     forgotten_ = oldest.replaced_at;
     history_bytes_ -= sizeof(Replaced) + oldest.value.stored.size();
-    if (!oldest.was_deleted) continue;
-    erase_if_deleted_at(oldest.replaced_at, deletions_.front().publisher, deletions_.front().key);
+    const bool was_deleted = oldest.was_deleted;
+    if (!oldest.value.stored.empty() && is_pinned(oldest)) keep(std::move(oldest));
+    if (!was_deleted) continue;
+    erase_if_forgotten(deletions_.front().publisher, deletions_.front().key);
     history_bytes_ -= 2 * bytes_of(deletions_.front().key, 1);
     deletions_.pop_front();
   }
+  if (kept_bytes_ > kMostKeptBytes && !has_lost_a_pin_) pin({});
+  if (std::exchange(has_lost_a_pin_, false)) release_unpinned();
 }
 
-void LastValues::erase_if_deleted_at(Offset offset, Bytes publisher, Bytes key) {
+bool LastValues::is_pinned(const Replaced& replaced) const {
+  const auto first = pinned_.lower_bound(replaced.value.offset);
+  return first != pinned_.end() && *first < replaced.replaced_at;
+}
+
+void LastValues::keep(Replaced replaced) {
+  const wire::Publication event = wire::Publication::read(replaced.value.stored);
+  const wire::Source source(event.publisher);
+  wire::write_key(key_, event.event, source.key_positions());
+  kept_bytes_ += bytes_of(key_, replaced.value.stored.size());
+  std::pair place(std::string(source.name()), key_);
+  kept_.emplace(std::move(place), std::move(replaced));
+}
+
+void LastValues::release_unpinned() {
+  for (auto next = kept_.begin(); next != kept_.end();) {
+    const auto each = next++;
+    if (is_pinned(each->second)) continue;
+    const auto released = kept_.extract(each);
+    const auto& [publisher, key] = released.key();
+    kept_bytes_ -= bytes_of(key, released.mapped().value.stored.size());
+    erase_if_forgotten(publisher, key);
+  }
+}
+
+void LastValues::erase_if_forgotten(const std::string& publisher, const std::string& key) {
+  if (kept_.contains({publisher, key})) return;  // A scan finds a kept value by way of its key's entry.
   const auto table = tables_.find(publisher);
   if (table == tables_.end()) return;
   auto& values = table->second.values;
   const Value* found = values.find(key);
-  if (found && found->stored.empty() && found->offset == offset) values.erase(values.lower_bound(key));
+  if (found && found->stored.empty() && found->offset <= forgotten_) values.erase(values.lower_bound(key));
   if (values.empty()) tables_.erase(table);
 }
 

@@ -14,7 +14,8 @@ namespace weir {
 /// changed only by the log's entries, and both copies agree.
 ///
 /// A snapshot is read as of an offset that the log has already passed. So a value that is replaced stays in a *history*
-/// for a few seconds, or for as long as a reader has pinned it. That is in memory only, and has a limit.
+/// for a few seconds. It is then *kept* for as long as a reader has pinned an offset at which it was its key's value.
+/// Both are in memory only, and have a limit.
 class LastValues {
  public:
   /// The tenant that published a value. Several may share a public name, and a deleted tenant's name may be used again.
@@ -53,7 +54,7 @@ class LastValues {
   const Tables& tables() const { return tables_; }
   std::uint64_t bytes() const { return bytes_; }
   /// The same with the history.
-  std::uint64_t bytes_held() const { return bytes_ + history_bytes_; }
+  std::uint64_t bytes_held() const { return bytes_ + history_bytes_ + kept_bytes_; }
   /// The key's present `stored`, which is empty if it has none.
   Bytes find(Bytes publisher, Bytes key) const;
   /// The other keys with the same stem (wire::write_key), including those that were deleted lately.
@@ -61,18 +62,20 @@ class LastValues {
   /// The offset of the latest entry that changed a value.
   Offset changed_at() const { return changed_at_; }
 
-  bool can_read_at(Offset offset) const { return offset >= forgotten_; }
+  bool can_read_at(Offset offset) const { return offset >= forgotten_ || pinned_.contains(offset); }
   /// What the value's key had stored at an offset that can be read.
-  Bytes stored_at(const Value& value, Offset offset) const;
-  /// Asks that this offset stay readable until the next call. It is not part of the replicated state.
-  void pin(Offset offset) const { pinned_ = offset; }
-  static constexpr Offset kNoPin = ~Offset{0};
+  Bytes stored_at(Bytes publisher, Bytes key, const Value& value, Offset offset) const;
+  /// Asks that these offsets stay readable until the next call. It is not part of the replicated state.
+  void pin(std::set<Offset> offsets) const;
 
   /// Takes an event whose source is of the kind `value` or `deletion`.
   void apply(Offset offset, const wire::Publication& event, Owner owner = {});
   /// The same from a snapshot of the stream, which has no history.
   void restore(const wire::Publication& event, Owner owner);
-  void restore_changed_at(Offset offset) { forgotten_ = changed_at_ = offset; }
+  void restore_changed_at(Offset offset) {
+    forgotten_ = changed_at_ = offset;
+    pinned_.clear();
+  }
   /// Lets go of old history. The time is that of the entry which is about to be applied.
   void advance_to(wire::EventTime time);
   /// Forgets the publisher's values whose keys sort before that one, or all of them if it is empty.
@@ -97,12 +100,19 @@ class LastValues {
   std::vector<std::string> forms_to_replace(Bytes publisher) const;
   Value exchange(Table& table, const std::string& key, Value value);
   void remember(Value old, Bytes publisher, const std::string& key, bool is_deletion);
-  void erase_if_deleted_at(Offset offset, Bytes publisher, Bytes key);
+  bool is_pinned(const Replaced& replaced) const;
+  void keep(Replaced replaced);
+  void release_unpinned();
+  /// Erases the key if it was deleted, and no reader can need an earlier value of it.
+  void erase_if_forgotten(const std::string& publisher, const std::string& key);
 
   Tables tables_;
   std::uint64_t bytes_ = 0;
   Offset changed_at_ = 0, forgotten_ = 0;
-  mutable Offset pinned_ = kNoPin;
+  mutable std::set<Offset> pinned_;
+  mutable bool has_lost_a_pin_ = false;
+  std::multimap<std::pair<std::string, std::string>, Replaced> kept_;  ///< By publisher and key.
+  std::uint64_t kept_bytes_ = 0;
   wire::EventTime time_ = 0;
   std::deque<Replaced> history_;
   std::uint64_t first_in_history_ = 1, history_bytes_ = 0;

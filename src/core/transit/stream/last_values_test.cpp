@@ -66,7 +66,7 @@ TEST_F(LastValuesTest, AScanInSlicesAgreesWithACopyTakenAtItsOffset) {
       for (const auto& [key, value] : model)
         if (filter.accepts(value.second.view())) expected.insert(value.first);
       ValueScan scan = scan_of(filter);
-      values.pin(offset);
+      values.pin({offset});
       Buffer rows;
       for (std::int64_t budget = 1; !scan.run(values, rows, SIZE_MAX, budget); budget = 1) change_one();
       ASSERT_EQ(numbers_in(rows, filter), expected) << selector;
@@ -74,6 +74,34 @@ TEST_F(LastValuesTest, AScanInSlicesAgreesWithACopyTakenAtItsOffset) {
     }
   }
   EXPECT_FALSE(values.can_read_at(1));
+}
+
+TEST_F(LastValuesTest, SlowReadersKeepOnlyTheValuesAtTheirOffsets) {
+  const Filter filter = *Filter::parse("k > 0");
+  put("gone", Event().set("k", 1));
+  put("feed", Event().set("k", 1));
+  ValueScan first = scan_of(filter);
+  put("gone", Event().set("k", 1), wire::Source::Kind::deletion);
+  put("feed", Event().set("k", 1));
+  put("feed", Event().set("k", 2));
+  ValueScan second = scan_of(filter);
+  values.pin({first.at(), second.at()});
+  const Event large = Event().set("k", 1).set_payload(std::string(500'000, 'x'));
+  for (int update = 0; update < 600; ++update) put("feed", large);
+  EXPECT_LT(values.bytes_held(), 20u << 20);
+  const auto expect_rows = [&](ValueScan& scan, const std::multiset<std::uint64_t>& expected) {
+    ASSERT_TRUE(values.can_read_at(scan.at()));
+    Buffer rows;
+    std::int64_t budget = 1'000'000;
+    EXPECT_TRUE(scan.run(values, rows, SIZE_MAX, budget));
+    EXPECT_EQ(numbers_in(rows, filter), expected);
+  };
+  expect_rows(first, {1, 2});
+  values.pin({second.at(), 3});
+  put("feed", large);
+  EXPECT_FALSE(values.can_read_at(first.at()) || values.can_read_at(3));
+  EXPECT_FALSE(values.tables().contains("gone"));
+  expect_rows(second, {4, 5});
 }
 
 TEST_F(LastValuesTest, AFilterThatNamesItsKeyReadsNoOthers) {

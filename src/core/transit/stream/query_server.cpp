@@ -36,7 +36,7 @@ QueryServer::QueryServer(Context& context, Peers& peers, Replica& replica, Entry
 
 QueryServer::~QueryServer() {
   for (const Query& query : queries_) dismiss(query);
-  static_cast<const PublisherTable&>(replica_.state_machine()).last_values().pin(LastValues::kNoPin);
+  static_cast<const PublisherTable&>(replica_.state_machine()).last_values().pin({});
 }
 
 void QueryServer::dismiss(const Query& query) {
@@ -162,7 +162,7 @@ QueryServer::Outcome QueryServer::advance_hold(Query& query) {
 
 void QueryServer::work() {
   if (keep_search_ || context_.clock.housekeeping) find_what_to_keep();
-  if (queries_.empty()) return table_.last_values().pin(LastValues::kNoPin);
+  if (queries_.empty()) return table_.last_values().pin({});
   std::int64_t budget = kWorkOfQueriesInATurn;
   std::size_t left = queries_.size();
   bool has_more = false;
@@ -175,10 +175,10 @@ void QueryServer::work() {
       queries_.splice(queries_.end(), queries_, queries_.begin());
   }
   if (has_more || left > 0) context_.clock.wake_at(context_.clock.now);
-  Offset oldest = LastValues::kNoPin;
+  std::set<Offset> being_read;
   for (const Query& query : queries_)
-    if (query.scan) oldest = std::min(oldest, query.scan->at());
-  table_.last_values().pin(oldest);
+    if (query.scan) being_read.insert(query.scan->at());
+  table_.last_values().pin(std::move(being_read));
 }
 
 void QueryServer::find_what_to_keep() {

@@ -92,7 +92,7 @@ bool ValueScan::run(const LastValues& values, Buffer& rows, std::size_t bytes, s
           return false;
         }
         budget -= kWorkOfAValue;
-        const Bytes stored = values.stored_at(next->second, at_);
+        const Bytes stored = values.stored_at(publisher_, next->first, next->second, at_);
         if (stored.empty() || !may_accept(wire::Publication::read(stored).event, budget)) continue;
         rows.append_varint(filters_begun_ - 1);
         rows.append_varint(stored.size());
