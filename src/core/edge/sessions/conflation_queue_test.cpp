@@ -24,5 +24,19 @@ TEST(ConflationQueue, ConflatesJustTheFormsThatAreOneKey) {
   EXPECT_EQ(bytes, last_two.bytes());
 }
 
+TEST(ConflationQueue, AValueOfANewKeyLeavesTheDeletionOfAnOldOne) {
+  using enum wire::Source::Kind;
+  for (const auto& [attribute, left] : {std::pair("old", 1u), std::pair("new", 2u)}) {
+    ConflationQueue queue;
+    for (const auto& [kind, name] : {std::pair(deletion, "old"), std::pair(value, attribute)}) {
+      std::string room;
+      queue.push({.source = std::string(wire::Source::write(room, "feed", 1, kind, Bytes("\0", 1))),
+                  .event = std::string(Event().set(name, "X").bytes()),
+                  .ids = {1}});
+    }
+    EXPECT_EQ(queue.take_all_but({}).size(), left);
+  }
+}
+
 }  // namespace
 }  // namespace weir
