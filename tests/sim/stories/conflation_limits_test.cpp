@@ -29,7 +29,12 @@ TEST_F(Keyed, AnIntervalCountsAgainstATimeLimitThatIsLoweredBelowIt) {
   Publisher& feed = keyed();
   Subscriber &slow = screen(1h), &quick = screen(4s);
   for (Subscriber* each : {&slow, &quick}) acknowledged(each->subscribe(1, everything()));
-  for (Machine* machine : cluster->machines()) machine->settings()[setting::session_limit] = 5s;
+  for (Machine* machine : cluster->machines()) {
+    machine->crash();
+    machine->settings()[setting::session_limit] = 5s;
+    machine->start();
+  }
+  until_replicated();
   slow.life().may_end_with = Code::session_expired;
   for (int second = 0; second < 30; ++second, pass(1s)) acknowledged(feed.publish({"oak"}));
   EXPECT_EQ(ending_of(slow), Code::session_expired);
