@@ -20,6 +20,7 @@ other's disk is lost, the log waits. One bad disk alone never makes it wait. If 
 At first a tear passed for damage where a reused file's old contents ended within the last flush, so a power cut alone could make a log wait. A file
 now counts as new only while an eighth of the segment is free, beyond room for its largest record (`ABadLastEntry.IsNotCalledDamaged...`). That mistake
 is still possible in a file whose earlier segment was left much sooner, and it matters only if the other disk is lost or misjudged too.
+`ABadLastEntry.IsStillCalledDamaged...` shows it, and is expected to fail.
 
 **What failed.** No fix is possible for damage that leaves the very bytes that a power cut can leave, such as a record whose end is blank. Take one
 run in which the power fails during both holders' last flush, and another in which those flushes end, the entry is acknowledged, the power fails, and

@@ -46,6 +46,19 @@ TEST_F(Conflating, NorDoesOneThatClosesWhileItCatchesUp) {
   EXPECT_THAT(third.received(), ElementsAre(first.received().back()));
 }
 
+TEST_F(Conflating, TheIntervalDoesNotYetOutlastAFailover) {
+  begin();
+  Publisher& feed = keyed();
+  Subscriber& subscriber = screen(20s);
+  acknowledged(subscriber.subscribe(1, everything()));
+  until_received(subscriber, feed.publish({"oak"}));
+  const Publication& second = acknowledged(feed.publish({"oak"}));
+  kill_for_good(edge());
+  pass(15s);
+  EXPECTED_TO_FAIL(EXPECT_EQ(subscriber.received().size(), 1u));
+  until_received(subscriber, second);
+}
+
 /// The first process leaves more unconfirmed than the second's queue can hold.
 TEST_F(Conflating, AQueueThatOverflowsStillLetsAnOlderValueThrough) {
   plan.settings[setting::client_backlog_bytes] = 64 << 10;

@@ -109,6 +109,14 @@ TEST(ABadLastEntry, IsNotCalledDamagedIfItIsTornWhereAReusedFilesOldContentsEnd)
   }
 }
 
+/// This shows a known issue. The file's earlier segment was left so soon that the file looks new.
+TEST(ABadLastEntry, IsStillCalledDamagedIfItIsTornInAReusedFileThatHeldLittle) {
+  std::mt19937 random(1);
+  std::string bytes = Segment(10'000, 8'000).bytes;
+  bytes.replace((bytes.size() / kSector - 4) * kSector, kSector, old_contents(kSector, random));
+  EXPECTED_TO_FAIL(EXPECT_FALSE(is_found_spoiled(bytes + std::string(5000, 0))));
+}
+
 TEST(ABadLastEntry, IsNotCalledDamagedIfASectorWithASingleSetBitWasNotWritten) {
   std::string body(4 * kSector, 0);
   body[2 * kSector] = 1;
