@@ -72,8 +72,11 @@ TEST_F(Keeping, ABrokerDoesNotYetTakeEventsWhileLastValuesFillHalfOfItsDisk) {
   pass(30s);
   for (Machine* machine : cluster->machines()) machine->drive().set_capacity(4'000'000);
   pass(30s);
-  const Publication& update = answered(feed.publish({"k0"}));
-  EXPECTED_TO_FAIL(EXPECT_NE(update.code, Code::disk_full));
+  const Publication& update = feed.publish({"k0"});
+  pass(10s);
+  EXPECTED_TO_FAIL(EXPECT_TRUE(update.answered != kNotYet && update.code == Code::ok));
+  for (Machine* machine : cluster->machines()) machine->drive().set_capacity(1 << 30);
+  answered(update);
 }
 
 }  // namespace
