@@ -371,12 +371,13 @@ class Cluster:
         return present - began - needs_every_log * sum(max(0, min(until, present) - max(since, began)) for since, until in self.outages)
 
     def order(self, *words, limit=40, credential=None, host=None, first=None, **notes):
-        """A command is killed at the limit, which is a breach. A widening must wait for every log, so its clock stops while the check keeps one away."""
+        """A command is killed at the limit, which is a breach. A widening or a deletion must wait for its logs, so its clock stops
+        while the check keeps one away."""
         began, output = self.record.time(), None
         environment = os.environ | {"WEIR_CREDENTIAL": credential or self.operator} | (self.preload | {"SOURCE_HOST": host} if host else {})
         child = self.launcher.spawn(self.weir, *words, "--server", self.servers(first), stdout=-1, stderr=-1, env=environment)
         while output is None:
-            if (left := limit - self.time_counted(began, "widens" in notes)) <= 0:
+            if (left := limit - self.time_counted(began, "widens" in notes or words[:2] == ("session", "delete"))) <= 0:
                 child.kill()
             with contextlib.suppress(subprocess.TimeoutExpired):
                 output = child.communicate(timeout=max(left, 0.05))
