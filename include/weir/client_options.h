@@ -178,7 +178,7 @@ struct SessionOptions {
   std::chrono::milliseconds conflate{};
   /// Replays what the streams have kept since then, and goes on with live events. The session must be new.
   std::optional<ReplayStart> from;
-  /// The library holds snapshots until they are whole. Beyond so many bytes it drops rows, and reports
+  /// The library holds snapshots until they are whole. Beyond so many bytes of one it drops rows, and reports
   /// `quota_exceeded`.
   std::size_t snapshot_bytes = SIZE_MAX;
   /// Called once, when the session has had the events that it missed or is replaying, and has reached the live ones.

@@ -71,7 +71,7 @@ void SessionChannel::on(const wire::BookmarkSaved& saved) {
 
 void SessionChannel::on(const wire::SnapshotRow& row) {
   Snapshot& snapshot = snapshots_[row.change];
-  if (snapshot_bytes_ >= most_snapshot_bytes_) {
+  if (snapshot.rows.size() >= most_snapshot_bytes_) {
     if (snapshot.incomplete.code == Code::ok) snapshot.incomplete = {Code::quota_exceeded, "the snapshot is too large"};
     return;
   }

@@ -6,7 +6,7 @@ from datetime import UTC, datetime
 
 from harness import PATIENCE, Subscriber, WeirTest, stop, wait_until, weir
 from secure_harness import SecureTest
-from stomp_socket import StompSocket
+from stomp_socket import StompSocket, frame
 
 
 class Keys(WeirTest):
@@ -154,6 +154,21 @@ class OverStomp(SecureTest):
         publish_as_new_firm("NEW")
         wait_until(lambda: "OLD" not in symbols(), "the old values to be dropped")
         self.assertEqual(symbols(), ["NEW", "OTHER"])
+
+    def test_snapshots_that_are_asked_for_together_each_have_the_whole_limit(self) -> None:
+        for number in range(20):
+            self.feed.request("SEND", {"destination": "/topic/quotes", "symbol": number}, "x" * 100_000)
+        screen = self.call(self.operator, {})
+        screen.socket.sendall(b"".join(frame("SUBSCRIBE", {"id": number, "destination": "/topic/quotes", "snapshot": "true"}) for number in range(8)))
+        for _ in range(8):
+            self.assertEqual(list(iter(lambda: screen.next()["weir-type"], "snapshot-end")), ["snapshot"] * 20)
+
+    def test_a_durable_subscription_is_resumed_with_the_start_that_it_was_made_with(self) -> None:
+        headers = {"id": 1, "destination": "/topic/quotes", "durable": "true", "from": int(datetime.now(UTC).timestamp() * 1000)}
+        for mode, resumed in (("create", "false"), ("resume", "true")):
+            reader = self.call(self.operator, {"client-id": "back-test"})
+            self.assertEqual(reader.request("SUBSCRIBE", headers | {"open": mode}).get("resumed"), resumed)
+            self.assertEqual(reader.request("DISCONNECT", {})[""], "RECEIPT")
 
     def test_a_new_durable_subscription_replays_the_past(self) -> None:
         start = int(datetime.now(UTC).timestamp() * 1000)

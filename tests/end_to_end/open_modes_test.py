@@ -48,6 +48,13 @@ class OpenModes(SecureTest):
         self.assertEqual(subscribe(open="resume")["resumed"], "true")
         self.assertEqual(subscribe()["resumed"], "true")
 
+    def test_a_session_that_never_got_its_filter_is_no_stomp_subscription(self):
+        for mode, header, expected in (("resume", "code", "no_such_session"), ("create", "resumed", "false"), ("either", "resumed", "false")):
+            self.first_line(f"stomp:desk:{mode}")
+            caller = StompSocket(self, self.brokers["a1"]["stomp"], self.operator, {"client-id": "desk"})
+            reply = caller.request("SUBSCRIBE", {"id": mode, "destination": "/topic/>", "durable": "true", "open": mode})
+            self.assertEqual(reply.get(header), expected)
+
 
 if __name__ == "__main__":
     unittest.main()

@@ -42,6 +42,9 @@ class AckTracker {
   /// as they are forwarded, so for them it is true only if has_all_arrived().
   const Bookmark& consumed() const { return consumed_; }
 
+  /// How many messages with ACKs that covers.
+  std::uint64_t finished() const { return finished_; }
+
   AckMode mode() const { return mode_; }
   /// The number of unacknowledged messages.
   std::size_t outstanding() const { return unacknowledged_.size(); }

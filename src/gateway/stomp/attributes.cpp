@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cctype>
+
 #include "matching/filter/untyped.h"
 
 namespace weir::stomp {
@@ -18,6 +20,26 @@ std::string spell(const Value& value) {
   std::string text = std::visit([](auto held) { return fmt::to_string(held); }, value);
   if (type_of(value) == Type::real && text.find_first_not_of("-0123456789") == std::string::npos) text += ".0";
   return text;
+}
+
+/// Lists the attributes that no header can carry, as in the query of a URL.
+constexpr Bytes kExactHeader = "weir-attributes";
+
+void append_percent_encoded(std::string& out, Bytes text) {
+  for (const unsigned char letter : text) {
+    if (letter < 0x80 && (std::isalnum(letter) || letter == '-' || letter == '.' || letter == '_')) {
+      out += static_cast<char>(letter);
+    } else {
+      fmt::format_to(std::back_inserter(out), "%{:02X}", letter);
+    }
+  }
+}
+
+/// Readers of version 1.0 trim names, and so do some others.
+bool passes_for_another(Bytes name, Version version, EventView event) {
+  const Bytes trimmed = without_padding(name);
+  if (is_reserved(trimmed) || trimmed == kExactHeader) return true;
+  return trimmed != name && (version == Version::v1_0 || trimmed == kDestination || event.find(trimmed));
 }
 
 }  // namespace
@@ -37,20 +59,26 @@ bool write_attributes(std::string& out, Version version, EventView event) {
   // Readers of version 1.0 trim names and values, and some stop at one that is then empty.
   const auto is_blank = [version](Bytes text) { return version == Version::v1_0 && without_padding(text).empty(); };
   bool has_destination = false;
+  std::string exact;
   for (auto at = event.begin_values(); at != event.end();) {
     auto [name, value] = *at;
     // Of an attribute's two values, the text is the header as it was sent.
     for (++at; at != event.end() && at.is_second_value(); ++at)
       if (at.type() == Type::string) value = (*at).value;
-    const Bytes* const text = std::get_if<Bytes>(&value);
-    if (is_reserved(name) || is_blank(name) || (text && is_blank(*text))) continue;
-    has_destination |= name == kDestination;
-    if (text) {
-      write_header(out, version, name, *text);
-    } else {
-      write_header(out, version, name, spell(value));
+    const std::string spelled = type_of(value) == Type::string ? "" : spell(value);
+    const Bytes text = type_of(value) == Type::string ? std::get<Bytes>(value) : Bytes(spelled);
+    const bool is_left_out = passes_for_another(name, version, event) || is_blank(text);
+    if (is_left_out || !can_carry(version, name, text)) {
+      if (!exact.empty()) exact += '&';
+      append_percent_encoded(exact, name);
+      exact += '=';
+      append_percent_encoded(exact, text);
     }
+    if (is_left_out) continue;
+    has_destination |= name == kDestination;
+    write_header(out, version, name, text);
   }
+  if (!exact.empty()) write_header(out, version, kExactHeader, exact);
   return has_destination;
 }
 

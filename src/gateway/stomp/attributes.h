@@ -16,7 +16,8 @@ inline constexpr Bytes kDestination = "destination";
 void make_event(const Frame& send, Event& event);
 
 /// Appends the event's attributes as headers, but for those that would clash with a MESSAGE frame's own, and those
-/// that the version cannot carry. Returns whether it wrote a destination.
+/// that the version cannot carry. Each that is left out or altered is given exactly in `weir-attributes`. Returns
+/// whether it wrote a destination.
 bool write_attributes(std::string& out, Version version, EventView event);
 
 }  // namespace weir::stomp

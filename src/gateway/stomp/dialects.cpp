@@ -13,6 +13,7 @@ constexpr Bytes kNameHeaders[] = {"activemq.subscriptionName", "durable-subscrip
 
 constexpr Bytes kNoQueues = "queues are not supported: every subscriber gets every event, so use /topic/NAME";
 constexpr Bytes kNoExchanges = "exchanges are not supported: use /topic/ROUTING-KEY";
+constexpr Bytes kNoPrivateTopics = "temporary topics are not supported: no destination is private to a connection";
 constexpr Bytes kNoScheduling = "scheduled delivery is not supported";
 constexpr Bytes kNoHistory = "for earlier events, give snapshot:true, or from in a durable subscription";
 constexpr Bytes kNoDropping = "a subscription never drops a message";
@@ -36,6 +37,12 @@ constexpr Unsupported kSubscribeWords[] = {{"selector", kUseSelector, ""},
                                            {"fromseq", kNoHistory},
                                            {"streamoffset", kNoHistory, "next"},
                                            {"queuename", kNoQueues},
+                                           {"singleactive", kNoQueues},
+                                           {"sharedsubscription", kNoQueues},
+                                           {"consumergroup", kNoQueues},
+                                           {"lastvalue", kNoHistory},
+                                           {"xoverflow", kNoDropping},
+                                           {"deliverylimit", kNoDropping},
                                            {"routingkey", kNoExchanges},
                                            {"subscriptiontype", kNoQueues, "multicast"},
                                            {"messagettl", kNoDropping},
@@ -46,7 +53,8 @@ constexpr Unsupported kSubscribeWords[] = {{"selector", kUseSelector, ""},
                                            {"activemq", "of ActiveMQ's options, only those that tune it are accepted"}};
 /// Each has its default. Under any other spelling, another value would be ignored and so would cost messages.
 constexpr std::pair<Bytes, Bytes> kHonouredOptions[] = {
-    {"ack", "auto"}, {"auto-delete", "true"}, {"open", "either"}, {"persistent", "false"}};
+    {"ack", "auto"},     {"auto-delete", "true"}, {"open", "either"}, {"persistent", "false"}, {"snapshot", "false"},
+    {"leaves", "false"}, {"accept-gap", "false"}, {"from", ""},       {"conflate", "0"}};
 constexpr Bytes kTuningOptions[] = {"activemqprefetchsize", "activemqdispatchasync", "activemqpriority",
                                     "activemqmaximumpendingmessagelimit", "activemqoptimizedacknowledge"};
 
@@ -63,6 +71,10 @@ constexpr Unsupported kDestinationPrefixes[] = {
     {"temp-queue://", kNoQueues},
     {"jms.queue.", kNoQueues},
     {"jms.tempqueue.", kNoQueues},
+    {"/temp-topic/", kNoPrivateTopics},
+    {"/remote-temp-topic/", kNoPrivateTopics},
+    {"temp-topic://", kNoPrivateTopics},
+    {"jms.temptopic.", kNoPrivateTopics},
     {"/exchange/", kNoExchanges},
     {"/dsub/", "/dsub/ is not supported: subscribe to the topic, with activemq.subscriptionName"},
     {"/topic/ActiveMQ.", kNoManagement},
@@ -106,7 +118,7 @@ Error check_subscribe_header(const Header& header) {
 
 std::optional<Bytes> subscription_name(const Frame& frame) {
   for (const Bytes header : kNameHeaders)
-    if (const auto name = frame.find(header)) return name;
+    if (const auto name = frame.find(header); name && !name->empty()) return name;
   return std::nullopt;
 }
 
@@ -119,6 +131,9 @@ bool is_durable_by_id(const Frame& frame) {
 Error check_subscribe_headers(const Frame& frame) {
   for (const Header& header : frame.headers)
     if (Error error = check_subscribe_header(header); error.code != Code::ok) return error;
+  const bool has_name = std::ranges::any_of(kNameHeaders, [&](Bytes header) { return frame.find(header).has_value(); });
+  if (has_name && !subscription_name(frame) && !is_durable_by_id(frame))
+    return {Code::invalid_request, "the durable subscription's name is empty: give one, or leave the header out"};
   return {};
 }
 

@@ -27,6 +27,12 @@ TEST(Dialects, ASubscribeThatAsksForWhatWeirLacksIsRefused) {
                                                   {"x-message-ttl", "0"},
                                                   {"x-dead-letter-exchange", "x"},
                                                   {"activemq.subscriptionname", "n"},
+                                                  {"activemq.subscriptionName", ""},
+                                                  {"x-single-active-consumer", "true"},
+                                                  {"x-overflow", "drop-head"},
+                                                  {"Snapshot", "true"},
+                                                  {"From", "5"},
+                                                  {"accept_gap", "true"},
                                                   {"durable", "yes"}})
     EXPECT_EQ(check_subscribe_headers({"SUBSCRIBE", {header}}).code, Code::invalid_request) << header.name;
 }
@@ -52,6 +58,11 @@ TEST(Dialects, ASubscribeMayTuneABrokerOrAskForWhatItGetsAnyway) {
     EXPECT_EQ(check_subscribe_headers({"SUBSCRIBE", {header}}).code, Code::ok) << header.name;
 }
 
+TEST(Dialects, AnEmptyNameDoesNotHideAnother) {
+  EXPECT_EQ(subscription_name({"SUBSCRIBE", {{"activemq.subscriptionName", ""}, {"durable-subscription-name", "n"}}}),
+            "n");
+}
+
 TEST(Dialects, ASendIsRefusedOnlyForHeadersThatCannotBeThePublishersOwn) {
   for (const Header& header : std::vector<Header>{{"AMQ_SCHEDULED_TIME", "9"},
                                                   {"_AMQ_SCHED_DELIVERY", "9"},
@@ -65,8 +76,9 @@ TEST(Dialects, ASendIsRefusedOnlyForHeadersThatCannotBeThePublishersOwn) {
 }
 
 TEST(Dialects, ADestinationMustBeOneTopic) {
-  for (const Bytes destination : {"/exchange/amq.topic/a", "/amq/queue/a", "/dsub/a", "jms.queue.a", "queue://a",
-                                  "a::b", "/topic/a?consumer.retroactive=true", "/topic/ActiveMQ.Advisory.Connection"})
+  for (const Bytes destination :
+       {"/exchange/amq.topic/a", "/amq/queue/a", "/dsub/a", "jms.queue.a", "queue://a", "a::b", "/temp-topic/a",
+        "temp-topic://a", "/topic/a?consumer.retroactive=true", "/topic/ActiveMQ.Advisory.Connection"})
     EXPECT_EQ(check_destination(destination).code, Code::invalid_request) << destination;
   for (const Bytes destination : {"a", "/topic/EUR/USD", "/topic/why?", "/topic/EUR=", "/topic/NYSE:A", "jms.topic.a"})
     EXPECT_EQ(check_destination(destination).code, Code::ok) << destination;

@@ -146,6 +146,18 @@ void write_header(std::string& out, Version version, Bytes name, Bytes value) {
   out += '\n';
 }
 
+bool can_carry(Version version, Bytes name, Bytes value) {
+  const auto survives = [version](Bytes text) {
+    if (text.find('\0') != Bytes::npos) return false;
+    return version != Version::v1_0 ||
+           (!text.empty() && text == without_padding(text) && text.find('\n') == Bytes::npos);
+  };
+  if (version == Version::v1_0 && name.find(':') != Bytes::npos) return false;
+  if (version == Version::v1_1 && value.ends_with('\r'))
+    return false;  // Many readers take that for part of the line's end.
+  return survives(name) && survives(value);
+}
+
 std::string encode(const Frame& frame, Version version) {
   std::string out = frame.command + '\n';
   for (const auto& [name, value] : frame.headers) write_header(out, version, name, value);

@@ -67,6 +67,9 @@ class Decoder {
 /// Appends one line. What the version cannot express is altered, so that no value can pass for a header or a frame.
 void write_header(std::string& out, Version version, Bytes name, Bytes value);
 
+/// Whether a reader of that version gets back just what write_header() was given.
+bool can_carry(Version version, Bytes name, Bytes value);
+
 std::string encode(const Frame& frame, Version version);
 
 /// Without the white space at either end.

@@ -71,8 +71,8 @@ Instant ProtocolHandler::advance(Instant now) {
   subscriptions_.advance(now);  // A frame may be waiting for a session to close.
   read_frames();
   look_ahead();
-  has_room_for_large_frame_ |=
-      !waiting_ && partial_frame_bytes() > kSmallFrameBytes && !client_.environment.are_buffers_full();
+  has_room_for_large_frame_ |= (!waiting_ || is_looking_ahead()) && partial_frame_bytes() > kSmallFrameBytes &&
+                               !client_.environment.are_buffers_full();
   const Instant due = std::min({announce_held_send(), keep_place(), check_timers()});
   if (stage_ < Stage::closing && is_superseded_ && !has_backlog())
     client_.fail({Code::fenced, "a later connection is sending under this client-id"});
@@ -81,7 +81,8 @@ Instant ProtocolHandler::advance(Instant now) {
   if (!ack_receipts_.empty()) answer_acks_before(std::min(first_unanswered_send(), subscriptions_.first_unanswered()));
   const bool is_settled = subscriptions_.are_over() && (!publisher_ || publisher_->ended());
   const Instant deadline = check_progress();
-  if (stage_ == Stage::closing && (is_settled || now >= deadline)) {
+  is_disconnect_overdue_ |= now >= deadline && is_disconnect_waiting();
+  if (stage_ == Stage::closing && (is_settled || now >= deadline || is_disconnect_overdue_)) {
     send_last_frame();
     if (unanswered_.empty() || !may_still_publish()) finish();
     return kNever;
@@ -94,7 +95,9 @@ bool ProtocolHandler::wants_input() const {
   const bool has_room =
       has_room_for_large_frame_ || partial_frame_bytes() <= kSmallFrameBytes || stage_ >= Stage::closing;
   if (received_while_ending_ >= kMostQueuedInput && stage_ < Stage::closing) return false;
-  if (waiting_ && !is_looking_ahead()) return false;
+  // Heartbeats and WebSocket pings must not wait behind a frame.
+  const bool has_keep_alives = heartbeats_.receive_deadline() != kNever || client_.transport.is_websocket();
+  if (waiting_ && !is_looking_ahead() && !(has_keep_alives && partial_frame_bytes() < kSpareBytes)) return false;
   return has_room && !client_.transport.has_hung_up() && client_.transport.backlog() <= kMostBacklog;
 }
 
@@ -151,6 +154,7 @@ void ProtocolHandler::look_ahead() {
   while (is_looking_ahead()) {
     auto next = decoder_.next(transport().input());
     if (next && !*next) return;
+    has_room_for_large_frame_ = false;
     is_refusal_ahead_ = !next || check_frame(**next).code != Code::ok;
     const bool is_ack = !is_refusal_ahead_ && (*next)->command == "ACK";
     if (is_ack) is_refusal_ahead_ = !subscriptions_.acknowledge(**next);
@@ -195,7 +199,7 @@ FrameNumber ProtocolHandler::first_unanswered_send() const {
 
 Result<Step> ProtocolHandler::acknowledge(const Frame& frame, const Receipt& receipt) {
   if (receipt && ack_receipts_.size() == kMostUnanswered) return Step::wait;
-  Result<Step> step = subscriptions_.acknowledge(frame);
+  Result<Step> step = subscriptions_.acknowledge(frame, receipt);
   if (step && receipt) ack_receipts_.push_back(client_.reserve_receipt(receipt));
   return step;
 }
@@ -310,7 +314,7 @@ void ProtocolHandler::open_publisher() {
     if (ending.error.code == Code::closed || is_unused) {
       client_.environment.wake();
     } else {
-      client_.fail(ending.error, {.frame = first_unanswered_send()});
+      client_.fail(ending.error, unanswered_.empty() ? Receipt() : unanswered_.front().receipt);
     }
   };
   publisher_ = &native_client_->core().open_publisher(
@@ -332,6 +336,10 @@ void ProtocolHandler::release_publisher() {
   }
   publisher_ = nullptr;
   native_client_.reset();
+}
+
+bool ProtocolHandler::is_disconnect_waiting() const {
+  return waiting_ && (waiting_->command == "DISCONNECT" || read_ahead_.ends_with_disconnect());
 }
 
 /// Whether the frame that waits is a SEND, or is known to have one behind it.
@@ -401,7 +409,8 @@ Instant ProtocolHandler::keep_place() {
 /// Returns when a connection that is ending stops waiting for all but its SENDs, which it does only after a time
 /// without progress.
 Instant ProtocolHandler::check_progress() {
-  if (stage_ < Stage::closing && (client_.failure() || (!transport().has_hung_up() && !is_superseded_))) return kNever;
+  const bool is_leaving = transport().has_hung_up() || is_superseded_ || is_disconnect_waiting();
+  if (stage_ < Stage::closing && (client_.failure() || !is_leaving)) return kNever;
   // A client that has been refused cannot prolong the connection by reading slowly.
   const bool is_served = !client_.failure();
   const std::uint64_t progress = answered_ + (is_served ? std::min(transport().delivered(), client_.end_of_frames) : 0);
@@ -415,10 +424,9 @@ Instant ProtocolHandler::check_timers() {
     client_.fail(stage_ == Stage::awaiting_connect ? Error{Code::protocol_error, "no CONNECT frame came in time"}
                                                    : Error{Code::unavailable, "the cluster did not answer in time"});
   }
-  if (stage_ != Stage::connected || !wants_input())
-    heartbeats_.on_received(now_);  // Silence does not count while we are not reading.
+  if (stage_ != Stage::connected || transport().has_hung_up()) heartbeats_.on_received(now_);
   if (now_ >= heartbeats_.receive_deadline() && client_.environment.has_unread_input())
-    heartbeats_.on_received(now_);  // It is we who are late, as after a pause.
+    heartbeats_.on_received(now_);  // We are not reading, or are late, as after a pause.
   if (now_ >= heartbeats_.receive_deadline())
     client_.fail({Code::unavailable, "the client's heart-beats have stopped"});
 

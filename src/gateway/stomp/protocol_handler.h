@@ -68,6 +68,7 @@ class ProtocolHandler {
   void release_publisher();
   Instant check_timers();
   Instant check_progress();
+  bool is_disconnect_waiting() const;
   bool holds_back_a_send() const;
   bool is_send_waiting_for_place() const;
   Instant announce_held_send();
@@ -93,6 +94,7 @@ class ProtocolHandler {
   /// While the connection is ending: a count of the work that it has finished, and when that last rose.
   std::uint64_t progress_ = 0;
   Instant progress_at_ = kNever;
+  bool is_disconnect_overdue_ = false;  ///< It ran out of time while it waited for its turn.
   Decoder decoder_{Version::v1_0, kUnauthenticatedLimits};
   std::optional<Frame> waiting_;
   ReadAhead read_ahead_;

@@ -535,11 +535,60 @@ TEST_F(Stomp, ADurableSubscriptionMayEndWhileItsOutputIsHeld) {
     caller.say(number, wire::Welcome{"a1", 0, 100'000'000}, wire::Opened{1, kLog});
   }
   caller.deliver(3, 1);
+  EXPECT_EQ(caller.read(), Lines{"MESSAGE p:1"});
+  caller.say(3, wire::Answered{1, 1});
+  caller.deliver(3, 2);
   caller.say(1, wire::Ended{1, Code::quota_exceeded});
   caller.pass(5s);
   caller.say(2, wire::Answered{1, 1});
   caller.pass(1min);
   EXPECT_EQ(caller.read(), Lines{"ERROR quota_exceeded"});
+}
+
+TEST_F(Stomp, MissedMessagesAndADisconnectDoNotWaitForEverForAnEarlierSubscription) {
+  Caller caller(gateway);
+  caller.read();
+  for (const int number : {1, 2}) {
+    caller.send(fmt::format("SUBSCRIBE\nid:{0}\ndestination:*\ndurable:true\nack:client\nreceipt:{0}", number));
+    caller.say(number, wire::Welcome{"a1", 0, 100'000'000}, wire::Opened{1, kLog});
+  }
+  caller.deliver(2, 1);
+  EXPECT_EQ(caller.read(), Lines{"MESSAGE p:1"});
+  caller.send("DISCONNECT\nreceipt:bye");
+  caller.pass(kCloseTimeout);
+  EXPECT_EQ(caller.read(), Lines{"ERROR unavailable"});
+}
+
+TEST_F(Stomp, AnErrorThatEndsASessionOrAPublisherNamesItsFrame) {
+  for (const std::size_t client : {0, 1}) {
+    Caller caller(gateway);
+    caller.send(client == 0 ? "SEND\ndestination:d\nreceipt:r"
+                            : "SUBSCRIBE\nid:1\ndestination:*\ndurable:true\nreceipt:r");
+    if (client == 1) caller.say(1, wire::Welcome{"a1", 0, 100'000'000});
+    caller.say(client, wire::Ended{1, Code::forbidden});
+    EXPECT_THAT(caller.protocol.transport().output().view(), testing::HasSubstr("receipt-id:r\n"));
+    EXPECT_EQ(caller.read(), (Lines{"CONNECTED ", "ERROR forbidden"}));
+  }
+}
+
+TEST_F(Stomp, ARefusedSubscribeDeletesOnlyASessionThatItHasMade) {
+  for (const bool resumed : {false, true}) {
+    Caller caller(gateway);
+    caller.send("SUBSCRIBE\nid:1\ndestination:*\ndurable:true");
+    caller.say(1, wire::Welcome{"a1", 0, 100'000'000}, wire::Opened{.channel = 1, .log = kLog, .resumed = resumed});
+    caller.heard(1);
+    caller.say(1, wire::Refused{1, 1, 1, Code::quota_exceeded, "too many"}, wire::Answered{1, 1});
+    EXPECT_THAT(caller.heard(1), Contains(testing::HasSubstr("erase")).Times(resumed ? 0 : 1));
+  }
+}
+
+TEST_F(Stomp, AnUnsubscribeWhoseIdAndNameDisagreeIsRefused) {
+  for (const Bytes name : {"", "s"}) {
+    Caller caller(gateway);
+    caller.subscribe("1", name);
+    caller.send("UNSUBSCRIBE\nid:1\nactivemq.subscriptionName:other");
+    EXPECT_TRUE(caller.protocol.has_failed());
+  }
 }
 
 TEST_F(Stomp, TheErrorIsForTheEarliestFrameThatIsRefusedAndNoLaterOneGetsAReceipt) {
@@ -667,6 +716,57 @@ TEST_F(Stomp, AnAckFarBehindAWaitingFrameIsReadIfTheTenantHasAmpleBuffers) {
   ASSERT_TRUE(caller.protocol.wants_input());
   caller.send("ACK\nid:p:1 1");
   EXPECT_THAT(caller.heard(session), Contains("confirm 7"));
+}
+
+TEST_F(Stomp, AnAckIsReadBehindALargeSend) {
+  Caller caller(gateway);
+  const auto session = caller.subscribe("1", "s", "client");
+  caller.deliver(session, 1);
+  caller.say(session, wire::Checkpoint{7});
+  caller.read();
+  caller.send("SEND\ndestination:d\nreceipt:1");
+  caller.send("SUBSCRIBE\nid:2\ndestination:*\nreceipt:2");
+  caller.protocol.on_received("SEND\ndestination:d\n\n" + std::string(2 * kSmallFrameBytes, 'x'), gateway.now);
+  caller.turn();
+  ASSERT_TRUE(caller.protocol.wants_input());
+  caller.send("the rest of the body");
+  caller.send("ACK\nid:p:1 1");
+  EXPECT_THAT(caller.heard(session), Contains("confirm 7"));
+}
+
+TEST_F(Stomp, AnAcksReceiptWaitsUntilThePositionIsSaved) {
+  for (const Code outcome : {Code::ok, Code::disk_full}) {
+    Caller caller(gateway);
+    caller.send("SUBSCRIBE\nid:1\ndestination:*\nack:client\nactivemq.subscriptionName:s");
+    wire::Welcome welcome{"a1", 0, 100'000'000};
+    welcome.version = 2;
+    caller.say(1, welcome, wire::Opened{.channel = 1, .log = kLog, .takes_bookmark = true});
+    for (const std::uint64_t number : {1, 2, 3}) caller.deliver(1, number);
+    caller.read();
+    caller.send("ACK\nid:p:2 1\nreceipt:ack");
+    caller.send("SEND\ndestination:d\nreceipt:send");
+    ASSERT_THAT(caller.read(), IsEmpty());
+    EXPECT_EQ(caller.events_taken, 0u);
+    EXPECT_THAT(caller.heard(1), Contains("save 1 #1 p:2\n"));
+    caller.say(1, wire::BookmarkSaved{1, 1, outcome});
+    EXPECT_EQ(caller.protocol.transport().output().view().find("saved:false") == Bytes::npos, outcome == Code::ok);
+    EXPECT_EQ(caller.read(), Lines{"RECEIPT ack"});
+    EXPECT_EQ(caller.events_taken, 1u);
+  }
+}
+
+TEST_F(Stomp, AnAcksReceiptDoesNotWaitForFurtherAcks) {
+  Caller caller(gateway);
+  caller.send("SUBSCRIBE\nid:1\ndestination:*\nack:client\nactivemq.subscriptionName:s");
+  wire::Welcome welcome{"a1", 0, 100'000'000};
+  welcome.version = 2;
+  caller.say(1, welcome, wire::Opened{.channel = 1, .log = kLog, .takes_bookmark = true});
+  for (std::uint64_t number = 1; number <= 10'020; ++number) {
+    caller.deliver(1, number, number > 10'000 ? 100'000 : 1);
+    caller.read();
+  }
+  caller.send("ACK\nid:p:1 1\nreceipt:ack");
+  EXPECT_THAT(caller.protocol.transport().output().view(), testing::HasSubstr("saved:false"));
 }
 
 TEST_F(Stomp, AnAckOfVersionOneCoversOnlyTheSubscriptionThatGotTheMessage) {
@@ -1081,6 +1181,16 @@ TEST_F(Stomp, AClientWhoseBytesAreWaitingInTheSocketIsNotTakenForSilent) {
   gateway.has_unread_input = false;
   caller.pass(2s);
   EXPECT_TRUE(caller.protocol.has_failed());
+}
+
+TEST_F(Stomp, HeartbeatsAreReadAndMissedWhileAFrameWaits) {
+  Caller caller(gateway, "accept-version:1.2\nheart-beat:200,0");
+  caller.send("SUBSCRIBE\nid:1\ndestination:*");
+  caller.send("SEND\ndestination:d");
+  EXPECT_TRUE(caller.protocol.wants_input());
+  caller.pass(2s);
+  EXPECT_TRUE(caller.protocol.has_failed());
+  EXPECT_EQ(caller.events_taken, 1u);
 }
 
 TEST_F(Stomp, AConnectionThatIsAwaitedAtAnotherBrokerFinishesItsBacklogAndEnds) {

@@ -16,6 +16,7 @@ class ReadAhead {
   bool empty() const { return queue_.empty(); }
   std::size_t bytes() const { return bytes_; }
   bool has_room(std::size_t most_bytes) const { return bytes_ < most_bytes; }
+  bool ends_with_disconnect() const { return !empty() && queue_.back() && (*queue_.back())->command == "DISCONNECT"; }
   bool has_a_send() const { return sends_ > 0; }
 
   void push(Decoded next) {

@@ -23,14 +23,16 @@ Result<std::unique_ptr<SessionAdapter>> SessionAdapter::open(StompClient& client
   std::unique_ptr<SessionAdapter> adapter(new SessionAdapter(client, std::move(name), ack));
   SessionAdapter* const self = adapter.get();
   const auto on_checkpoint = [self](Checkpoint checkpoint) {
-    self->defer([=] { self->on_checkpoint(checkpoint); }, /*makes_output=*/false);
+    self->defer([=] { self->on_checkpoint(checkpoint); }, /*is_answer=*/false);
   };
   const auto on_answer = [self](const ChangeAnswer& answer) {
     self->defer([self, op = static_cast<ChangeOp>(answer.tag), number = answer.id,
                  outcome = Error{answer.code, std::string(answer.message)}] { self->on_answer(op, number, outcome); });
   };
   const auto on_ended = [self](const Ending& ending) { self->defer([=] { self->on_ended(ending); }); };
-  const auto on_status = [self](const ConnectionStatus& status) { self->is_resumed_ |= status.resumed; };
+  const auto on_status = [self](const ConnectionStatus& status) {
+    if (status.connected && !self->is_resumed_) self->is_resumed_ = status.resumed;
+  };
   // Nobody can resume a temporary session, so there is no reason to hold its checkpoints back.
   auto native = adapter->is_durable() ? client.dial(on_checkpoint) : client.dial();
   if (!native) return native.error();
@@ -53,7 +55,7 @@ Result<std::unique_ptr<SessionAdapter>> SessionAdapter::open(StompClient& client
       if (self->client_.transport.backlog() < kPauseAtBacklog) self->send_notice("waiting", reason);
     };
   if (client.wants_notices && adapter->is_durable())
-    on_caught_up = [self] { self->defer([self] { self->send_notice("caught-up", ""); }); };
+    on_caught_up = [self] { self->defer([self] { self->send_notice("caught-up", ""); }, /*is_answer=*/false); };
   adapter->session_ = &adapter->native_client_->core().open_session(
       {.name = adapter->name_,
        .window_changes = kMostUnanswered,
@@ -121,6 +123,37 @@ void SessionAdapter::change(ChangeOp op, SubscriptionId number, Bytes filter, Re
   changes_.push_back(client_.reserve_receipt(std::move(receipt)));
 }
 
+void SessionAdapter::acknowledge(const std::string& message_id, const Receipt& receipt) {
+  acks_.on_acknowledged(message_id);
+  if (receipt && acks_.finished() > saved_acks_) unsaved_acks_.push_back({receipt.frame, acks_.finished()});
+}
+
+/// One bookmark is under way at a time, and covers all the ACKs that came before it.
+void SessionAdapter::save_acks() {
+  if (unsaved_acks_.empty()) return;
+  const std::uint64_t finished = acks_.finished();
+  // The broker's answer would be behind messages that wait for more ACKs, while the client waits for this receipt.
+  if (is_paused_ && acks_.outstanding() >= kPauseAtUnacknowledged) return on_acks_saved(finished, /*is_saved=*/false);
+  if (is_saving_acks_) return;
+  if (session_->ended()) return on_acks_saved(finished, session_->ending().code == Code::closed);
+  if (!session_->takes_bookmark()) return on_acks_saved(finished, /*is_saved=*/false);
+  is_saving_acks_ = true;
+  Bookmark::Encoded bookmark = acks_.consumed().encode_with(consumed_earlier_);
+  session().save_bookmark(
+      std::move(bookmark.text), [this, finished, is_whole = bookmark.is_whole](const Error& outcome) {
+        is_saving_acks_ = false;
+        on_acks_saved(finished, is_whole && (outcome.code == Code::ok || outcome.code == Code::closed));
+      });
+}
+
+/// A refusal does not end the connection. A client that waits for each receipt could then never free a full disk.
+void SessionAdapter::on_acks_saved(std::uint64_t finished, bool is_saved) {
+  if (is_saved) saved_acks_ = finished;
+  for (; !unsaved_acks_.empty() && unsaved_acks_.front().finished <= finished; unsaved_acks_.pop_front())
+    if (!is_saved) client_.unsaved_acks.insert(unsaved_acks_.front().frame);
+  client_.environment.wake();
+}
+
 void SessionAdapter::detach(Receipt receipt, bool is_listening) {
   if (is_detaching_) return;
   is_detaching_ = true;
@@ -173,7 +206,8 @@ bool SessionAdapter::is_changing() const {
 FrameNumber SessionAdapter::first_unanswered() const {
   // One that is detaching waits for no ACKs.
   const bool is_change_due = !changes_.empty() && (is_detaching_ || !is_stuck());
-  return is_change_due ? changes_.front().receipt.frame : last_receipt_.frame;
+  return std::min(is_change_due ? changes_.front().receipt.frame : last_receipt_.frame,
+                  unsaved_acks_.empty() ? kNoFrame : unsaved_acks_.front().frame);
 }
 
 bool SessionAdapter::can_forward() const {
@@ -186,13 +220,14 @@ bool SessionAdapter::is_large_frame_arriving() const { return native_client_->ar
 Instant SessionAdapter::advance(Instant now) {
   drain_queue();
   if (const auto safe = acks_.take_safe(client_.transport.delivered())) native_client_->core().confirm(*safe);
+  save_acks();
   update_pause();
   dedup_reservation_ =
       MemoryReservation(client_.kept_bytes, native_client_->dedup_table_bytes() + acks_.consumed().bytes() +
                                                 consumed_earlier_.bytes() + session_->snapshot_bytes());
   if (session_->snapshot_bytes() > 0 && can_forward())
     if (const Error error = client_.environment.check_room_to_keep(1); error.code != Code::ok)
-      client_.interrupt(error, kNoFrame);
+      client_.interrupt(error, {});
 
   // A clean close needs everything confirmed. Failing that, the rest comes again next time.
   if (is_durable() && is_detaching_ && !is_erasing_ && !has_left_bookmark_ && is_stuck() &&
@@ -217,7 +252,7 @@ Instant SessionAdapter::check_skipped_ack(Instant now) {
   } else if (now >= skipped_ack_deadline_) {
     const std::string why =
         fmt::format("a subscription has waited {} s for the ACK of {}", patience / 1s, acks_.oldest());
-    client_.interrupt({Code::quota_exceeded, why}, changes_.empty() ? kNoFrame : changes_.front().receipt.frame);
+    client_.interrupt({Code::quota_exceeded, why}, changes_.empty() ? Receipt() : changes_.front().receipt);
   }
   ack_progress_ = acks_.progress();
   return skipped_ack_deadline_;
@@ -271,8 +306,8 @@ void SessionAdapter::pause(bool is_paused) {
   native_client_->core().pause_reading(is_paused);
 }
 
-void SessionAdapter::defer(std::function<void()> callback, bool makes_output) {
-  deferred_.push_back({queue_.pushed(), std::move(callback), makes_output});
+void SessionAdapter::defer(std::function<void()> callback, bool is_answer) {
+  deferred_.push_back({queue_.pushed(), std::move(callback), is_answer});
   client_.environment.wake();
 }
 
@@ -284,8 +319,10 @@ void SessionAdapter::drain_queue() {
   // Copies for subscriptions that have gone make no frames, so the backlog alone would not end a long turn.
   constexpr int kMostCopiesInATurn = 4096;
   for (int copies = 0;; ++copies) {
+    bool is_at_held_answer = false;
     for (; !deferred_.empty() && deferred_.front().after_copies <= queue_.popped(); deferred_.pop_front()) {
-      if (is_output_held_ && deferred_.front().makes_output) break;
+      is_at_held_answer = is_answer_held_ && deferred_.front().is_answer;
+      if (is_at_held_answer) break;
       deferred_.front().callback();
     }
     if (queue_.empty()) break;
@@ -294,7 +331,7 @@ void SessionAdapter::drain_queue() {
       acks_.on_dropped();
       client_.environment.wake();  // A frame may be waiting for a change, which now cannot finish.
       queue_.clear();
-    } else if (is_output_held_ || is_client_behind()) {
+    } else if (is_at_held_answer || is_client_behind()) {
       return;
     } else if (copies >= kMostCopiesInATurn) {
       return client_.environment.wake();
@@ -361,6 +398,9 @@ void SessionAdapter::on_answer(ChangeOp op, SubscriptionId number, const Error& 
   PendingReceipt change = std::move(changes_.front());
   if (op == ChangeOp::ensure) change.receipt.resumed = is_resumed_;
   changes_.pop_front();
+  // A SUBSCRIBE that is refused leaves no session behind.
+  if (op == ChangeOp::ensure && outcome.code != Code::ok && is_resumed_ == false && changes_.empty() && !is_detaching_)
+    erase({});
   if (change.receipt) {
     --receipts_due_;
     --subscriptions_.at(number).receipts_due;
@@ -382,19 +422,19 @@ void SessionAdapter::on_ended(const Ending& ending) {
   if (is_as_asked && is_bookmark_partial_) {
     return client_.interrupt(
         {Code::quota_exceeded, "acknowledged messages may come again, since they are from too many publishers to list"},
-        last_receipt_.frame);
+        last_receipt_);
   }
   if (is_as_asked) {
     // A client that was listening takes the receipt to mean that it has had every message, and will get no repeats.
     const bool is_cut_short = is_forwarding_ && has_dropped_;
     return client_.answer(is_cut_short ? Receipt() : last_receipt_);
   }
-  const FrameNumber frame = changes_.empty() ? last_receipt_.frame : changes_.front().receipt.frame;
+  const Receipt& receipt = changes_.empty() ? last_receipt_ : changes_.front().receipt;
   // A session that is lost, or that a later connection has taken, is no fault of the frame that was under way.
   if (session_->search.ever_opened || ending.error.code == Code::fenced) {
-    client_.interrupt(ending.error, frame);
+    client_.interrupt(ending.error, receipt);
   } else {
-    client_.fail(ending.error, {.frame = frame});
+    client_.fail(ending.error, receipt);
   }
 }
 

@@ -51,7 +51,8 @@ class SessionAdapter {
   void unsubscribe(SubscriptionId number, Receipt receipt);
   const Subscription& subscription(SubscriptionId number) const { return subscriptions_.at(number).subscription; }
 
-  void acknowledge(const std::string& message_id) { acks_.on_acknowledged(message_id); }
+  /// An ACK that wants a receipt counts as unanswered until the brokers have saved it. The caller sends the receipt.
+  void acknowledge(const std::string& message_id, const Receipt& receipt);
 
   // ---- Closing. A temporary session is deleted either way. ----
 
@@ -64,8 +65,8 @@ class SessionAdapter {
   /// Returns when it is next due.
   Instant advance(Instant now);
 
-  /// While its output is held, the client is sent none of its messages, receipts or errors.
-  void hold_output(bool is_held) { is_output_held_ = is_held; }
+  /// Holds back its next receipt or error, and all that follows. The messages before that are sent.
+  void hold_answer(bool is_held) { is_answer_held_ = is_held; }
 
   const std::string& name() const { return name_; }
   bool is_durable() const { return !name_.empty(); }
@@ -92,7 +93,11 @@ class SessionAdapter {
   struct Deferred {
     std::uint64_t after_copies;
     std::function<void()> callback;
-    bool makes_output;
+    bool is_answer;
+  };
+  struct UnsavedAck {
+    FrameNumber frame;
+    std::uint64_t finished;  ///< See AckTracker.
   };
 
   SessionAdapter(StompClient& client, std::string name, AckMode ack)
@@ -108,6 +113,8 @@ class SessionAdapter {
   bool is_stuck() const;
   /// Whether it is to leave a bookmark, once the messages that need no ACK have reached the client's machine.
   bool awaits_reader_for_bookmark() const;
+  void save_acks();
+  void on_acks_saved(std::uint64_t finished, bool is_saved);
   void close_unconfirmed();
   Instant check_skipped_ack(Instant now);
   bool is_large_frame_arriving() const;
@@ -116,7 +123,7 @@ class SessionAdapter {
   /// The memory that will be free again once the client has caught up and the cluster has answered.
   std::size_t buffered_bytes() const;
   void count_buffers() { buffer_reservation_ = MemoryReservation(client_.session_buffer_bytes, buffered_bytes()); }
-  void defer(std::function<void()> callback, bool makes_output = true);
+  void defer(std::function<void()> callback, bool is_answer = true);
   void drain_queue();
   bool is_client_behind() const;
   void on_checkpoint(Checkpoint checkpoint);
@@ -143,6 +150,9 @@ class SessionAdapter {
   std::string message_id_, attributes_;  ///< Of the event whose copies are being forwarded.
   bool has_destination_ = false;         ///< Among those attributes.
   AckTracker acks_;
+  std::list<UnsavedAck> unsaved_acks_;
+  std::uint64_t saved_acks_ = 0;  ///< AckTracker::finished() as of the last bookmark that was saved.
+  bool is_saving_acks_ = false;
   std::uint64_t ack_progress_ = 0;
   Instant skipped_ack_deadline_ = kNever;
   Bookmark consumed_earlier_;  ///< By earlier connections. It matters until the session's first change has been made.
@@ -151,7 +161,8 @@ class SessionAdapter {
   bool has_dropped_ = false;      ///< A message was thrown away, so no receipt may vouch for the messages before it.
   bool is_forwarding_ = true, is_paused_ = false, is_detaching_ = false, is_erasing_ = false, is_over_ = false;
   bool has_left_bookmark_ = false, is_bookmark_partial_ = false;
-  bool is_resumed_ = false, is_output_held_ = false;
+  bool is_answer_held_ = false;
+  std::optional<bool> is_resumed_;  ///< As of its first opening, since afterwards it has a filter anyway.
   /// The session had its first change's filter when it was resumed, so no SEND need wait for that change.
   bool had_first_filter_ = false;
   Instant abandon_at_ = kNever;

@@ -27,17 +27,16 @@ void StompClient::answer(const Receipt& receipt, Code code, Bytes message) {
   Frame frame{"RECEIPT", {{"receipt-id", *receipt.id}}};
   if (receipt.resumed) frame.headers.push_back({"resumed", *receipt.resumed ? "true" : "false"});
   if (code == Code::duplicate) frame.headers.push_back({"duplicate", "true"});
+  if (unsaved_acks.erase(receipt.frame) > 0) frame.headers.push_back({"saved", "false"});
   send(encode(frame, version));
 }
 
 void StompClient::fail(const Error& error, const Receipt& receipt) {
   has_refused_a_frame_ |= receipt.frame != kNoFrame;
-  note_failure(error, receipt);
+  interrupt(error, receipt);
 }
 
-void StompClient::interrupt(const Error& error, FrameNumber frame) { note_failure(error, {.frame = frame}); }
-
-void StompClient::note_failure(const Error& error, const Receipt& receipt) {
+void StompClient::interrupt(const Error& error, const Receipt& receipt) {
   environment.wake();
   if (!failure_ || (is_failure_of_a_frame_ && receipt.frame < first_refused_)) {
     failure_ = error_frame(error, version, receipt);

@@ -2,6 +2,7 @@
 
 #include <limits>
 #include <memory>
+#include <set>
 
 #include "client/core.h"
 #include "core/tenant/memory_reservation.h"
@@ -106,8 +107,8 @@ class StompClient {
   /// Makes the connection close. Its last frame is the ERROR for the first failure, or if that was a frame's, for the
   /// earliest frame that is refused.
   void fail(const Error& error, const Receipt& receipt = {});
-  /// As fail(), but `frame` was not at fault. It only goes unanswered, and so no later one gets a RECEIPT.
-  void interrupt(const Error& error, FrameNumber frame);
+  /// As fail(), but the frame was not at fault. It only goes unanswered, and so no later one gets a RECEIPT.
+  void interrupt(const Error& error, const Receipt& receipt);
   void stop_receipts_at(FrameNumber frame) { first_refused_ = std::min(first_refused_, frame); }
   const std::optional<Frame>& failure() const { return failure_; }
   bool has_refused_a_frame() const { return has_refused_a_frame_; }
@@ -126,10 +127,9 @@ class StompClient {
   std::uint64_t session_buffer_bytes = 0;  ///< What its SessionAdapters have buffered.
   /// Where in the transport's output the last frame ends. Only heartbeats follow it.
   std::uint64_t end_of_frames = 0;
+  std::set<FrameNumber> unsaved_acks;  ///< Those whose receipts are to say that they could not be saved.
 
  private:
-  void note_failure(const Error& error, const Receipt& receipt);
-
   std::optional<Frame> failure_;
   bool is_failure_of_a_frame_ = false, has_refused_a_frame_ = false;
   FrameNumber first_refused_ = kNoFrame;

@@ -84,8 +84,8 @@ Result<Step> Subscriptions::subscribe(const Frame& frame, const Receipt& receipt
   if (*ack != AckMode::automatic) mark_acks(subscription, !name->empty());
   if (Error error = client_.environment.check_room_to_keep(subscription.bytes()); error.code != Code::ok) return error;
   if (!adapter) {
-    const auto opened =
-        open(*name, name->empty() ? AckMode::automatic : *ack, {*mode, accept_gap == "true", options->from});
+    const auto from = *mode == OpenMode::resume ? std::nullopt : options->from;
+    const auto opened = open(*name, name->empty() ? AckMode::automatic : *ack, {*mode, accept_gap == "true", from});
     if (!opened) return opened.error();
     adapter = *opened;
   }
@@ -99,7 +99,7 @@ bool Subscriptions::open_early(const Frame& frame, const Receipt& receipt) {
   if (!name || name->empty() || find(*name)) return false;
   // A refusal is made again in its turn.
   if (const Result<Step> step = subscribe(frame, receipt); !step || *step == Step::wait) return false;
-  early_.emplace(receipt.frame, adapters_.back().get()).first->second->hold_output(true);
+  early_.emplace(receipt.frame, adapters_.back().get()).first->second->hold_answer(true);
   return true;
 }
 
@@ -153,7 +153,13 @@ Result<Step> Subscriptions::replace(SubscriptionRef ref, const Frame& frame, con
 Result<Step> Subscriptions::unsubscribe(const Frame& frame, const Receipt& receipt) {
   const auto name = durable_name(frame);
   if (!name) return name.error();
-  if (!name->empty()) return erase(*name, receipt);
+  if (!name->empty()) {
+    const auto id = id_in(frame, client_.version);
+    if (const auto found = id ? live_.find(*id) : live_.end();
+        found != live_.end() && found->second.adapter->name() != *name)
+      return refusal("the subscription with that id does not have that durable name");
+    return erase(*name, receipt);
+  }
 
   // The search reads every subscription, so a run of such frames must not be handled in one turn.
   if (names_only_a_destination(frame) && are_changing()) return Step::wait;
@@ -204,7 +210,7 @@ Result<Step> Subscriptions::erase(const std::string& name, const Receipt& receip
   return Step::done;
 }
 
-Result<Step> Subscriptions::acknowledge(const Frame& frame) {
+Result<Step> Subscriptions::acknowledge(const Frame& frame, const Receipt& receipt) {
   // Version 1.2 repeats our `ack` header, which is the two headers of 1.1 joined by a space. In version 1.0 a
   // `message-id` may have that form too.
   std::optional<Bytes> message_id, id = frame.find("subscription");
@@ -224,7 +230,7 @@ Result<Step> Subscriptions::acknowledge(const Frame& frame) {
     const Subscription& subscription = adapter->subscription(number);
     const Bytes mark = repeats_ack_header || subscription.has_own_message_ids ? Bytes(subscription.ack_mark) : Bytes();
     if (message_id->ends_with(mark))
-      adapter->acknowledge(std::string(message_id->substr(0, message_id->size() - mark.size())));
+      adapter->acknowledge(std::string(message_id->substr(0, message_id->size() - mark.size())), receipt);
   }
   return Step::done;
 }
@@ -261,7 +267,7 @@ Instant Subscriptions::advance(Instant now) {
 
 void Subscriptions::release_early_ones() {
   while (!early_.empty() && early_.begin()->first <= first_unanswered()) {
-    early_.extract(early_.begin()).mapped()->hold_output(false);
+    early_.extract(early_.begin()).mapped()->hold_answer(false);
     client_.environment.wake();
   }
 }

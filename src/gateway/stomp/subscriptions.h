@@ -17,11 +17,11 @@ class Subscriptions {
 
   Result<Step> subscribe(const Frame& frame, const Receipt& receipt);
   /// Takes a SUBSCRIBE that opens a durable subscription, though earlier ones are unanswered. Each takes several round
-  /// trips to etcd, so they overlap. Its output is held until its turn. Returns false if the frame must wait after all.
+  /// trips to etcd, so they overlap. Its answer is held until its turn. Returns false if the frame must wait after all.
   bool open_early(const Frame& frame, const Receipt& receipt);
   bool is_any_early() const { return !early_.empty(); }
   Result<Step> unsubscribe(const Frame& frame, const Receipt& receipt);
-  Result<Step> acknowledge(const Frame& frame);
+  Result<Step> acknowledge(const Frame& frame, const Receipt& receipt = {});
   /// See SessionAdapter::detach().
   void detach_all(bool is_listening);
 
@@ -65,7 +65,7 @@ class Subscriptions {
 
   StompClient& client_;
   std::list<std::unique_ptr<SessionAdapter>> adapters_;
-  std::map<FrameNumber, SessionAdapter*> early_;  ///< Those whose output is held.
+  std::map<FrameNumber, SessionAdapter*> early_;  ///< Those whose answer is held.
   FrameNumber tried_early_ = kNoFrame;            ///< The last frame that open_early() has tried.
   std::map<std::string, SubscriptionRef, std::less<>> live_;
   /// The id of the first subscription that asked for ACKs, and whether another has since. An ACK that names no

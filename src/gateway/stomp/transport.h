@@ -43,6 +43,7 @@ class Transport {
   std::size_t buffered_bytes() const { return framed_.bytes_held() + input_.bytes_held() + output_bytes(); }
   std::size_t output_bytes() const { return output_.bytes_held(); }
 
+  bool is_websocket() const { return kind_ == Kind::websocket; }
   bool has_hung_up() const { return has_hung_up_; }
   bool is_closed() const { return is_closed_; }
   std::size_t backlog() const { return output_.size(); }
