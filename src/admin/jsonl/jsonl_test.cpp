@@ -29,6 +29,16 @@ TEST(Events, ComeBackAsTheyWentIn) {
   EXPECT_EQ(there_and_back(" {\"a\":\"\\ud83d\\ude00\",\"b\":1E2}\r"), R"({"a": "😀", "b": 100.0})");
 }
 
+TEST(Events, KeepEveryByteOfAPayload) {
+  std::string line;
+  write_attributes(line, Event().set("a", 1).set_payload("\x08\x96\x01").view());
+  EXPECT_EQ(line, R"({"a": 1, "$payload": {"hex": "089601"}})");
+  EXPECT_EQ(there_and_back(line), line);
+  for (const std::string payload : {"{}", R"({"hex": "0"})", R"({"hex": "0g"})", R"({"hex": 12})", R"({"a": "00"})",
+                                    R"({"hex": "00", "a": 1})", R"({"hex": {"a": 1}})"})
+    EXPECT_EQ(there_and_back(R"({"$payload": )" + payload + "}"), "invalid_event") << payload;
+}
+
 TEST(Events, KeepEveryBitOfAnyDouble) {
   std::mt19937_64 random(1);
   EventReader reader;

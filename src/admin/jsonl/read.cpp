@@ -1,5 +1,6 @@
 #include "admin/jsonl/read.h"
 
+#include <boost/algorithm/hex.hpp>
 #include <boost/json/basic_parser_impl.hpp>
 #include <boost/json/parse.hpp>
 #include <charconv>
@@ -32,10 +33,12 @@ class EventBuilder {
     text_.clear();
     inside_ = false;
     has_payload_ = false;
+    is_in_payload_ = false;
   }
 
   bool on_object_begin(Status& status) {
-    if (key_ == kPayloadKey) return reject(status, "is not a string");
+    if (is_in_payload_) return reject(status, kNotAPayload);
+    is_in_payload_ = key_ == kPayloadKey;
     if (inside_) key_ += '.';
     prefix_lengths_.push_back(key_.size());
     inside_ = true;
@@ -76,7 +79,8 @@ class EventBuilder {
 
   bool on_document_begin(Status&) { return true; }
   bool on_document_end(Status&) { return true; }
-  bool on_object_end(std::size_t, Status&) {
+  bool on_object_end(std::size_t, Status& status) {
+    if (std::exchange(is_in_payload_, false) && !has_payload_) return reject(status, kNotAPayload);
     prefix_lengths_.pop_back();
     if (!prefix_lengths_.empty()) end_member();
     return true;
@@ -86,6 +90,8 @@ class EventBuilder {
   bool on_comment(Text, Status&) { return true; }
 
  private:
+  static constexpr const char* kNotAPayload = R"(is not as in {"$payload": {"hex": "08ff"}})";
+
   bool on_number(Text part, Status& status) {
     text_.append(part);
     const bool integer = text_.find_first_of(".eE") == std::string::npos;
@@ -105,9 +111,15 @@ class EventBuilder {
 
   bool set(Value value, Status& status) {
     if (!inside_) return reject(status, "");
-    if (key_ == kPayloadKey) {
+    if (key_ == kPayloadKey || is_in_payload_) {
       if (type_of(value) != Type::string) return reject(status, "is not a string");
       if (has_payload_) return reject(status, "is given twice");
+      if (is_in_payload_) {
+        if (key_.substr(prefix_lengths_.back()) != "hex" || text_.size() % 2 != 0 ||
+            text_.find_first_not_of("0123456789abcdefABCDEF") != std::string::npos)
+          return reject(status, kNotAPayload);
+        text_ = boost::algorithm::unhex(text_);
+      }
       has_payload_ = true;
       event.set_payload(text_);
     } else if (takes_second_values && key_ == last_key_) {
@@ -132,7 +144,7 @@ class EventBuilder {
 
   std::string key_, last_key_, text_;
   std::vector<std::size_t> prefix_lengths_;  ///< For each open object, how much of `key_` names it.
-  bool inside_ = false, has_payload_ = false;
+  bool inside_ = false, has_payload_ = false, is_in_payload_ = false;
 };
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/hex.hpp>
 #include <charconv>
 #include <cmath>
 
@@ -74,6 +75,20 @@ void write_string(std::string& out, std::string_view text) {
   out += '"';
 }
 
+void write_payload(std::string& out, std::string_view payload) {
+  for (std::string_view rest = payload; !rest.empty();) {
+    const std::size_t length = static_cast<std::uint8_t>(rest.front()) < 0x80 ? 1 : character_length(rest);
+    if (length == 0) {
+      out += R"({"hex": ")";
+      boost::algorithm::hex_lower(payload.begin(), payload.end(), std::back_inserter(out));
+      out += "\"}";
+      return;
+    }
+    rest.remove_prefix(length);
+  }
+  write_string(out, payload);
+}
+
 void write_value(std::string& out, const Value& value) {
   switch (type_of(value)) {
     case Type::string:
@@ -89,16 +104,21 @@ void write_value(std::string& out, const Value& value) {
 
 void write_attributes(std::string& out, const EventView& event) {
   const char* separator = "";
-  const auto write_member = [&](std::string_view name, const Value& value) {
+  const auto write_name = [&](std::string_view name) {
     out += separator;
     separator = ", ";
     write_string(out, name);
     out += ": ";
-    write_value(out, value);
   };
   out += '{';
-  for (const auto [name, value] : event) write_member(name, value);
-  if (const std::string_view payload = event.payload(); !payload.empty()) write_member(kPayloadKey, payload);
+  for (const auto [name, value] : event) {
+    write_name(name);
+    write_value(out, value);
+  }
+  if (const std::string_view payload = event.payload(); !payload.empty()) {
+    write_name(kPayloadKey);
+    write_payload(out, payload);
+  }
   out += '}';
 }
 
