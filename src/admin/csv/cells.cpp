@@ -57,12 +57,14 @@ std::optional<Value> read_as(ColumnType type, const std::string& text) {
 
 std::optional<std::int64_t> read_time(std::string text) {
   if (text.size() > 10 && (text[10] == ' ' || text[10] == 't')) text[10] = 'T';
+  if (text.ends_with('z')) text.back() = 'Z';
+  if (text.find_first_of("+-Z", 16) == 16 && text[13] == ':') text.insert(16, ":00");  // As `date -Iminutes` prints it.
   std::tm fields{};
   const char* const seconds_end = strptime(text.c_str(), "%Y-%m-%dT%H:%M:%S", &fields);
   if (!seconds_end) return std::nullopt;
   std::string_view rest = seconds_end;
   std::chrono::nanoseconds fraction{};
-  if (rest.starts_with('.')) {
+  if (rest.starts_with('.') || rest.starts_with(',')) {
     const std::size_t end = std::min(rest.find_first_not_of(kDigits, 1), rest.size());
     if (end == 1 || end > 10) return std::nullopt;
     fraction = std::chrono::nanoseconds(std::stoll(std::string(rest.substr(1, end - 1)).append(10 - end, '0')));
@@ -73,9 +75,11 @@ std::optional<std::int64_t> read_time(std::string text) {
   const year_month_day date = year(fields.tm_year + 1900) / (fields.tm_mon + 1) / fields.tm_mday;
   // Nanoseconds of other years do not fit 64 bits.
   if (end != text.data() + text.size() || !date.ok() || date.year() < 1678y || date.year() > 2261y) return std::nullopt;
-  return (sys_days(date).time_since_epoch() + hours(fields.tm_hour) + minutes(fields.tm_min) +
-          seconds(fields.tm_sec - fields.tm_gmtoff) + fraction)
-      .count();
+  const seconds whole = sys_days(date).time_since_epoch() + hours(fields.tm_hour) + minutes(fields.tm_min) +
+                        seconds(fields.tm_sec - fields.tm_gmtoff);
+  const bool is_leap_second = fields.tm_sec == 60 && whole % days(1) == 0s;
+  if ((fields.tm_sec > 59 && !is_leap_second) || abs(seconds(fields.tm_gmtoff)) >= 24h) return std::nullopt;
+  return (whole + fraction).count();
 }
 
 std::optional<ColumnType> column_type_named(std::string_view name) {

@@ -43,7 +43,14 @@ std::optional<Result<EventView>> EventReader::read(std::string_view line) {
     // Excel may begin with a line that names the delimiter.
     const bool names_delimiter = line.size() == 5 && line.starts_with("sep=");
     if (is_blank_line(line)) return std::nullopt;
-    records_.emplace(names_delimiter ? line.back() : RecordReader::delimiter_of(line));
+    const std::optional<char> delimiter = names_delimiter ? line.back() : RecordReader::delimiter_of(line);
+    if (!delimiter) {
+      failure_ = Error{Code::invalid_event,
+                       "the first row has several marks that may separate its columns; quote the names that have one, "
+                       "or put a line such as sep=; before it"};
+      return std::nullopt;
+    }
+    records_.emplace(*delimiter);
     if (names_delimiter) return std::nullopt;
   }
   const RecordReader::Outcome outcome = records_->read(line);
@@ -55,6 +62,10 @@ std::optional<Result<EventView>> EventReader::read(std::string_view line) {
     if (!columns_.empty()) return error;
     failure_ = error;
   } else if (outcome == RecordReader::Outcome::unfinished) {
+    // Many programs write tabs with no quoting, so the next line may be a row of its own.
+    if (records_->delimiter() == '\t')
+      failure_ =
+          Error{Code::invalid_event, "a quote is not closed in its line; separate such a table by commas, not tabs"};
     if (fields.size() > 4 * kMaxAttributes || bytes_of(fields) > kMaxEventBytes)
       failure_ = Error{Code::event_too_large, "a quote is not closed"};
   } else if (bytes_of(fields) > 0) {

@@ -45,6 +45,17 @@ TEST(Csv, QuotesHoldDelimitersQuotesAndLines) {
               ElementsAre("a='x, \"y\"\n\nz' b='5\" disk'", HasSubstr("after the closing quote"), "a='last' b=1"));
 }
 
+TEST(Csv, AHeaderThatLeavesTheDelimiterInDoubtIsRefused) {
+  for (const std::string header : {"Price, EUR;Symbol", "Price, EUR, net;Symbol", "a,b\tc", "a;b|c"})
+    EXPECT_THAT(read_all(header + "\n1,5;A\n"), ElementsAre(HasSubstr("sep="))) << header;
+  EXPECT_THAT(read_all("sep=;\na, b;c\n1,5;A\n", "", /*has_decimal_comma=*/true), ElementsAre("a, b=1.5 c='A'"));
+  EXPECT_THAT(read_all("a, b;c;d\n1;2;3\n"), ElementsAre("a, b=1 c=2 d=3"));
+}
+
+TEST(Csv, QuotesDoNotMergeRowsThatAreSeparatedByTabs) {
+  EXPECT_THAT(read_all("a\tb\n1\t\"\n2\tx\n3\t\"\n"), ElementsAre(HasSubstr("failure: a quote is not closed")));
+}
+
 TEST(Csv, AnUndeclaredCellIsAlsoItsText) {
   EventReader reader({}, false);
   reader.read("account,size");
@@ -64,6 +75,9 @@ TEST(Csv, DeclaredTypesAreKeptOrTheRowIsRefused) {
   EXPECT_EQ(one("boolean", "0"), "x=false");
   EXPECT_EQ(one("time", "1970-01-01T00:00:01.5Z"), "x=1500000000");
   EXPECT_EQ(one("time", "2027-01-08 10:30:00.000000001+01:00"), "x=1799400600000000001");
+  EXPECT_EQ(one("time", "1970-01-01t00:00:01,5z"), "x=1500000000");
+  EXPECT_EQ(one("time", "1970-01-01T01:01+01:00"), "x=60000000000");
+  EXPECT_EQ(one("time", "2016-12-31T23:59:60Z"), one("time", "2017-01-01T00:00:00Z"));
   for (const auto& [type, cell] : {std::pair("integer", "1.5"),
                                    {"integer", "9223372036854775808"},
                                    {"float", "n/a"},
@@ -71,6 +85,9 @@ TEST(Csv, DeclaredTypesAreKeptOrTheRowIsRefused) {
                                    {"boolean", "2"},
                                    {"time", "2027-01-08T09:30:00"},
                                    {"time", "2027-02-30T09:30:00Z"},
+                                   {"time", "2027-01-08T09:30:61Z"},
+                                   {"time", "2027-01-08T09:30:60Z"},
+                                   {"time", "2027-01-08T09:30:00+99:00"},
                                    {"time", "01/02/2027"},
                                    {"time", "9999-01-01T00:00:00Z"}})
     EXPECT_THAT(one(type, cell), HasSubstr(std::string("the value of \"x\", \"") + cell + "\", is not"));

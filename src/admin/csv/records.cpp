@@ -13,14 +13,20 @@ std::string_view trimmed(std::string_view text) {
 
 }  // namespace
 
-char RecordReader::delimiter_of(std::string_view header) {
+std::optional<char> RecordReader::delimiter_of(std::string_view header) {
   std::array<std::size_t, 256> counts{};
   bool is_quoted = false;
   for (const unsigned char letter : header) {
     is_quoted ^= letter == '"';
     counts[letter] += !is_quoted;
   }
-  return std::ranges::max(std::string_view(",;\t|"), {}, [&](unsigned char letter) { return counts[letter]; });
+  constexpr std::string_view kDelimiters = ",;\t|";
+  const auto count = [&](unsigned char letter) { return counts[letter]; };
+  const char most = std::ranges::max(kDelimiters, {}, count);
+  const bool is_tie = count(most) > 0 && std::ranges::count(kDelimiters, count(most), count) > 1;
+  // Headings often have commas, which a table with another delimiter does not quote.
+  if (is_tie || (most == ',' && count(';') + count('\t') > 0)) return std::nullopt;
+  return most;
 }
 
 void RecordReader::read_quoted(std::string_view& rest) {

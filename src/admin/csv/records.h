@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -15,8 +16,8 @@ class RecordReader {
     stray_text,  ///< Something follows a field's closing quote. The record has ended, and is no good.
   };
 
-  /// Whichever of comma, semicolon, tab and bar the line has most of, outside quotes.
-  static char delimiter_of(std::string_view header);
+  /// Whichever of comma, semicolon, tab and bar the line has most of, outside quotes. Nothing if that is in doubt.
+  static std::optional<char> delimiter_of(std::string_view header);
 
   explicit RecordReader(char delimiter) : delimiter_(delimiter) {}
 
@@ -26,6 +27,7 @@ class RecordReader {
   const std::vector<std::string>& fields() const { return fields_; }
   /// The column, from 1, that had stray text.
   std::size_t stray_text_in() const { return stray_text_in_; }
+  char delimiter() const { return delimiter_; }
   bool is_unfinished() const { return is_in_quotes_; }
 
  private:

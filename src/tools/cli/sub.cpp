@@ -55,7 +55,7 @@ void write_for_people(std::string& out, const Delivery& delivery, std::string_vi
   }
   if (const Bytes payload = delivery.event.payload(); !payload.empty()) {
     out += ' ';
-    jsonl::write_string(out, payload);
+    jsonl::write_payload(out, payload);
   }
   out += '\n';
 }
@@ -64,7 +64,8 @@ void write_for_people(std::string& out, const Delivery& delivery, std::string_vi
 std::optional<ReplayStart> read_start(const std::string& text) {
   if (const auto time = csv::read_time(text)) return ReplayStart{.time = Time(*time * 1ns)};
   const std::size_t colon = text.rfind(':');
-  if (colon == text.npos || colon == 0 || csv::read_time(text + "Z") || csv::read_time(text + ":00Z"))
+  if (colon == text.npos || colon == 0 || csv::read_time(text + "Z") ||
+      csv::read_time(text.substr(0, sizeof "2027-01-08T09:30" - 1) + ":00Z"))
     return std::nullopt;
   ReplayStart start{.publisher = text.substr(0, colon)};
   const auto [end, error] = std::from_chars(text.data() + colon + 1, text.data() + text.size(), start.number);
