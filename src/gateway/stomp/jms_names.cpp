@@ -74,25 +74,26 @@ Result<std::string> either(Bytes condition, Bytes if_true, Bytes if_false) {
   return fmt::format("({0} AND {1} OR NOT {0} AND {2})", condition, *first, *second);
 }
 
-/// Where the header is absent its test is unknown. What is joined to the test here makes the whole true or false
-/// instead, so the result is also right under a NOT.
+/// Where the header is absent or no number, its test is unknown. What is joined to the test here makes the whole true
+/// or false instead, so the result is also right under a NOT.
 Result<std::string> test_on_header(const Test& test, const Field& field) {
   const std::string if_present = test.on(field.header);
   if (field.if_absent.empty()) return translate(if_present);
   const std::string if_absent = test.on(field.if_absent);
   const std::optional<bool> verdict = verdict_of(if_absent);
+  const std::string as_number = fmt::format("({} > 0)", field.header);
   // In `(JMSPriority > 4) IS NULL`, what is true or false of an absent header would decide the whole.
   const bool is_simple = if_present.find('(') == Bytes::npos || !has_token(if_present, Token::is);
   if (verdict && is_simple)
-    return fmt::format("({} {} {} IS {})", if_present, *verdict ? "OR" : "AND", field.header,
+    return fmt::format("({} {} {} IS {})", if_present, *verdict ? "OR" : "AND", as_number,
                        *verdict ? "NULL" : "NOT NULL");
   if (!verdict && !has_names(if_absent) && is_simple) return if_present;
-  return either(fmt::format("{} IS NOT NULL", field.header), if_present, if_absent);
+  return either(fmt::format("{} IS NOT NULL", as_number), if_present, if_absent);
 }
 
-/// The field is one of two words, and the header is a boolean that is false if absent.
+/// The field is one of two words, and the header is false unless it is the boolean true.
 Result<std::string> test_on_persistent(const Test& test) {
-  constexpr Bytes kIsPersistent = "(persistent = TRUE AND persistent IS NOT NULL)";
+  constexpr Bytes kIsPersistent = "(persistent = TRUE AND (persistent = TRUE) IS NOT NULL)";
   const std::string on_true = test.on("'PERSISTENT'"), on_false = test.on("'NON_PERSISTENT'");
   if (has_names(on_true)) return either(kIsPersistent, on_true, on_false);
   const std::optional<bool> if_true = verdict_of(on_true), if_false = verdict_of(on_false);

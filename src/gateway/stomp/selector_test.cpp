@@ -73,6 +73,16 @@ TEST(Selector, JmsFieldsHaveTheirDefaultsUnderNotToo) {
   EXPECT_FALSE(takes("JMSType = 'a' OR NOT JMSType = 'a'", {}));
 }
 
+TEST(Selector, AHeaderOfAnotherKindLeavesAJmsFieldItsDefault) {
+  for (const std::string text : {"", "no", "high"})
+    for (const std::string selector : {"JMSDeliveryMode = 'NON_PERSISTENT'", "JMSPriority = 4", "NOT JMSPriority > 4",
+                                       "JMSExpiration = 0", "JMSPriority > JMSExpiration"}) {
+      const std::vector<Header> headers{{"persistent", text}, {"priority", text}, {"expires", text}};
+      EXPECT_TRUE(takes(selector, headers)) << selector;
+      EXPECT_FALSE(takes("NOT (" + selector + ")", headers)) << selector;
+    }
+}
+
 TEST(Selector, JmsFieldsMayStandInArithmeticAndBesideOtherNames) {
   const std::vector<Header> with{{"priority", "7"}, {"persistent", "true"}, {"x", "5"}, {"mode", "PERSISTENT"}};
   const std::vector<Header> without{{"x", "5"}, {"mode", "PERSISTENT"}};
@@ -84,6 +94,14 @@ TEST(Selector, JmsFieldsMayStandInArithmeticAndBesideOtherNames) {
     EXPECT_FALSE(takes("NOT (" + selector + ")", with)) << selector;
     EXPECT_FALSE(takes(selector, without)) << selector;
     EXPECT_TRUE(takes("NOT (" + selector + ")", without)) << selector;
+  }
+}
+
+TEST(Selector, ATestThatHasNoResultForAFieldsDefaultIsAccepted) {
+  for (const std::string selector : {"100 / JMSExpiration > 1", "x / JMSExpiration > 1"}) {
+    ASSERT_TRUE(filter_for("*", selector)) << selector;
+    EXPECT_TRUE(takes(selector, {{"expires", "10"}, {"x", "100"}}));
+    EXPECT_FALSE(takes(selector, {{"x", "100"}}) || takes("NOT (" + selector + ")", {{"x", "100"}}));
   }
 }
 

@@ -24,13 +24,13 @@ inline constexpr std::size_t kMaxTestOperators = 128;
 inline constexpr std::size_t kMaxArithmeticBytes = 8 << 10;  ///< Of one operand, as expression.h encodes it.
 inline constexpr std::size_t kMaxTerms = 32;
 
-/// The STOMP gateway adds tests on the destination to a client's selector, and may turn a test on a JMS field into two.
-/// If that takes it past a limit, the gateway puts this in front. It changes no meaning, is stored with the text, and
-/// widens the limits by as much as the gateway can add. Quotas apply as ever, so anybody may use it.
+/// The STOMP gateway adds tests on the destination to a client's selector, and may turn a test on a JMS field into
+/// three. If that takes it past a limit, the gateway puts this in front. It changes no meaning, is stored with the
+/// text, and widens the limits by as much as the gateway can add. Quotas apply as ever, so anybody may use it.
 inline constexpr Bytes kTranslatedPrefix = "(TRUE) AND (TRUE) AND ";
 inline constexpr std::size_t kMaxTranslatedBytes = kMaxSelectorBytes + 64 * kMaxSelectorComparisons;
-inline constexpr std::size_t kMaxTranslatedDepth = kMaxSelectorDepth + 2;
-inline constexpr std::size_t kMaxTranslatedComparisons = 2 * kMaxSelectorComparisons + 4;
+inline constexpr std::size_t kMaxTranslatedDepth = kMaxSelectorDepth + 3;
+inline constexpr std::size_t kMaxTranslatedComparisons = 3 * kMaxSelectorComparisons + 4;
 
 /// A compiled selector (docs/selectors.md). It consists of *terms*, which indexes and summaries understand, and a
 /// *remainder* of the conditions that the terms leave out. It accepts an event if some term does and the remainder does
