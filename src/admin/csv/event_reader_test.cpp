@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <sstream>
+#include "tests/support/known_issue.h"
 
 namespace weir::csv {
 namespace {
@@ -119,6 +120,10 @@ TEST(Csv, NothingIsReadUnderABadHeader) {
     EXPECT_THAT(read_all(header + "\n1,2\n"), ElementsAre(testing::StartsWith("failure: the first row")));
   EXPECT_THAT(read_all("a,b\n1,2\n", "c:float"), ElementsAre(HasSubstr("it lacks \"c\"")));
   EXPECT_FALSE(read_column_types("a:decimal"));
+}
+
+TEST(Csv, AnUnquotedCellStillLosesTheSpacesAroundIt) {
+  EXPECTED_TO_FAIL(EXPECT_THAT(read_all("x\n AAB  \n", "x:string"), ElementsAre("x=' AAB  '")));
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "admin/jsonl/write.h"
+#include "tests/support/known_issue.h"
 
 namespace weir::jsonl {
 namespace {
@@ -116,6 +117,13 @@ TEST(Deliveries, HaveTheDocumentedShape) {
   EXPECT_EQ(out, R"({"type": "event", "id": "feed1:42", "subscriptions": [7, 9], "attributes": {"x": 1.25}, )"
                  R"("time": "1970-01-01T00:00:00.000000+00:00"})"
                  "\n");
+}
+
+TEST(Events, StillLoseTheBytesOfAnAttributeThatIsNotUtf8) {
+  std::string one, other;
+  write_attributes(one, Event().set("a", "\xe9").view());
+  write_attributes(other, Event().set("a", "\xe8").view());
+  EXPECTED_TO_FAIL(EXPECT_NE(one, other));
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "gateway/stomp/dialects.h"
 
 #include <gtest/gtest.h>
+#include "tests/support/known_issue.h"
 
 namespace weir::stomp {
 namespace {
@@ -82,6 +83,11 @@ TEST(Dialects, ADestinationMustBeOneTopic) {
     EXPECT_EQ(check_destination(destination).code, Code::invalid_request) << destination;
   for (const Bytes destination : {"a", "/topic/EUR/USD", "/topic/why?", "/topic/EUR=", "/topic/NYSE:A", "jms.topic.a"})
     EXPECT_EQ(check_destination(destination).code, Code::ok) << destination;
+}
+
+TEST(Dialects, AnOptionThatNoListHasIsStillIgnored) {
+  const Frame frame{"SUBSCRIBE", {{"x-consumer-timeout", "1000"}}};
+  EXPECTED_TO_FAIL(EXPECT_EQ(check_subscribe_headers(frame).code, Code::invalid_request));
 }
 
 }  // namespace

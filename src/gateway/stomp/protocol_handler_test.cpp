@@ -1246,5 +1246,16 @@ TEST_F(Stomp, ANameThatTheClusterHadNoRoomForIsNotLentAgain) {
   EXPECT_EQ(gateway.returned_names, Lines{"borrowed"});
 }
 
+TEST_F(Stomp, AnAckFarBehindAWaitingFrameIsStillUnreadIfBuffersAreScarce) {
+  Caller caller(gateway);
+  caller.deliver(caller.subscribe("1", "s", "client"), 1);
+  caller.read();
+  gateway.has_ample_buffers = false;
+  caller.send("SEND\ndestination:d\nreceipt:1");
+  caller.send("SUBSCRIBE\nid:2\ndestination:*\nreceipt:2");
+  for (int count = 0; count < 5000 && caller.protocol.wants_input(); ++count) caller.send("SEND\ndestination:d");
+  EXPECTED_TO_FAIL(EXPECT_TRUE(caller.protocol.wants_input()));
+}
+
 }  // namespace
 }  // namespace weir::stomp

@@ -4,6 +4,7 @@
 
 #include "gateway/stomp/attributes.h"
 #include "matching/filter/filter.h"
+#include "tests/support/known_issue.h"
 
 namespace weir::stomp {
 namespace {
@@ -149,6 +150,11 @@ TEST(Selector, WhatTheGatewayAddsDoesNotCountTowardTheLimits) {
     EXPECT_EQ(filter_for(destination, largest + ' ').error().code, Code::filter_too_large);
   }
   EXPECT_EQ(passing("/topic/b", largest, "destination", {"/topic/a"}), "");
+}
+
+TEST(Selector, ADivisionByJmsExpirationIsStillRefusedBesideAnotherName) {
+  const Result<std::string> text = filter_for("*", "100 / JMSExpiration > x");
+  EXPECTED_TO_FAIL(EXPECT_TRUE(text && Filter::parse(*text)));
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 
 #include "core/transit/stream/value_scan.h"
 #include "matching/filter/untyped.h"
+#include "tests/support/known_issue.h"
 
 namespace weir {
 namespace {
@@ -187,6 +188,15 @@ TEST_F(LastValuesTest, OnlyTheLaterFormOfAKeyIsRestored) {
     ASSERT_EQ(kept.size(), 1u);
     EXPECT_EQ(wire::Publication::read(kept.begin()->second.stored).number, std::max<std::uint64_t>(first, 2));
   }
+}
+
+TEST_F(LastValuesTest, AnOldNumberStillReplacesBothTextsThatItEquals) {
+  std::string source;
+  const Bytes feed = wire::Source::write(source, "feed", 1, wire::Source::Kind::value, Bytes("\0", 1));
+  values.restore({feed, 1, untyped_key("1.1").bytes()}, {});
+  values.restore({feed, 2, untyped_key("1.10").bytes()}, {});
+  values.restore({feed, 3, Event().set("k", 1.1).bytes()}, {});
+  EXPECTED_TO_FAIL(EXPECT_GT(values.tables().at("feed").values.size(), 1u));
 }
 
 }  // namespace
