@@ -5,7 +5,7 @@ and `date -Iminutes` print for an event's ID.
 
 **Cause.** `read_time` trusted `strptime`, and `--from` took for an ID almost any time that it could not read.
 
-**Fix.** Seconds and zones are checked. A comma before the fraction, a lower-case `z` and a time with no seconds are read. Text
+**Fix.** Lengths, seconds and zones are checked. A comma before the fraction, a lower-case `z` and a time with no seconds are read. Text
 that begins as a time is never an ID.
 
 **Test.** `Csv.DeclaredTypesAreKeptOrTheRowIsRefused`.

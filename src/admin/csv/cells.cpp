@@ -61,7 +61,8 @@ std::optional<std::int64_t> read_time(std::string text) {
   if (text.find_first_of("+-Z", 16) == 16 && text[13] == ':') text.insert(16, ":00");  // As `date -Iminutes` prints it.
   std::tm fields{};
   const char* const seconds_end = strptime(text.c_str(), "%Y-%m-%dT%H:%M:%S", &fields);
-  if (!seconds_end) return std::nullopt;
+  // strptime() also takes fields that have lost a digit.
+  if (!seconds_end || seconds_end - text.data() != sizeof "2027-01-08T09:30:00" - 1) return std::nullopt;
   std::string_view rest = seconds_end;
   std::chrono::nanoseconds fraction{};
   if (rest.starts_with('.') || rest.starts_with(',')) {

@@ -89,6 +89,7 @@ TEST(Csv, DeclaredTypesAreKeptOrTheRowIsRefused) {
                                    {"time", "2027-01-08T09:30:61Z"},
                                    {"time", "2027-01-08T09:30:60Z"},
                                    {"time", "2027-01-08T09:30:00+99:00"},
+                                   {"time", "2027-01-08T09:3:00Z"},
                                    {"time", "01/02/2027"},
                                    {"time", "9999-01-01T00:00:00Z"}})
     EXPECT_THAT(one(type, cell), HasSubstr(std::string("the value of \"x\", \"") + cell + "\", is not"));
