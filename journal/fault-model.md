@@ -24,9 +24,10 @@ faster shortens that time and cannot end it, since the bit may flip just after t
 |---|---|
 | Keep a list of whom each entry concerned | On the same disks it is lost with the entry. Elsewhere it is a third copy, on the path of every event |
 | Tell only those who are proved to have lost something | That is a silent gap for the others |
-| A third copy, or copies in two sites | It makes the loss rarer, and two sites would be worth having. The rule then holds for the loss of all those copies |
+| A third copy, or copies in two sites | It makes the loss rarer, and `copies=two-sites` does so. The rule then holds for the loss of all those copies |
 
-What could be mended was the cost of being told: a session now [keeps its filters and the later events](accepting-a-gap.md).
+What could be mended was the cost of being told: a session now [keeps its filters and the later events](accepting-a-gap.md), and a recovery
+[keeps sessions, names and last values](histories.md). A kept value [may be out of date](bugs/incomplete-snapshot-has-outdated-values.md), so snapshots then say that they are incomplete.
 
 ## 2. If every record of a write is destroyed, its loss cannot be reported
 
@@ -34,6 +35,7 @@ In one run a write is acknowledged, and then every disk goes back to a backup fr
 backup was taken, and the write is never made. Both leave the same bytes. The second is an ordinary power cut, after which Weir must go on unaided. So it goes on after the first too.
 
 The last entry of a log is the same case in small. If it is erased on both disks before any later record has said that it was saved, it looks like a write that the power cut tore.
+That holds only for bytes that a tear can leave. Other damage that passes for a tear is an open bug.
 
 | Option | Why it is no fix |
 |---|---|
@@ -42,7 +44,8 @@ The last entry of a log is the same case in small. If it is erased on both disks
 | Compare the time of day with the disk's last write | A long outage looks the same as an old backup |
 
 What could be mended was the number of records that must be destroyed. [Saved marks](saved-marks.md) put one outside the log every five seconds, IDs no longer depend on what a
-restore rewinds, and a client can say that it [expects its session to exist](names-and-listing.md).
+restore rewinds, and a client can say that it [expects its session to exist](names-and-listing.md). Two other brokers now keep the marks too, and a running
+client's [receipt or position](histories.md) is a record as well. The argument excuses no case in which a record survives, such as those that that entry lists as remaining.
 
 ## 3. STOMP promises only what it acknowledges
 

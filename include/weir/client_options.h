@@ -167,7 +167,7 @@ struct SessionOptions {
   std::function<void(std::string_view waiting_for)> on_waiting;
 
   /// ChangeOptions::snapshot needs the first of these. They are called directly after `on_answer`, for each row and
-  /// then once. Unless the error is `ok`, it says why some rows may be missing.
+  /// then once. Unless the error is `ok`, it says why some rows may be missing or old.
   std::function<void(const Delivery&)> on_snapshot;
   std::function<void(SubscriptionId, const Error&)> on_snapshot_end;
   /// ChangeOptions::leaves needs this. That event has deleted its key, or replaced a value which those subscriptions

@@ -6,7 +6,7 @@
 
 **Fix.** Only a stream's reset counts. A broker remembers the highest rank of each list of deletions that it writes, so older connections are refused only if a rebuild lacked some broker's disk.
 
-**Test.** `Recovered.ANewSequencedPublisher...`.
+**Test.** `Recovered.ANewSequencedPublisher...` and `stomp_etcd_loss_test.py`.
 
 **Cost.** With a retired broker in the membership, older STOMP connections must still connect again. See [the design](../histories.md).
 

@@ -118,7 +118,10 @@ class Answer:
 
 
 class SnapshotEnd(Answer):
-    """Follows the last `Snapshot` of a change. With an `error`, the change is in force, but some values may be missing."""
+    """Follows the last `Snapshot` of a change.
+
+    With an `error`, the change is in force, but some values may be missing or old.
+    """
 
     __slots__ = ()
 

@@ -251,7 +251,7 @@ public final class Session extends Channel<Void> {
             return this;
         }
 
-        /** Sets who is told of the end of a subscription's snapshot, and why if some values may be missing. */
+        /** Sets who is told of the end of a subscription's snapshot, and why if some values may be missing or old. */
         public Builder onSnapshotEnd(BiConsumer<Long, Optional<WeirException>> listener) {
             snapshotEndListener = Objects.requireNonNull(listener);
             return this;
