@@ -61,7 +61,7 @@ A refused connection is taken for a stopped broker, or every recovery would take
 
 - One AES-SIV of 16 bytes for each log entry that is answered, and a frame of about 40 bytes with each batch of answers. It has not been measured.
 - Positions are twice as large, and a quiet connection gets one with a delivery at most every five seconds. An edge that has not yet heard from a stream does not use that stream's position.
-- A site that is cut off from etcd and all other sites stops acknowledging after a minute.
+- A site that is cut off from etcd and all other sites stops acknowledging after a minute, until it reaches etcd again.
 - A start from disks waits up to `heartbeat_timeout` for a keeper of marks that is down. Each busy log adds a small record to two other journals every five seconds.
 - Folder format 6 and peer protocol 4, so no rolling upgrade from 0.2.0.
 

@@ -5,6 +5,8 @@
 **Cause.** Two holders in one site needed no word from outside it.
 
 **Fix.** They stop after a minute without one, and the recovery waits for that. The design entry lists the partitions that this does not cover.
+At first any word from outside revived a lease that had run out, so waiting events were acknowledged as the cut healed. [Another bug](recover-site-gives-up-before-the-lease-ends.md)
+hid that from the reproduction. Now it takes a reading of the placement from etcd.
 
 **Test.** `Recovered.AStreamWhoseSiteIsOnlyCutOff...`.
 

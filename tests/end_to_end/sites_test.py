@@ -3,9 +3,10 @@
 import json
 import os
 import signal
+import subprocess
 import unittest
 
-from harness import PATIENCE, WeirTest, poll, stop, wait_until, weir
+from harness import PATIENCE, WEIR, WeirTest, poll, stop, wait_until, weir
 
 
 class SiteTest(WeirTest):
@@ -45,6 +46,22 @@ class OneSite(SiteTest):
         resumed = self.resume("b1", "desk", "--accept-gap")
         self.publish("c1", [{"n": 1}])
         self.assertEqual(resumed.events(1), [{"n": 1}])
+
+    def test_the_command_waits_out_the_lease_of_a_site_that_is_silent(self):
+        self.up("--brokers", 6)
+        self.await_health()
+        self.addCleanup(self.lose_first_site)
+        for name in ("a1", "a2"):
+            os.kill(self.brokers[name]["pid"], signal.SIGSTOP)
+        command, results = [WEIR, "recover", "--site", "0", "--server", self.brokers["b1"]["client"]], []
+
+        def has_begun():
+            results.append(subprocess.run(command, capture_output=True, text=True, timeout=4 * PATIENCE, check=False))
+            return "still hears site" not in results[-1].stderr
+
+        wait_until(has_begun, "the others to miss the site")
+        self.assertIn("Site 0 is given up", results[-1].stdout, results[-1].stderr)
+        self.assertIn("take a minute to stop", results[-1].stderr)
 
     def test_giving_one_site_up_leaves_the_logs_of_another_that_is_away(self):
         self.up("--brokers", 6)

@@ -7,6 +7,7 @@
 
 #include "admin/status/fields.h"
 #include "base/time.h"
+#include "protocol/order_lifetime.h"
 
 namespace weir::admin {
 namespace {
@@ -41,10 +42,11 @@ Result<json::value> interpret(const Result<std::string>& reply) {
 }
 
 /// A broker that itself answers `unavailable` is waiting for etcd, which soon recovers from the loss of a member.
+/// The wait for cut-off holders outlasts any order, so the caller must make a new one.
 bool is_worth_repeating(const Result<std::string>& answer, Instant deadline) {
   if (!answer || Instant::clock::now() + kRetryInterval >= deadline) return false;
   const Reply reply = interpret(answer);
-  return !reply && reply.error().code == Code::unavailable;
+  return !reply && reply.error().code == Code::unavailable && reply.error().message != kHoldersMayBeCutOff;
 }
 
 }  // namespace

@@ -600,7 +600,13 @@ TEST_F(Recovered, AStreamWhoseSiteIsOnlyCutOffHasStoppedAcknowledgingByThen) {
   const Publication& late = pub.publish({"red"});
   pass(10s);
   EXPECT_FALSE(late.acknowledged());
-  pub.app().kill();
+
+  // The first word from outside need not say that the stream has been given up.
+  cluster->heal({&primary().host(), &backup().host()}, {&edge().host()});
+  pass(10s);
+  release_all();
+  EXPECT_EQ(ending_of(pub), Code::data_lost);
+  EXPECT_FALSE(late.acknowledged());
 }
 
 TEST_F(Recovered, AStreamGoesOnForAsLongAsItHearsFromEtcdOrAnotherSite) {

@@ -13,7 +13,8 @@ bool SiteLease::check() {
         !member.retired && member.site != membership[context.cluster.self].site)
       outside.push_back(BrokerId{id});
   const auto was_heard = [&](BrokerId broker) { return services_.peers.has_heard_from(broker, now - 2s); };
-  if (outside.empty() || std::ranges::any_of(outside, was_heard)) renew();
+  // Once it has run out, the stream may have been given up. Only the directory can say that it has not.
+  if (outside.empty() || (!has_run_out() && std::ranges::any_of(outside, was_heard))) renew();
   renewed_at_ = std::max(renewed_at_, services_.placements.read_at(log_));
   if (now - renewed_at_ > kSiteLease / 3) services_.placements.refresh(log_);
   if (now - renewed_at_ > kSiteLease / 2)
