@@ -45,7 +45,8 @@ That holds only for bytes that a tear can leave. Other damage that passes for a 
 
 What could be mended was the number of records that must be destroyed. [Saved marks](saved-marks.md) put one outside the log every five seconds, IDs no longer depend on what a
 restore rewinds, and a client can say that it [expects its session to exist](names-and-listing.md). Two other brokers now keep the marks too, and a running
-client's [receipt or position](histories.md) is a record as well. The argument excuses no case in which a record survives, such as those that that entry lists as remaining.
+client's [receipt or position](histories.md) is a record as well. The argument excuses no case in which a record survives, such as
+[a mark that is ignored](bugs/kept-marks-are-ignored-so-a-group-silently-loses-a-filter.md).
 
 ## 3. STOMP promises only what it acknowledges
 
