@@ -60,6 +60,17 @@ TEST_F(LargeTable, ItStopsGrowingWhileItsDisksCanStillRewriteIt) {
   }
 }
 
+TEST_F(LargeTable, AKnownKeyMayGrowALittleThoughAnotherProgramHasTakenPartOfTheDisk) {
+  plan.disk_bytes = 60 << 20;
+  begin();
+  Publisher& feed = keyed();
+  fill(feed);
+  pass(20s);
+  backup().drive().set_capacity(48 << 20);
+  pass(3s);
+  acknowledged(feed.publish({.topic = "k0", .payload_bytes = kValueBytes + 10}));
+}
+
 TEST_F(LargeTable, TheStreamsThatABrokerMayHoldShareAQuarterOfItsMemory) {
   constexpr std::uint64_t kMemory = 16 << 20;
   plan.settings[setting::memory_limit] = kMemory;

@@ -76,6 +76,9 @@ std::uint64_t KeyWriter::bytes_of_tenant(Bytes tenant) const {
 Error KeyWriter::check_room(std::uint64_t disk_capacity) const {
   constexpr std::uint64_t kShareOfMemory = 4, kShareOfDisk = 4;
   if (growth() <= 0) return {};
+  // A disk's capacity falls while another program uses it. That must not end a feed whose values only vary a little.
+  constexpr std::int64_t kLittleGrowth = 64;
+  if (!replaced_.empty() && growth() <= kLittleGrowth + std::ssize(replaced_) / 8) disk_capacity = UINT64_MAX;
   const std::uint64_t streams = context_.cluster.layout.most_streams_held();
   const std::uint64_t memory = context_.settings[setting::memory_limit];
   using Limit = std::pair<std::uint64_t, std::string_view>;
