@@ -184,6 +184,16 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [closing-check.md](closing-check.md) | An independent check of the unreleased speed work | Record |
 | [fresh-clone.md](fresh-clone.md) | A newcomer's first hour | Record |
 
+## The fixes of 0.3.0
+
+| Entry | Subject | Status |
+|---|---|---|
+| [changing-entitlements.md](changing-entitlements.md) | Changing an entitlement without losing data by surprise | Stands |
+| [cost-of-the-fixes.md](cost-of-the-fixes.md) | What the fixes of 0.3.0 cost | Record |
+| [exact-positions.md](exact-positions.md) | Exact positions, and confirming in one place | Stands |
+| [histories.md](histories.md) | A position belongs to one history | Stands |
+| [key-equality.md](key-equality.md) | When two keys are the same | Stands |
+
 ## Speed work that is not in the product
 
 | Entry | Subject | Status |

@@ -1,10 +1,12 @@
 """Feed handlers number their events, and a standby takes over with no gap and no repeat."""
 
 import json
+import os
 import signal
 import subprocess
 import unittest
 from collections.abc import Iterable
+from contextlib import suppress
 
 from harness import PATIENCE, WEIR, Subscriber, WeirTest, weir
 from secure_harness import SecureTest
@@ -101,6 +103,18 @@ class OfATenant(SecureTest):
             handler = self.handler(acme, "exchange", state)
             print('{"tick": 1, "venue": "south"}\n{"tick": 2, "venue": "north"}', file=handler.process.stdin, flush=True)
             self.assertEqual([handler.next().get("code", "ok") for _ in range(2)], ["forbidden", "ok"], state)
+
+    @unittest.expectedFailure
+    def test_a_change_of_public_names_ends_a_standby_as_it_does_the_holder(self) -> None:
+        self.up_secure()
+        acme = self.tenant("add", "acme", "--rights", "publish")
+        for rights in "publish,public-names", "publish":
+            handlers = [self.handler(acme, f"before-{len(rights)}", state) for state in ("connected", "standby")]
+            self.tenant("set", "acme", "--rights", rights)
+            for handler in handlers:
+                with suppress(BrokenPipeError):
+                    os.write(handler.process.stdin.fileno(), b'{"tick": 1}\n')
+                self.assertEqual(handler.next().get("code"), "forbidden", rights)
 
 
 class OverStomp(SecureTest):

@@ -1,0 +1,17 @@
+# What the fixes of 0.3.0 cost
+
+**Status: a record.** 7fbcd3fa and 72cb4da9 took turns on a quiet machine of 32 cores, three times each. Each run played Tidewater on 9 brokers for 20 s, with TLS and a fresh seed.
+No run had an error. The fixes were not measured one by one, and a few to STOMP, keys and recovery came later. Times are in ms.
+
+| | 7fbcd3fa | 72cb4da9 |
+|---|---|---|
+| p50 | 9.0, 9.0, 8.1 | 8.7, 8.7, 9.5 |
+| p99 | 32.3, 27.6, 22.0 | 28.2, 29.7, 32.3 |
+| Worst second's p99 | 46.1, 34.8, 34.8 | 37.9, 47.1, 57.3 |
+| Longest | 80.5, 71.0, 73.8 | 80.3, 80.9, 82.4 |
+| Change p99 | 90.1, 67.6, 54.3 | 75.8, 88.1, 96.3 |
+| Brokers' cores | 14.0, 13.7, 13.2 | 14.5, 14.2, 15.4 |
+| With a broker killed: p99 | 34.8, 48.1, 31.2 | 52.2, 30.2, 35.8 |
+| Its longest | 173, 240, 157 | 285, 209, 210 |
+
+The brokers take about 6% more processor time. The latencies' ranges overlap, but most medians are worse. The host withheld 1.1 cores in the run with 285 ms, and at most 0.6 in the others.

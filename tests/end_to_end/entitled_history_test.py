@@ -1,0 +1,52 @@
+"""Replays and last values show a tenant what it is entitled to, and nothing else."""
+
+import json
+import subprocess
+import unittest
+
+from harness import WEIR, Subscriber, weir
+from secure_harness import SecureTest
+
+
+class EntitledHistory(SecureTest):
+    def setUp(self):
+        super().setUp()
+        self.up_secure(2, 1, "--set", "keep=1h")
+        self.acme = self.tenant("add", "acme", "--entitlement", "venue = 'north'")
+        self.south, self.north = self.quote("south", 1), self.quote("north", 1)
+
+    def quote(self, venue, price):
+        """Returns the event's ID."""
+        result = weir("pub", "--server", self.server, "--name", "quotes", "--key", "venue", "--json",
+                      stdin=json.dumps({"venue": venue, "price": price}) + "\n")
+        return json.loads(result.stdout)["id"]
+
+    def desk(self, *options):
+        return Subscriber(self.spawn(WEIR, "sub", "--server", self.server, "--credential", self.acme, "--json", *options, "price > 0",
+                                     stdout=subprocess.PIPE))
+
+    def next_of(self, desk, *types):
+        while (line := desk.next())["type"] not in (*types, "fatal", "ended"):
+            pass
+        return line
+
+    @unittest.expectedFailure
+    def test_the_id_of_a_hidden_event_is_like_one_that_nobody_has(self):
+        seen, hidden, unknown = (self.next_of(self.desk("--from", start), "event") for start in (self.north, self.south, "nobody:1"))
+        self.assertEqual(seen["id"], self.north)
+        self.assertEqual(unknown["code"], "data_lost")
+        self.assertEqual(hidden, unknown)
+
+    @unittest.expectedFailure
+    def test_a_subscription_with_leaves_gets_the_keys_that_a_widening_adds(self):
+        desk = self.desk("--snapshot", "--leaves")
+        self.next_of(desk, "snapshot_end")
+        self.tenant("set", "acme", "--entitlement", "venue IN ('north', 'south')")
+        last, venues = self.quote("north", 2), []
+        while (line := desk.next()).get("id") != last:
+            venues.append(line.get("attributes", {}).get("venue"))
+        self.assertIn("south", venues)
+
+
+if __name__ == "__main__":
+    unittest.main()
