@@ -1,6 +1,8 @@
 // The decoder reads a stream the same however it is split, and reads back what the encoder writes. Headers survive
 // being an event. And a whole connection, bare or in a WebSocket, takes any bytes and always comes to an end.
 
+#include <sstream>
+
 #include "fuzz.h"
 #include "gateway/stomp/attributes.h"
 #include "gateway/stomp/protocol_handler.h"
@@ -30,6 +32,23 @@ Decoded frames_in(Bytes stream, std::size_t piece) {
   return decoded;
 }
 
+std::string percent_decoded(Bytes text) {
+  std::string plain;
+  for (std::size_t at = 0; at < text.size(); at += text[at] == '%' ? 3 : 1)
+    plain +=
+        text[at] == '%' ? static_cast<char>(std::stoi(std::string(text.substr(at + 1, 2)), nullptr, 16)) : text[at];
+  return plain;
+}
+
+/// `list` is the value of `weir-attributes`, which has the attributes that no header of their own can carry.
+void check_listed(const Frame& sent, const std::string& list) {
+  std::istringstream in(list);
+  for (std::string name, value; std::getline(in, name, '='); value.clear()) {
+    std::getline(in, value, '&');
+    WEIR_CHECK(sent.find(percent_decoded(name)) == percent_decoded(value));
+  }
+}
+
 void check_meaning(const Frame& frame) {
   if (const auto filter = filter_for(frame.find(kDestination).value_or("*"), frame.find("selector").value_or(""))) {
     const auto parsed = Filter::parse(*filter);
@@ -42,7 +61,13 @@ void check_meaning(const Frame& frame) {
   write_attributes(message, Version::v1_2, event.view());
   const Decoded decoded = frames_in(message + '\n' + '\0', 1 << 20);
   WEIR_CHECK(decoded.frames.size() == 1);
-  for (const auto& [name, value] : decoded.frames.front().headers) WEIR_CHECK(frame.find(name) == value);
+  for (const auto& [name, value] : decoded.frames.front().headers) {
+    if (name == "weir-attributes") {
+      check_listed(frame, value);
+    } else {
+      WEIR_CHECK(frame.find(name) == value);
+    }
+  }
 }
 
 /// A cluster that accepts any credential, and then never answers again.
