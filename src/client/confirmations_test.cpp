@@ -126,6 +126,17 @@ TEST_F(ConfirmingEachEvent, TheLatestBookmarkStandsForThoseBeforeItAcrossAFailov
   EXPECT_EQ(outcomes, std::vector(3, Code::ok));
 }
 
+TEST_F(ConfirmingEachEvent, ABookmarkIsNotHeldBackLikeAChange) {
+  auto& desk = session();
+  open_with("");
+  for (std::uint64_t number = 1; number <= 3; ++number) {
+    desk.save_bookmark("p:1\n", [](const Error&) {});
+    harness.turn();
+    ASSERT_EQ(harness.heard("a"), Lines{"save 1 #" + std::to_string(number) + " p:1\n"});
+    harness.say("a", wire::BookmarkSaved{1, number});
+  }
+}
+
 using ClosingUnopened = CoreFixture;
 
 TEST_F(ClosingUnopened, APublisherWithNoEventsWaitsForItsOpenToBeAnswered) {
