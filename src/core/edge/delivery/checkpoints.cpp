@@ -241,6 +241,8 @@ void Checkpoints::act_on(const CheckpointItem& item, Listener& listener) {
     session.group->write_offsets(session,
                                  has_gap(item.offsets) ? without_gaps(*item.offsets, *session.logged()) : item.offsets);
   if (item.answered) forget_refusals(session, item.answered);
+  // A client may confirm a long backlog at once, and an entry that outgrew a frame could never be copied.
+  if (!is_closing) session.group->limit_entry(settings_[setting::chunk_bytes]);
   if (is_closing) sessions_.end(session, {Code::closed, "closed"});
 }
 

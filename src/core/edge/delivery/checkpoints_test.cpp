@@ -46,6 +46,19 @@ TEST_F(CheckpointsTest, StoresOnlyTheOffsetsThatTheClientHasConfirmed) {
   EXPECT_EQ(stored(), 101u);
 }
 
+TEST_F(CheckpointsTest, ManyThatAreConfirmedTogetherAreSpreadOverSeveralEntries) {
+  for (int round = 0; round < 400; ++round) {
+    deliver(1);
+    checkpoints.add(*session, CheckpointItem::Kind::routine, offsets.current());
+    checkpoints.send(*this);
+  }
+  context.settings[setting::chunk_bytes] = 256;
+  const Offset before = group->log().head();
+  confirm(400, *this);
+  EXPECT_EQ(stored(), 500u);
+  EXPECT_GT(group->log().head(), before + 4);
+}
+
 TEST_F(CheckpointsTest, FollowTheBytesDeliveredButDoNotPileUpWithoutLimit) {
   context.settings[setting::chunk_bytes] = 16 << 10;
   const auto deliver_many = [&](int count) {
