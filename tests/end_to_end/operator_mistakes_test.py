@@ -6,6 +6,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import time
 import unittest
 from pathlib import Path
 
@@ -72,6 +73,25 @@ class RecoveringAll(WeirTest):
         server = self.brokers["a1"]["client"]
         wait_until(lambda: "Recovering stream-0" in weir("recover", "--all", "--server", server).stdout, "the recovery")
         self.await_health()
+
+
+class Lag(WeirTest):
+    @unittest.expectedFailure
+    def test_a_sessions_lag_outlasts_a_restart_of_its_broker(self):
+        def lag_ms():
+            listed = weir("session", "list", "--json", "--server", self.brokers["a1"]["client"]).stdout
+            return json.loads(listed or "{}").get("lag_ms", 0)
+
+        self.up("--brokers", 2, "--sites", 1)
+        stop(self.subscribe("a1", "away", "n > 0").process)
+        self.publish("a1", [{"n": 1}])
+        wait_until(lambda: lag_ms() > 5000, "the lag to grow")
+        began = time.monotonic()
+        stop(self.process)
+        self.up("--brokers", 2, "--sites", 1)
+        self.await_health()
+        least_ms = 4000 + 1000 * (time.monotonic() - began)
+        self.assertGreater(lag_ms(), least_ms)
 
 
 class ARestoreDrill(EtcdTest):
