@@ -41,6 +41,7 @@ void PublisherChannel::on_standing_by(const wire::StandingBy& standing_by) {
     if (auto parsed = Restriction::parse(standing_by.entitlement, SelectorOrigin::stored))
       standby_entitlement_ = std::move(*parsed);
   has_stood_by_ = true;
+  id_name_ = standing_by.id_name;
   last_sequence_.raise_to(saved);
   if (saved.covers(resume_after_.number)) resume_after_ = {};
   mark_dirty();
@@ -74,6 +75,7 @@ wire::Open PublisherChannel::open_message() const {
   open.advertisement = advertisement_;
   open.sequence = sequence_;
   open.key = key_;
+  open.id_name = id_name_;
   open.is_standby = is_standby_;
   // It does not cover a loss that comes later.
   if (!search.ever_opened) open.resume_after = resume_after_;

@@ -184,6 +184,7 @@ struct Open {
   /// With `create` and a replay: the application asked for `create`, so even a session without filters is refused.
   bool insists_on_new = false;
   bool has_had_no_events = false;  ///< It is resuming, but has nothing beyond the offsets that its session has stored.
+  Bytes id_name;  ///< A publisher's, from its last Opened or StandingBy. It is refused if that has changed.
 
   bool is_first_of_a_session() const { return role == Role::subscriber && !resuming && !erase; }
   bool must_be_new() const { return is_first_of_a_session() && mode == OpenMode::create; }
@@ -331,6 +332,7 @@ struct StandingBy {
   /// The first for each Open has the tenant's entitlement, so that the client can refuse what the broker would.
   bool has_entitlement = false;
   Bytes entitlement;
+  Bytes id_name;  ///< As in Opened.
 };
 
 /// The channel is closed, at any point in its life, and should be opened again at `address`. If that is empty, the

@@ -30,7 +30,6 @@ class EntitledHistory(SecureTest):
             pass
         return line
 
-    @unittest.expectedFailure
     def test_the_id_of_a_hidden_event_is_like_one_that_nobody_has(self):
         seen, hidden, unknown = (self.next_of(self.desk("--from", start), "event") for start in (self.north, self.south, "nobody:1"))
         self.assertEqual(seen["id"], self.north)

@@ -104,7 +104,6 @@ class OfATenant(SecureTest):
             print('{"tick": 1, "venue": "south"}\n{"tick": 2, "venue": "north"}', file=handler.process.stdin, flush=True)
             self.assertEqual([handler.next().get("code", "ok") for _ in range(2)], ["forbidden", "ok"], state)
 
-    @unittest.expectedFailure
     def test_a_change_of_public_names_ends_a_standby_as_it_does_the_holder(self) -> None:
         self.up_secure()
         acme = self.tenant("add", "acme", "--rights", "publish")

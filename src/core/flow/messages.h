@@ -60,7 +60,8 @@ struct ReadValues {
 };
 
 /// A query for the offset from which to replay a stream's events of `time` and later. With a publisher, it is for the
-/// time of that one's event `number` instead.
+/// time of that one's event `number` instead. The answer's `start` is then the offset before it, and its `rows` are the
+/// event and any value that it replaced, each after a varint length.
 struct FindStart {
   static constexpr auto kType = PeerType::find_start;
   static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6};

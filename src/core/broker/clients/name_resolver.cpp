@@ -24,6 +24,7 @@ wire::Open NameResolver::Request::open() const {
   whole.from_publisher = from_publisher;
   whole.position = position;
   whole.receipt = receipt;
+  whole.id_name = {};  // It has been checked.
   return whole;
 }
 
@@ -65,11 +66,13 @@ void NameResolver::open(ConnectionId connection, const wire::Open& open) {
   route(key, renamed);
 }
 
-/// Such a publisher cannot resume, and its stream would take the unknown name for a sign of lost data. The instance
-/// must match, or a tenant could find out which public names exist.
+/// Such a publisher cannot go on. Its stream would take the unknown name for a sign of lost data, and a standby would
+/// find no last sequence number. A client that does not say what it was called is looked for under the other name. The
+/// instance must match, or a tenant could find out which public names exist.
 bool NameResolver::has_been_renamed(const Account& account, const wire::Open& open, std::string_view name) const {
-  if (open.role != wire::Role::publisher || !open.resuming) return false;
-  if (!is_log_for(open.role, open.log) || !logs_.leads(open.log)) return false;
+  if (open.role != wire::Role::publisher) return false;
+  if (!open.id_name.empty()) return open.id_name != name;
+  if (!open.resuming || !is_log_for(open.role, open.log) || !logs_.leads(open.log)) return false;
   const auto taken = logs_.taken_from(open.log, account.other_publisher_name(open.name), open.instance);
   // One that was still opening when the right changed has opened both names, and has published under only one.
   return taken && (*taken > 0 || !logs_.taken_from(open.log, name, open.instance));

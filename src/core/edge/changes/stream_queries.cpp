@@ -156,6 +156,7 @@ bool StreamQueries::advance(Task& task, std::int64_t& budget) {
         return false;
       }
       if (!page) break;
+      if (task.stage == Stage::seeking_id) take_sought_event(task, stream, *page);
       take_rows(task, *page, budget);
       if (!page->rows.empty()) break;
       take_answer(task, stream, page->answer);
@@ -172,8 +173,20 @@ bool StreamQueries::advance(Task& task, std::int64_t& budget) {
   return begin_next_stage(task);
 }
 
+/// An event that is hidden from the tenant must seem not to exist.
+void StreamQueries::take_sought_event(Task& task, flow::Stream stream, Query::Page& page) {
+  const Session& session = *task.session;
+  const auto& earlier = session.earlier_entitlements;
+  for (Reader in(page.rows.view()); !in.empty();) {
+    const EventView event(in.sized_bytes());
+    if (session.account && !session.account->entitlement.accepts(event)) continue;
+    if (earlier && !earlier->accept(stream, page.answer.start + 1, event)) continue;
+    task.exact_start.time = std::max(task.exact_start.time, page.answer.time);
+  }
+  page.rows.clear();
+}
+
 void StreamQueries::take_answer(Task& task, flow::Stream stream, const flow::QueryAnswer& answer) {
-  if (task.stage == Stage::seeking_id) task.exact_start.time = std::max(task.exact_start.time, answer.time);
   if (task.stage != Stage::seeking_start) return;
   task.start[stream] = std::min(task.start[stream], answer.start);
   task.exact_start.early_through[stream] = answer.early_through;

@@ -69,6 +69,7 @@ class StreamQueries : ChangeStep {
   bool client_has_room(Task& task);
   void take_rows(Task& task, Query::Page& page, std::int64_t& budget);
   void mark_incomplete(const Task& task, Snapshot& snapshot, const Error& why);
+  void take_sought_event(Task& task, flow::Stream stream, Query::Page& page);
   void take_answer(Task& task, flow::Stream stream, const flow::QueryAnswer& answer);
   /// Call it when every stream has answered. Returns false if the task is over.
   bool begin_next_stage(Task& task);

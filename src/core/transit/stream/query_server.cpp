@@ -9,15 +9,18 @@ namespace {
 
 constexpr std::int64_t kWorkOfQueriesInATurn = 250'000;
 
-/// Sets `time` when it meets the event itself.
-LogSearch::Test is_before_event(std::string publisher, std::uint64_t number, wire::EventTime& time) {
-  return [publisher = std::move(publisher), number, &time](Bytes entry) {
+/// Sets `time` and `found` when it meets the event itself.
+LogSearch::Test is_before_event(std::string publisher, std::uint64_t number, wire::EventTime& time, Buffer& found) {
+  return [publisher = std::move(publisher), number, &time, &found](Bytes entry) {
     std::optional<bool> is_before;
+    const bool is_found = !found.empty();
     StreamEntry::read(entry).for_each_event([&](const wire::Publication& event) {
       const wire::Source source(event.publisher);
       if (source.name() != publisher) return;
       is_before = event.number < number;
-      if (event.number == number) time = source.time();
+      if (event.number != number || is_found) return;
+      time = source.time();
+      encode(found, event.event);
     });
     return is_before;
   };
@@ -59,7 +62,7 @@ void QueryServer::on(Link from, const flow::FindStart& request) {
     query.time_comes_at = context_.clock.now + std::max<Duration>(time - now, 0s);
   } else {
     query.id_search.emplace(table_.find(request.publisher) ? replica_.committed() : 0,
-                            is_before_event(std::string(request.publisher), request.number, query.time));
+                            is_before_event(std::string(request.publisher), request.number, query.time, query.rows));
   }
 }
 
@@ -132,7 +135,8 @@ QueryServer::Outcome QueryServer::advance_search(Query& query, std::int64_t& bud
       query.id_search ? query.id_search->run(log, budget) : query.start_search->run(log, budget);
   if (progress == LogSearch::Progress::awaits_disk) return Outcome::waits;
   if (progress == LogSearch::Progress::out_of_budget) return Outcome::has_more;
-  flow::QueryAnswer answer{.flow = query.flow, .is_last = true, .time = query.time};
+  flow::QueryAnswer answer{.flow = query.flow, .is_last = true, .rows = query.rows.view(), .time = query.time};
+  if (query.id_search) answer.start = query.id_search->before_the_rest();
   if (query.start_search) {
     answer.start = query.start_search->start();
     answer.early_through = query.start_search->early_through(log);
