@@ -105,7 +105,7 @@ class Trials::Trial {
     for (auto at = delivery.event.begin_values(); at != delivery.event.end(); ++at) {
       const auto [name, value] = *at;
       std::string written_name, written_value;
-      jsonl::write_string(written_name, name);
+      jsonl::write_name(written_name, name);
       jsonl::write_value(written_value, value);
       attributes.push_back(json::array{written_name, written_value});
     }

@@ -4,7 +4,6 @@
 #include <random>
 
 #include "admin/jsonl/write.h"
-#include "tests/support/known_issue.h"
 
 namespace weir::jsonl {
 namespace {
@@ -119,11 +118,14 @@ TEST(Deliveries, HaveTheDocumentedShape) {
                  "\n");
 }
 
-TEST(Events, StillLoseTheBytesOfAnAttributeThatIsNotUtf8) {
-  std::string one, other;
-  write_attributes(one, Event().set("a", "\xe9").view());
-  write_attributes(other, Event().set("a", "\xe8").view());
-  EXPECTED_TO_FAIL(EXPECT_NE(one, other));
+TEST(Events, KeepEveryByteOfAnAttribute) {
+  const Event event = Event().set("a", "\xe9").set("\xe8", 1).set("$hex:e8", 2).set("$hex", "e9").set("b.$hex", "e9");
+  std::string line;
+  write_attributes(line, event.view());
+  EXPECT_EQ(line, R"({"a": {"$hex": "e9"}, "$hex:e8": 1, "$hex:246865783a6538": 2, "$hex": "e9", "b.$hex": "e9"})");
+  EXPECT_EQ(EventReader().read(line)->bytes(), event.bytes());
+  for (const char* bad : {R"({"a": {"$hex": "e"}})", R"({"a": {"$hex": 12}})", R"({"$hex:g0": 1})"})
+    EXPECT_EQ(there_and_back(bad), "invalid_event") << bad;
 }
 
 }  // namespace

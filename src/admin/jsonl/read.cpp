@@ -12,6 +12,13 @@ namespace {
 
 namespace json = boost::json;
 
+/// Replaces hexadecimal digits with the bytes that they spell. Returns false if the text is anything else.
+bool decode_hex(std::string& text) {
+  if (text.size() % 2 != 0 || text.find_first_not_of("0123456789abcdefABCDEF") != std::string::npos) return false;
+  text = boost::algorithm::unhex(text);
+  return true;
+}
+
 /// The handler for Boost.JSON's parser, which builds an event from one object. Numbers are converted here from
 /// their text, because Boost.JSON 1.81 can get the last digit wrong.
 class EventBuilder {
@@ -56,8 +63,14 @@ class EventBuilder {
     key_.append(part);
     return true;
   }
-  bool on_key(Text part, std::size_t, Status&) {
+  bool on_key(Text part, std::size_t, Status& status) {
     key_.append(part);
+    is_hex_ = prefix_lengths_.size() > 1 && member_name() == (is_in_payload_ ? "hex" : kHexKey);
+    if (!member_name().starts_with(kHexNamePrefix)) return true;
+    std::string name(member_name().substr(kHexNamePrefix.size()));
+    if (!decode_hex(name)) return reject(status, R"(has a name that is not as in "$hex:08ff")");
+    end_member();
+    key_ += name;
     return true;
   }
   bool on_string_part(Text part, std::size_t, Status&) {
@@ -111,15 +124,16 @@ class EventBuilder {
 
   bool set(Value value, Status& status) {
     if (!inside_) return reject(status, "");
+    if (is_hex_ && !is_in_payload_) {
+      key_.resize(prefix_lengths_.back() - 1);
+      if (type_of(value) != Type::string || !decode_hex(text_))
+        return reject(status, R"(is not as in {"$hex": "08ff"})");
+      value = std::string_view(text_);
+    }
     if (key_ == kPayloadKey || is_in_payload_) {
       if (type_of(value) != Type::string) return reject(status, "is not a string");
       if (has_payload_) return reject(status, "is given twice");
-      if (is_in_payload_) {
-        if (key_.substr(prefix_lengths_.back()) != "hex" || text_.size() % 2 != 0 ||
-            text_.find_first_not_of("0123456789abcdefABCDEF") != std::string::npos)
-          return reject(status, kNotAPayload);
-        text_ = boost::algorithm::unhex(text_);
-      }
+      if (is_in_payload_ && !(is_hex_ && decode_hex(text_))) return reject(status, kNotAPayload);
       has_payload_ = true;
       event.set_payload(text_);
     } else if (takes_second_values && key_ == last_key_) {
@@ -128,11 +142,13 @@ class EventBuilder {
       event.set(key_, value);
     }
     if (takes_second_values) last_key_ = key_;
+    if (is_hex_) key_ += '.';
     end_member();
     text_.clear();
     return true;
   }
 
+  std::string_view member_name() const { return std::string_view(key_).substr(prefix_lengths_.back()); }
   void end_member() { key_.resize(prefix_lengths_.back()); }
 
   bool reject(Status& status, const char* what) {
@@ -145,6 +161,7 @@ class EventBuilder {
   std::string key_, last_key_, text_;
   std::vector<std::size_t> prefix_lengths_;  ///< For each open object, how much of `key_` names it.
   bool inside_ = false, has_payload_ = false, is_in_payload_ = false;
+  bool is_hex_ = false;  ///< The member that is being read spells the value of its object.
 };
 
 }  // namespace

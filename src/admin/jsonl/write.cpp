@@ -46,6 +46,22 @@ void write_double(std::string& out, double number) {
   if (out.find_first_of(".e", start) == std::string::npos) out += ".0";
 }
 
+bool is_utf8(std::string_view text) {
+  while (!text.empty()) {
+    const std::size_t length = static_cast<std::uint8_t>(text.front()) < 0x80 ? 1 : character_length(text);
+    if (length == 0) return false;
+    text.remove_prefix(length);
+  }
+  return true;
+}
+
+std::string in_hex(std::string_view bytes) { return boost::algorithm::hex_lower(std::string(bytes)); }
+
+void write_exactly(std::string& out, std::string_view bytes, std::string_view hex_key) {
+  if (is_utf8(bytes)) return write_string(out, bytes);
+  fmt::format_to(std::back_inserter(out), R"({{"{}": "{}"}})", hex_key, in_hex(bytes));
+}
+
 void write_id(std::string& out, std::string_view publisher, std::uint64_t number, std::string_view key = "id") {
   out.append(", \"").append(key).append("\": \"");
   write_escaped(out, publisher);
@@ -75,24 +91,17 @@ void write_string(std::string& out, std::string_view text) {
   out += '"';
 }
 
-void write_payload(std::string& out, std::string_view payload) {
-  for (std::string_view rest = payload; !rest.empty();) {
-    const std::size_t length = static_cast<std::uint8_t>(rest.front()) < 0x80 ? 1 : character_length(rest);
-    if (length == 0) {
-      out += R"({"hex": ")";
-      boost::algorithm::hex_lower(payload.begin(), payload.end(), std::back_inserter(out));
-      out += "\"}";
-      return;
-    }
-    rest.remove_prefix(length);
-  }
-  write_string(out, payload);
+void write_name(std::string& out, std::string_view name) {
+  if (is_utf8(name) && !name.starts_with(kHexNamePrefix)) return write_string(out, name);
+  write_string(out, std::string(kHexNamePrefix) + in_hex(name));
 }
+
+void write_payload(std::string& out, std::string_view payload) { write_exactly(out, payload, "hex"); }
 
 void write_value(std::string& out, const Value& value) {
   switch (type_of(value)) {
     case Type::string:
-      return write_string(out, std::get<std::string_view>(value));
+      return write_exactly(out, std::get<std::string_view>(value), kHexKey);
     case Type::integer:
       return write_number(out, std::get<std::int64_t>(value));
     case Type::real:
@@ -104,19 +113,19 @@ void write_value(std::string& out, const Value& value) {
 
 void write_attributes(std::string& out, const EventView& event) {
   const char* separator = "";
-  const auto write_name = [&](std::string_view name) {
+  const auto begin_member = [&](std::string_view name) {
     out += separator;
     separator = ", ";
-    write_string(out, name);
+    write_name(out, name);
     out += ": ";
   };
   out += '{';
   for (const auto [name, value] : event) {
-    write_name(name);
+    begin_member(name);
     write_value(out, value);
   }
   if (const std::string_view payload = event.payload(); !payload.empty()) {
-    write_name(kPayloadKey);
+    begin_member(kPayloadKey);
     write_payload(out, payload);
   }
   out += '}';

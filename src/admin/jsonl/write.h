@@ -8,9 +8,11 @@ namespace weir::jsonl {
 
 /// Writes the text quoted and escaped. JSON cannot hold bytes that are not UTF-8, so each becomes U+FFFD.
 void write_string(std::string& out, std::string_view text);
+/// An attribute's name, in a form that EventReader reads back exactly.
+void write_name(std::string& out, std::string_view name);
 /// As a string, or as {"hex": "..."} if it is not UTF-8.
 void write_payload(std::string& out, std::string_view payload);
-/// A double reads back as the same double, and never as an integer.
+/// It reads back exactly, so a double never reads as an integer.
 void write_value(std::string& out, const Value& value);
 void write_attributes(std::string& out, const EventView& event);
 

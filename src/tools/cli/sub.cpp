@@ -40,7 +40,7 @@ void write_name(std::string& out, std::string_view name) {
   if (std::ranges::all_of(name, is_plain))
     out += name;
   else
-    jsonl::write_string(out, name);
+    jsonl::write_name(out, name);
 }
 
 void write_for_people(std::string& out, const Delivery& delivery, std::string_view label = "") {
