@@ -61,8 +61,9 @@ std::optional<std::int64_t> read_time(std::string text) {
   if (text.find_first_of("+-Z", 16) == 16 && text[13] == ':') text.insert(16, ":00");  // As `date -Iminutes` prints it.
   std::tm fields{};
   const char* const seconds_end = strptime(text.c_str(), "%Y-%m-%dT%H:%M:%S", &fields);
-  // strptime() also takes fields that have lost a digit.
+  // strptime() also takes fields that have lost a digit, or have a space in its place.
   if (!seconds_end || seconds_end - text.data() != sizeof "2027-01-08T09:30:00" - 1) return std::nullopt;
+  if (text.find_first_not_of("0123456789-:T") < std::size_t(seconds_end - text.data())) return std::nullopt;
   std::string_view rest = seconds_end;
   std::chrono::nanoseconds fraction{};
   if (rest.starts_with('.') || rest.starts_with(',')) {

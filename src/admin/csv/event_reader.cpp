@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
 #include <numeric>
 
 #include "base/text.h"
@@ -41,9 +42,10 @@ Result<ColumnTypes> read_column_types(std::string_view list) {
 std::optional<Result<EventView>> EventReader::read(std::string_view line) {
   if (!records_) {
     // Excel may begin with a line that names the delimiter.
-    const bool names_delimiter = line.size() == 5 && line.starts_with("sep=");
+    const std::string_view plain = plain_line(line);
+    const bool names_delimiter = plain.size() == 5 && plain.starts_with("sep=");
     if (is_blank_line(line)) return std::nullopt;
-    const std::optional<char> delimiter = names_delimiter ? line.back() : RecordReader::delimiter_of(line);
+    const std::optional<char> delimiter = names_delimiter ? plain.back() : RecordReader::delimiter_of(line);
     if (!delimiter) {
       failure_ = Error{Code::invalid_event,
                        "the first row has several marks that may separate its columns; quote the names that have one, "
@@ -70,6 +72,8 @@ std::optional<Result<EventView>> EventReader::read(std::string_view line) {
       failure_ = Error{Code::event_too_large, "a quote is not closed"};
   } else if (bytes_of(fields) > 0) {
     if (!columns_.empty()) return take_row(fields);
+    is_padded_ |= records_->has_padding();
+    has_crlf_ = line.ends_with('\r');
     take_header(fields);
   }
   return std::nullopt;
@@ -92,6 +96,18 @@ void EventReader::take_header(const std::vector<std::string>& names) {
     if (!std::ranges::count(names, name)) return refuse("it lacks " + excerpt(name) + ", which --types names");
 }
 
+std::optional<std::string> EventReader::text_in(std::size_t column) const {
+  const auto& [name, type] = columns_[column];
+  const std::string& text = records_->fields()[column];
+  const bool is_verbatim = type == ColumnType::string || name == kPayloadKey;
+  if (const auto& padded = records_->padded_fields(); !is_padded_ && padded.contains(column)) {
+    if (is_verbatim) return padded.at(column);
+    const bool is_text = !text.empty() && !read_untyped(boost::replace_all_copy(text, ",", "."));
+    if (type == ColumnType::untyped && is_text) return std::nullopt;
+  }
+  return has_crlf_ && !is_verbatim ? boost::replace_all_copy(text, "\r\n", "\n") : text;
+}
+
 Result<EventView> EventReader::take_row(const std::vector<std::string>& cells) {
   const auto is_named = [this](std::size_t column) {
     return column < columns_.size() && !columns_[column].name.empty();
@@ -105,11 +121,20 @@ Result<EventView> EventReader::take_row(const std::vector<std::string>& cells) {
                    fmt::format("column {} has {}; the first row must be the header, and every row must fit it",
                                column + 1, has_value ? "a value but no name" : "no cell in this row")};
     }
-    if (!has_value) continue;
+    if (!is_named(column)) continue;
     const auto& [name, type] = columns_[column];
+    const std::optional<std::string> text = text_in(column);
+    if (!text) {
+      return Error{
+          Code::invalid_event,
+          fmt::format(
+              "the value of {}, {}, has spaces around it; give --trim to drop them, or the type string to keep them",
+              excerpt(name), excerpt(records_->padded_fields().at(column)))};
+    }
+    if (text->empty()) continue;
     if (name == kPayloadKey) {
-      event_.set_payload(cells[column]);
-    } else if (const auto complaint = set_cell(event_, name, type, cells[column], has_decimal_comma_)) {
+      event_.set_payload(*text);
+    } else if (const auto complaint = set_cell(event_, name, type, *text, has_decimal_comma_)) {
       return Error{Code::invalid_event,
                    fmt::format("the value of {}, {}, {}", excerpt(name), excerpt(cells[column]), *complaint)};
     }

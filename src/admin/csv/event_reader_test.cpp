@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include <sstream>
-#include "tests/support/known_issue.h"
 
 namespace weir::csv {
 namespace {
@@ -90,6 +89,10 @@ TEST(Csv, DeclaredTypesAreKeptOrTheRowIsRefused) {
                                    {"time", "2027-01-08T09:30:60Z"},
                                    {"time", "2027-01-08T09:30:00+99:00"},
                                    {"time", "2027-01-08T09:3:00Z"},
+                                   {"time", "2027-01-08T 9:30:00Z"},
+                                   {"time", "2027- 1-08T09:30:00Z"},
+                                   {"time", "2027-01-08T09:30: 0Z"},
+                                   {"time", "2027-01-08T09:30:00+01:"},
                                    {"time", "01/02/2027"},
                                    {"time", "9999-01-01T00:00:00Z"}})
     EXPECT_THAT(one(type, cell), HasSubstr(std::string("the value of \"x\", \"") + cell + "\", is not"));
@@ -123,8 +126,24 @@ TEST(Csv, NothingIsReadUnderABadHeader) {
   EXPECT_FALSE(read_column_types("a:decimal"));
 }
 
-TEST(Csv, AnUnquotedCellStillLosesTheSpacesAroundIt) {
-  EXPECTED_TO_FAIL(EXPECT_THAT(read_all("x\n AAB  \n", "x:string"), ElementsAre("x=' AAB  '")));
+TEST(Csv, TheSpacesAroundTextAreKeptOrTheRowIsRefused) {
+  EXPECT_THAT(read_all("x\n AAB  \n", "x:string"), ElementsAre("x=' AAB  '"));
+  EXPECT_THAT(read_all("x\n AAB  \n\" AAB\"\n 1.5 \n"),
+              ElementsAre(HasSubstr("has spaces around it"), "x=' AAB'", "x=1.5"));
+  EventReader reader({}, false);
+  reader.read("n,$payload");
+  EXPECT_EQ((*reader.read("1,\tindented "))->payload(), "\tindented ");
+}
+
+TEST(Csv, SpacesAreOnlyLayoutIfTheHeaderHasThemToo) {
+  EXPECT_THAT(read_all("a, b\nAAB , 007\n", "b:string"), ElementsAre("a='AAB' b='007'"));
+  EXPECT_THAT(read_all("\"a\", \"b\"\nAAB, x\n"), ElementsAre("a='AAB' b='x'"));
+}
+
+TEST(Csv, QuotesKeepACarriageReturnUnlessItIsTheTablesOwnLineEnding) {
+  EXPECT_THAT(read_all("x\n\"a\r\n\ufeffb\"\n"), ElementsAre("x='a\r\n\ufeffb'"));
+  EXPECT_THAT(read_all("\ufeffx\r\n\"a\r\nb\nc\"\r\n", "x:string"), ElementsAre("x='a\r\nb\nc'"));
+  EXPECT_THAT(read_all("x\r\n\"a\r\nb\"\r\n"), ElementsAre("x='a\nb'"));
 }
 
 }  // namespace

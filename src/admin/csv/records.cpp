@@ -3,15 +3,14 @@
 #include <algorithm>
 #include <array>
 
+#include "base/text.h"
+
 namespace weir::csv {
-namespace {
 
 std::string_view trimmed(std::string_view text) {
   text.remove_prefix(std::min(text.find_first_not_of(" \t"), text.size()));
   return text.substr(0, text.find_last_not_of(" \t") + 1);
 }
-
-}  // namespace
 
 std::optional<char> RecordReader::delimiter_of(std::string_view header) {
   std::array<std::size_t, 256> counts{};
@@ -42,9 +41,14 @@ void RecordReader::read_quoted(std::string_view& rest) {
 }
 
 RecordReader::Outcome RecordReader::read(std::string_view line) {
+  const std::string_view line_ending = line.substr(line.find_last_not_of('\r') + 1);
+  line.remove_suffix(line_ending.size());
   if (is_in_quotes_) {
     fields_.back() += '\n';
   } else {
+    line = plain_line(line);
+    padded_fields_.clear();
+    has_padded_quotes_ = false;
     fields_.clear();
     stray_text_in_ = 0;
   }
@@ -53,13 +57,19 @@ RecordReader::Outcome RecordReader::read(std::string_view line) {
     if (is_in_quotes_ || trimmed(up_to_delimiter()).starts_with('"')) {
       if (!is_in_quotes_) {
         fields_.emplace_back();
+        has_padded_quotes_ |= !line.starts_with('"');
         line.remove_prefix(line.find('"') + 1);
       }
       read_quoted(line);
-      if (is_in_quotes_) return Outcome::unfinished;
+      if (is_in_quotes_) {
+        fields_.back() += line_ending;
+        return Outcome::unfinished;
+      }
       if (!trimmed(up_to_delimiter()).empty()) stray_text_in_ = fields_.size();
     } else {
-      fields_.emplace_back(trimmed(up_to_delimiter()));
+      const std::string_view field = up_to_delimiter();
+      if (trimmed(field) != field) padded_fields_.emplace(fields_.size(), field);
+      fields_.emplace_back(trimmed(field));
     }
     const std::size_t delimiter = line.find(delimiter_);
     if (delimiter == line.npos) return stray_text_in_ ? Outcome::stray_text : Outcome::record;

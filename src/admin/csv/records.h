@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -7,7 +8,10 @@
 
 namespace weir::csv {
 
-/// Splits lines into the fields of RFC 4180. Spaces around a field, or around its quotes, are not part of it.
+/// The text without the spaces and tabs around it.
+std::string_view trimmed(std::string_view text);
+
+/// Splits lines into the fields of RFC 4180. Spaces around a field, or around its quotes, are kept apart from it.
 class RecordReader {
  public:
   enum class Outcome {
@@ -21,10 +25,14 @@ class RecordReader {
 
   explicit RecordReader(char delimiter) : delimiter_(delimiter) {}
 
-  /// `line` has no line ending.
+  /// `line` is as it was read, but for its line feed. Within quotes all of it is kept.
   Outcome read(std::string_view line);
   /// Those of the last record, or as much of an unfinished one as has been read.
   const std::vector<std::string>& fields() const { return fields_; }
+  /// The unquoted ones that had spaces around them, with those spaces, by their index.
+  const std::map<std::size_t, std::string>& padded_fields() const { return padded_fields_; }
+  /// Whether there were spaces around any field or its quotes.
+  bool has_padding() const { return has_padded_quotes_ || !padded_fields_.empty(); }
   /// The column, from 1, that had stray text.
   std::size_t stray_text_in() const { return stray_text_in_; }
   char delimiter() const { return delimiter_; }
@@ -36,8 +44,9 @@ class RecordReader {
 
   char delimiter_;
   std::vector<std::string> fields_;
+  std::map<std::size_t, std::string> padded_fields_;
   std::size_t stray_text_in_ = 0;
-  bool is_in_quotes_ = false;
+  bool is_in_quotes_ = false, has_padded_quotes_ = false;
 };
 
 }  // namespace weir::csv

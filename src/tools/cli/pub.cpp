@@ -12,7 +12,7 @@ namespace {
 
 struct PubFlags : ClientFlags {
   std::string name, advertisement, types, sequence, key;
-  bool is_csv = false, has_decimal_comma = false, is_standby = false;
+  bool is_csv = false, has_decimal_comma = false, is_padded = false, is_standby = false;
   std::vector<std::string> events;
   std::string resume_after_text;
   std::optional<std::int64_t> resume_after;
@@ -147,9 +147,9 @@ int run_pub(PubFlags& flags) {
     return fail({Code::invalid_request, "--key needs --name, since only that name can replace or delete its values"});
   const auto types = csv::read_column_types(flags.types);
   if (!types) return fail(types.error());
-  if (flags.is_csv) return Pub(flags, csv::EventReader(*types, flags.has_decimal_comma)).run();
-  if (!types->empty() || flags.has_decimal_comma)
-    return fail({Code::invalid_request, "--types and --decimal-comma need --csv"});
+  if (flags.is_csv) return Pub(flags, csv::EventReader(*types, flags.has_decimal_comma, flags.is_padded)).run();
+  if (!types->empty() || flags.has_decimal_comma || flags.is_padded)
+    return fail({Code::invalid_request, "--types, --decimal-comma and --trim need --csv"});
   return Pub(flags, std::nullopt).run();
 }
 
@@ -181,6 +181,7 @@ const Registration pub(
                   "Columns' types: string, integer, float, boolean or time (default: as each cell reads)")
           .value_name("COLUMN:TYPE,...");
       command.flag("--decimal-comma", flags.has_decimal_comma, "The table writes one and a half as 1,5");
+      command.flag("--trim", flags.is_padded, "The spaces around an unquoted cell are not part of it");
       command.option("EVENT", flags.events, "Events to publish instead of standard input");
       command.examples(R"x(weir pub '{"room": "lab", "celsius": 21.5, "$payload": "hello"}'
 weir pub --server 10.0.0.1:7400,10.0.0.2:7400 --name sensors --json < readings.jsonl

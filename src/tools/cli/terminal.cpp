@@ -42,6 +42,7 @@ void on_alarm(int) {
 std::optional<Terminal::Line> Terminal::next_line() {
   std::optional<Line> line = take_line();
   while (line && !line->too_long && is_blank_line(line->text)) line = take_line();
+  if (line) line->text = plain_line(line->text);
   return line;
 }
 
@@ -59,7 +60,7 @@ std::optional<Terminal::Line> Terminal::take_line() {
   input_.consume(newline == Bytes::npos ? input.size() : newline + 1);
   searched_ = 0;
   ++line_number_;
-  return std::exchange(too_long_, false) ? Line{.too_long = true} : Line{plain_line(input.substr(0, newline))};
+  return std::exchange(too_long_, false) ? Line{.too_long = true} : Line{input.substr(0, newline)};
 }
 
 void Terminal::read_input() {

@@ -19,7 +19,7 @@ class Terminal {
 
   /// A line that has already been read, if there is one. It is made plain (base/text.h), and is not blank.
   std::optional<Line> next_line();
-  /// The same, but it may be blank.
+  /// The same, but as it was read, so it may be blank.
   std::optional<Line> take_line();
   /// The number of the line that was returned last, counting blank ones.
   std::uint64_t line_number() const { return line_number_; }
