@@ -8,6 +8,6 @@
 
 **Test.** `Operands.OnlyATestThatCanNeverBeTrueIsRefusedAsSuch`.
 
-**Cost.** None. This does not cover STOMP selectors such as `100 / JMSExpiration > x`, in which the gateway writes a header's default.
+**Cost.** None.
 
 **Found by** an independent test of selectors.

@@ -117,7 +117,7 @@ Result<std::string> filter_for(Bytes destination, Bytes selector) {
   Result<std::string> translated = translate_jms_names(selector);
   if (!translated) return translated;
   std::string filter = where->empty() ? std::move(*translated) : fmt::format("{} AND ({})", *where, *translated);
-  if (check_syntax(filter).code == Code::filter_too_large) filter.insert(0, kTranslatedPrefix);
+  if (check_syntax(filter).code != Code::ok) filter.insert(0, kTranslatedPrefix);
   return filter;
 }
 

@@ -4,7 +4,6 @@
 
 #include "gateway/stomp/attributes.h"
 #include "matching/filter/filter.h"
-#include "tests/support/known_issue.h"
 
 namespace weir::stomp {
 namespace {
@@ -152,9 +151,13 @@ TEST(Selector, WhatTheGatewayAddsDoesNotCountTowardTheLimits) {
   EXPECT_EQ(passing("/topic/b", largest, "destination", {"/topic/a"}), "");
 }
 
-TEST(Selector, ADivisionByJmsExpirationIsStillRefusedBesideAnotherName) {
-  const Result<std::string> text = filter_for("*", "100 / JMSExpiration > x");
-  EXPECTED_TO_FAIL(EXPECT_TRUE(text && Filter::parse(*text)));
+TEST(Selector, AFieldsDefaultNeverGetsASelectorRefusedAsNeverTrue) {
+  for (const std::string selector : {"100 / JMSExpiration > x", "x BETWEEN 1 AND 100 / JMSExpiration",
+                                     "x NOT IN (1, 7 % (JMSPriority - 4))", "(100 / JMSExpiration > x) = TRUE"}) {
+    ASSERT_TRUE(Filter::parse(*filter_for("/topic/a", selector))) << selector;
+    EXPECT_TRUE(takes(selector, {{"expires", "10"}, {"priority", "6"}, {"x", "5"}})) << selector;
+    EXPECT_FALSE(takes(selector, {{"x", "5"}}) || takes("NOT (" + selector + ")", {{"x", "5"}})) << selector;
+  }
 }
 
 }  // namespace

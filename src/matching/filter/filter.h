@@ -27,6 +27,7 @@ inline constexpr std::size_t kMaxTerms = 32;
 /// The STOMP gateway adds tests on the destination to a client's selector, and may turn a test on a JMS field into
 /// three. If that takes it past a limit, the gateway puts this in front. It changes no meaning, is stored with the
 /// text, and widens the limits by as much as the gateway can add. Quotas apply as ever, so anybody may use it.
+/// It also allows a test that is never true, as one on a field's default may be.
 inline constexpr Bytes kTranslatedPrefix = "(TRUE) AND (TRUE) AND ";
 inline constexpr std::size_t kMaxTranslatedBytes = kMaxSelectorBytes + 64 * kMaxSelectorComparisons;
 inline constexpr std::size_t kMaxTranslatedDepth = kMaxSelectorDepth + 3;

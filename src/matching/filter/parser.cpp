@@ -169,9 +169,10 @@ class Parser {
     writer_.between(subject, low, high, negated);
   }
 
-  /// For a test that can never be true. Earlier versions accepted some of those.
+  /// For a test that can never be true. Earlier versions accepted some of those, and the STOMP gateway writes some.
   void refuse(const NeverTrue& test) {
-    if (lexer_.origin() == SelectorOrigin::offered) lexer_.fail(test.place, test.reason);
+    if (lexer_.origin() == SelectorOrigin::offered && !selector_.starts_with(kTranslatedPrefix))
+      lexer_.fail(test.place, test.reason);
   }
 
   void in(const Operand& subject, bool negated) {
