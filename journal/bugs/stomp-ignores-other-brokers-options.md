@@ -4,8 +4,7 @@
 
 **Cause.** The lists of what is refused lacked them.
 
-**Fix.** They and their like are refused. A header that no list has is still ignored, since STOMP libraries add headers of their
-own.
+**Fix.** They and their like are refused. [A later fix](stomp-ignores-unlisted-options.md) covers the headers that no list has.
 
 **Test.** `Dialects.ASubscribeThatAsksForWhatWeirLacksIsRefused` and `.ADestinationMustBeOneTopic`.
 

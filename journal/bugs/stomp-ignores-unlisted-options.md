@@ -1,11 +1,15 @@
-# An unlisted option of another broker is ignored
+# An unlisted option of another broker was ignored
 
-**How it showed.** A SUBSCRIBE option of another broker, such as `x-consumer-timeout`, is ignored if none of Weir's lists has it.
+**How it showed.** A SUBSCRIBE with `x-consumer-timeout`, or with a misspelt `selctor`, got its RECEIPT, and the header had no
+effect.
 
-**Cause.** STOMP libraries and programs add harmless headers of their own, so unknown ones are not refused.
+**Cause.** Weir listed what it refused, and no such list can be complete.
 
-**Fix.** None yet.
+**Fix.** Weir lists what it accepts: STOMP's headers and its own, tuning, and what libraries add to describe a frame or its
+sender. The old list remains for its better messages.
 
-**Test.** `Dialects.AnOptionThatNoListHasIsStillIgnored`, which is expected to fail.
+**Test.** `Dialects.AnOptionThatNoListHasIsRefused`.
+
+**Cost.** A program that puts a header of its own in SUBSCRIBE must leave it out. It never had an effect.
 
 **Found by** independent tests and reviews.

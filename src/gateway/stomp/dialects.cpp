@@ -58,6 +58,17 @@ constexpr std::pair<Bytes, Bytes> kHonouredOptions[] = {
 constexpr Bytes kTuningOptions[] = {"activemqprefetchsize", "activemqdispatchasync", "activemqpriority",
                                     "activemqmaximumpendingmessagelimit", "activemqoptimizedacknowledge"};
 
+/// Any header that these lack is refused, since it may ask for anything. They are STOMP's own, Weir's, those that some
+/// clients copy from CONNECT, and those that tune a broker or ask for what a subscription is anyway.
+constexpr Bytes kAcceptedHeaders[] = {"id",           "destination",   "receipt",   "replace",        "login",
+                                      "passcode",     "host",          "client-id", "accept-version", "heart-beat",
+                                      "session",      "exclusive",     "priority",  "x-priority",     "x-queue-type",
+                                      "x-queue-mode", "transformation"};
+/// Likewise, parts of the folded names of headers that tune the flow, describe the frame or identify its sender.
+constexpr Bytes kAcceptedWords[] = {"prefetch",      "windowsize", "credit",    "contenttype",  "contentlength",
+                                    "authorization", "token",      "apikey",    "useragent",    "trace",
+                                    "spanid",        "baggage",    "requestid", "correlationid"};
+
 /// A SEND's headers are the publisher's own attributes, so only names that can be nothing else are refused.
 constexpr Bytes kSchedulingPrefixes[] = {"AMQ_SCHEDULE", "_AMQ_SCHED_", "_HQ_SCHED_"};
 
@@ -105,13 +116,19 @@ Error check_subscribe_header(const Header& header) {
     if (value == "true" || value == "false") return {};
     return {Code::invalid_request, fmt::format("{} must be true or false", header.name)};
   }
-  for (const auto& [option, default_value] : kHonouredOptions)
-    if (header.name != option && name == folded(option) && value != default_value)
-      return not_supported(header.name, fmt::format("spell it {}", option));
+  for (const auto& [option, default_value] : kHonouredOptions) {
+    if (name != folded(option)) continue;
+    if (header.name == option || value == default_value) return {};
+    return not_supported(header.name, fmt::format("spell it {}", option));
+  }
   if (std::ranges::count(kTuningOptions, name) > 0) return {};
+  const auto is_in_name = [&name](Bytes word) { return name.find(word) != std::string::npos; };
   for (const auto& [word, reason, harmless_value] : kSubscribeWords)
-    if (name.find(word) != std::string::npos && value != harmless_value) return not_supported(header.name, reason);
-  return {};
+    if (is_in_name(word) && value != harmless_value) return not_supported(header.name, reason);
+  if (std::ranges::any_of(kSubscribeWords, is_in_name, &Unsupported::text) ||
+      std::ranges::any_of(kAcceptedWords, is_in_name) || std::ranges::count(kAcceptedHeaders, header.name) > 0)
+    return {};
+  return not_supported(header.name, "Weir knows no such header of SUBSCRIBE, so leave it out");
 }
 
 }  // namespace

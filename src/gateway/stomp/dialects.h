@@ -3,6 +3,7 @@
 // STOMP leaves destinations and most headers to each broker. A client written for ActiveMQ, Artemis, RabbitMQ or Apollo
 // takes a RECEIPT to mean that it has what it asked for in that broker's words. So a request that decides which
 // messages come, or when, is honoured or refused. One that only tunes a broker, such as a prefetch size, is ignored.
+// An unknown header of SUBSCRIBE is refused.
 
 #include "gateway/stomp/frame.h"
 

@@ -1,7 +1,6 @@
 #include "gateway/stomp/dialects.h"
 
 #include <gtest/gtest.h>
-#include "tests/support/known_issue.h"
 
 namespace weir::stomp {
 namespace {
@@ -85,9 +84,16 @@ TEST(Dialects, ADestinationMustBeOneTopic) {
     EXPECT_EQ(check_destination(destination).code, Code::ok) << destination;
 }
 
-TEST(Dialects, AnOptionThatNoListHasIsStillIgnored) {
-  const Frame frame{"SUBSCRIBE", {{"x-consumer-timeout", "1000"}}};
-  EXPECTED_TO_FAIL(EXPECT_EQ(check_subscribe_headers(frame).code, Code::invalid_request));
+TEST(Dialects, AnOptionThatNoListHasIsRefused) {
+  for (const Header& header : std::vector<Header>{{"x-consumer-timeout", "1000"},
+                                                  {"selctor", "a = 1"},
+                                                  {"auto-ack", "false"},
+                                                  {"group", "workers"},
+                                                  {"author", "me"},
+                                                  {"Replace", "true"}})
+    EXPECT_EQ(check_subscribe_headers({"SUBSCRIBE", {header}}).code, Code::invalid_request) << header.name;
+  for (const char* name : {"X-Auth-Token", "traceparent", "x-request-id", "client-id", "login", "exclusive"})
+    EXPECT_EQ(check_subscribe_headers({"SUBSCRIBE", {{name, "true"}}}).code, Code::ok) << name;
 }
 
 }  // namespace
