@@ -7,6 +7,11 @@ namespace {
 /// Beyond this many, checkpoints are folded into the latest, which stands for them all.
 constexpr std::size_t kMostCheckpoints = 1024;
 constexpr std::size_t kLeastToCompact = 1024;
+
+bool covers(const Bookmark& bookmark, Bytes message_id) {
+  const std::size_t colon = message_id.rfind(':');
+  return bookmark.covers(message_id.substr(0, colon), read_count(message_id.substr(colon + 1)).value_or(0));
+}
 }  // namespace
 
 void AckTracker::on_forwarded(const std::string& message_id, std::uint64_t bytes_written) {
@@ -46,6 +51,8 @@ void AckTracker::on_acknowledged(const std::string& message_id) {
   if (window_.size() > 2 * std::max(compacted_size_, outstanding()) + kLeastToCompact) compact();
 }
 
+bool AckTracker::is_beyond_a_gap(Bytes message_id) const { return skipped() && !covers(consumed_, message_id); }
+
 /// A run of acknowledged messages leaves the window all at once, and the bookmark then needs only the last from each
 /// publisher. So the window stays small however many messages pass one that is unacknowledged.
 void AckTracker::compact() {
@@ -53,10 +60,9 @@ void AckTracker::compact() {
   for (auto at = window_.end(); at != window_.begin();) {
     --at;
     const Bytes id = at->id;
-    const std::size_t colon = id.rfind(':');
     if (unacknowledged_.contains(id)) {
       later_in_run = {};
-    } else if (later_in_run.covers(id.substr(0, colon), read_count(id.substr(colon + 1)).value_or(0))) {
+    } else if (covers(later_in_run, id)) {
       at = window_.erase(at);
     } else {
       later_in_run.add(id);

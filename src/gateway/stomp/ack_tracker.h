@@ -54,6 +54,8 @@ class AckTracker {
   std::optional<Bytes> skipped() const {
     return window_.size() > outstanding() ? std::optional(oldest()) : std::nullopt;
   }
+  /// Whether an ACK of this message consumes nothing yet, because an earlier message has none.
+  bool is_beyond_a_gap(Bytes message_id) const;
   /// Rises with each message that needs an ACK, and again when it gets it.
   std::uint64_t progress() const { return 2 * forwarded_ - outstanding(); }
   /// Roughly the memory that it takes.

@@ -755,6 +755,26 @@ TEST_F(Stomp, AnAcksReceiptWaitsUntilThePositionIsSaved) {
   }
 }
 
+TEST_F(Stomp, TheReceiptOfAnAckThatSkipsAMessageSaysThatItIsNotSaved) {
+  Caller caller(gateway);
+  caller.send("SUBSCRIBE\nid:1\ndestination:*\nack:client-individual\nactivemq.subscriptionName:s");
+  wire::Welcome welcome{"a1", 0, 100'000'000};
+  welcome.version = 2;
+  caller.say(1, welcome, wire::Opened{.channel = 1, .log = kLog, .takes_bookmark = true});
+  for (const std::uint64_t number : {1, 2, 3, 4}) caller.deliver(1, number);
+  for (const int number : {2, 4}) {
+    caller.read();
+    caller.send(fmt::format("ACK\nid:p:{} 1\nreceipt:early", number));
+    EXPECT_THAT(caller.protocol.transport().output().view(), testing::HasSubstr("saved:false"));
+  }
+  caller.read();
+  caller.send("ACK\nid:p:1 1\nreceipt:first");
+  EXPECT_THAT(caller.heard(1), Contains("save 1 #1 p:2\n"));
+  caller.say(1, wire::BookmarkSaved{1, 1, Code::ok});
+  EXPECT_THAT(caller.protocol.transport().output().view(), Not(testing::HasSubstr("saved:false")));
+  EXPECT_EQ(caller.read(), Lines{"RECEIPT first"});
+}
+
 TEST_F(Stomp, AnAcksReceiptDoesNotWaitForFurtherAcks) {
   Caller caller(gateway);
   caller.send("SUBSCRIBE\nid:1\ndestination:*\nack:client\nactivemq.subscriptionName:s");

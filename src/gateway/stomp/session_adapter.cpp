@@ -125,7 +125,9 @@ void SessionAdapter::change(ChangeOp op, SubscriptionId number, Bytes filter, Re
 
 void SessionAdapter::acknowledge(const std::string& message_id, const Receipt& receipt) {
   acks_.on_acknowledged(message_id);
-  if (receipt && acks_.finished() > saved_acks_) unsaved_acks_.push_back({receipt.frame, acks_.finished()});
+  if (!receipt) return;
+  if (acks_.is_beyond_a_gap(message_id)) client_.unsaved_acks.insert(receipt.frame);
+  if (acks_.finished() > saved_acks_) unsaved_acks_.push_back({receipt.frame, acks_.finished()});
 }
 
 /// One bookmark is under way at a time, and covers all the ACKs that came before it.
