@@ -18,6 +18,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <concepts>
 #include <cstdint>
 #include <cstring>
 #include <iterator>
@@ -221,6 +222,8 @@ class Event {
     cells_.append(reinterpret_cast<const char*>(&cell), sizeof cell);
     return changed();
   }
+  /// A `char` is a string of one byte. `std::int8_t` and `std::uint8_t` are integers.
+  Event& set(std::string_view name, std::same_as<char> auto letter) { return set(name, std::string_view(&letter, 1)); }
   /// For gateways: follows set() with the attribute's second value. See the top of this file.
   Event& set_second_value(std::string_view name, Value value) {
     const std::size_t type_at = names_.size();

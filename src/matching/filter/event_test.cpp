@@ -13,6 +13,12 @@ Event sample() {
   return Event().set("short", "abc").set("long", "more than seven").set("n", -3).set("r", 0.5).set("b", true);
 }
 
+TEST(Event, ACharacterIsAStringAndASmallIntegerIsNot) {
+  EXPECT_EQ(Event().set("side", 'B').view().find("side"), Value("B"));
+  EXPECT_EQ(Event().set("level", std::int8_t{66}).view().find("level"), Value(66));
+  EXPECT_EQ(Event().set("level", std::uint8_t{66}).view().find("level"), Value(66));
+}
+
 TEST(Event, ReadsBackWhatWasSet) {
   const Event event = sample().set("longer", "and a second long one").set_payload("hello");
   const EventView view = event.view();
