@@ -4,8 +4,11 @@
 
 **Cause.** The right is checked at the question before the order, so the order is never sent.
 
-**Fix.** None yet. Audit lines are never dropped, so lines that any tenant can cause need a limit of their own.
+**Fix.** Refusing an order, or the question before one, logs the tenant and its credential. Any tenant can cause that line, so it quotes nothing that was sent,
+and is written once in ten seconds for each credential.
 
-**Test.** `test_a_forbidden_order_is_logged` is expected to fail.
+**Test.** `test_a_forbidden_order_is_logged`.
+
+**Cost.** None. The line does not say which order was meant, and is not queued while the log is blocked.
 
 **Found by** an independent test of tenants.

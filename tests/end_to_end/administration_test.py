@@ -103,7 +103,6 @@ class Administration(SecureTest):
             order.kill()
         self.assertNotIn("boss", self.tenant("list"))
 
-    @unittest.expectedFailure
     def test_a_forbidden_order_is_logged(self):
         self.assert_refused(self.run_as(self.acme, "tenant", "revoke", "operator"), "the right to administer")
         self.tenant("add", "later")  # Its line is written before it is answered, and after any earlier one.

@@ -36,6 +36,14 @@ class EntitledHistory(SecureTest):
         self.assertEqual(unknown["code"], "data_lost")
         self.assertEqual(hidden, unknown)
 
+    def test_many_widenings_do_not_open_the_past(self):
+        start, _ = self.quote("north", 2), self.quote("south", 2)
+        for bound in range(3, 23):
+            self.tenant("set", "acme", "--entitlement", f"venue = 'north' OR price < {bound}")
+        last, desk = self.quote("south", 3), self.desk("--from", start)
+        self.assertEqual([self.next_of(desk, "event").get("id") for _ in range(2)], [start, last])
+        self.assertEqual(self.next_of(self.desk("--from", self.south), "event").get("code"), "data_lost")
+
     @unittest.expectedFailure
     def test_a_subscription_with_leaves_gets_the_keys_that_a_widening_adds(self):
         desk = self.desk("--snapshot", "--leaves")

@@ -200,12 +200,12 @@ void tenants(const json::object& request, Roles& roles, Reply reply) {
     });
   };
   const Accounts& accounts = roles.services.context.tenants.accounts;
-  const auto administer = [request, finish, &roles, &accounts](const Offsets& offsets) {
+  const auto administer = [request, finish, &roles, &accounts](const Offsets& offsets, const Offsets& trimmed) {
     administer_tenants(
-        request, *roles.front_end.tenants(), accounts, [&roles] { return moment_of(roles); }, offsets, finish);
+        request, *roles.front_end.tenants(), accounts, [&roles] { return moment_of(roles); }, offsets, trimmed, finish);
   };
   if (needs_offsets(request, accounts)) return roles.offset_queries.ask(administer);
-  administer({});
+  administer({}, {});
 }
 
 /// Reports on the rebuilding of etcd. If "replace" names the current generation of etcd's contents, it also starts to
@@ -361,7 +361,13 @@ void answer_question(const Caller& caller, std::string_view question, directory:
   const json::object& request = parsed.get_object();
   const std::string op = text(request, "op");
 
-  if (Error error = check_right(caller, request); error.code != Code::ok) return reply(outcome(error));
+  if (Error error = check_right(caller, request); error.code != Code::ok) {
+    // Any tenant can cause this line, so it quotes nothing that was sent.
+    if (Context& context = roles->services.context; is_order(request) || request.contains("before_order"))
+      context.telemetry.audit.write_unless_recent(caller.describe() + " tries to give an order, and may not administer",
+                                                  context.clock.now);
+    return reply(outcome(error));
+  }
   if (roles && is_order(request)) return audit_and_obey(caller, request, *roles, membership_watcher, std::move(reply));
 
   if (op == "report") {

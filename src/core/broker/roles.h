@@ -38,7 +38,7 @@ struct Roles {
   ListingWatcher listing_watcher;
   SiteSurvey site_survey;
   GroupBalancer group_balancer;
-  OffsetQueries offset_queries{services.context, edge};
+  OffsetQueries offset_queries{flows, edge};
   UsageAggregator usage_aggregator{services.context, services.peers, services.placements};
   RankIssuer rank_issuer{directory, services.context.cluster.membership[services.context.cluster.self].name,
                          services.context.clock.now};

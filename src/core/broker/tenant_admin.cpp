@@ -171,7 +171,7 @@ bool needs_offsets(const json::object& request, const Accounts& accounts) {
 
 void administer_tenants(const json::object& request, TenantRegistry& tenants, const Accounts& accounts,
                         const std::function<Moment()>& now, const std::vector<Offset>& offsets,
-                        std::function<void(Result<json::object>)> reply) {
+                        const std::vector<Offset>& trimmed, std::function<void(Result<json::object>)> reply) {
   const std::string action = text_field(request, "action"), name = text_field(request, "name");
   if (action == "list") {
     return tenants.learn_of_all([&accounts, reply](bool reached) {
@@ -199,13 +199,14 @@ void administer_tenants(const json::object& request, TenantRegistry& tenants, co
                          {"moment", now().to_json()}});
     });
   }
-  const auto edit = [&accounts, request, name, now](Tenant& tenant) {
+  const auto edit = [&accounts, request, name, now, trimmed](Tenant& tenant) {
     if (!request.contains("dry_run")) {
       Error outdated = check_revision(request, revision_of(accounts, name), "the tenant");
       if (outdated.code == Code::ok) outdated = check_moment(request, now());
       if (outdated.code == Code::ok) outdated = check_sender(request, accounts);
       if (outdated.code != Code::ok) return outdated;
     }
+    forget_trimmed_widenings(tenant, trimmed);
     const Error error = apply(tenant, request);
     // The order that lifts the limit would need a connection itself.
     if (name == kOperator && request.contains(kConnections.key) && tenant.quotas.most.connections != 0)

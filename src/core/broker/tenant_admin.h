@@ -11,9 +11,9 @@ namespace weir {
 bool needs_offsets(const boost::json::object& request, const Accounts& accounts);
 
 /// Answers {"op": "tenant", "action": ...}, which protocol/schema/README.md describes. Requests carry hashes and never
-/// secrets. `now` reads this broker's clock.
+/// secrets. `now` reads this broker's clock. The offsets are from OffsetQueries, if the request needs them.
 void administer_tenants(const boost::json::object& request, TenantRegistry& tenants, const Accounts& accounts,
                         const std::function<Moment()>& now, const std::vector<Offset>& offsets,
-                        std::function<void(Result<boost::json::object>)> reply);
+                        const std::vector<Offset>& trimmed, std::function<void(Result<boost::json::object>)> reply);
 
 }  // namespace weir

@@ -19,13 +19,16 @@ void AuditTrail::write(std::string_view line) const {
   if (write_) write_(line);
 }
 
+void AuditTrail::write_unless_recent(const std::string& line, Instant now) {
+  if (!repeated_.try_emplace(line, kNever).second) return;
+  write_before(line, now, [this, line, now](const Error& error) {
+    repeated_.erase(line);
+    if (error.code == Code::ok) repeated_[line] = now;
+  });
+}
+
 bool AuditTrail::has_written(const std::string& line, Instant now) {
-  if (repeated_.try_emplace(line, kNever).second) {
-    write_before(line, now, [this, line, now](const Error& error) {
-      repeated_.erase(line);
-      if (error.code == Code::ok) repeated_[line] = now;
-    });
-  }
+  write_unless_recent(line, now);
   const auto found = repeated_.find(line);
   return found != repeated_.end() && found->second != kNever;
 }

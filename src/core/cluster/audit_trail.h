@@ -26,6 +26,8 @@ class AuditTrail {
   void write_before(std::string_view line, Instant now, Then then);
   /// For an outcome, which nothing need wait for.
   void write(std::string_view line) const;
+  /// Does nothing if the same line is waiting or has been written lately.
+  void write_unless_recent(const std::string& line, Instant now);
   /// For a request that its sender repeats. It is true once the line has been written lately, and until use_up().
   bool has_written(const std::string& line, Instant now);
   void use_up(const std::string& line) { repeated_.erase(line); }

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "core/tenant/account.h"
+#include "core/tenant/claim_generators.h"
 #include "core/tenant/load_shedder.h"
 
 namespace weir {
@@ -20,6 +21,7 @@ struct Tenancy {
   std::function<std::uint64_t()> read_memory;  ///< See BrokerOptions.
   /// Memory that the indexes of relays and primaries have freed but still keep. No tenant is blamed for it.
   std::uint64_t downstream_spare_bytes = 0;
+  ClaimGenerators claim_generators{0};
 
   bool is_secure() const { return !operator_hash.empty(); }
 };

@@ -64,13 +64,14 @@ struct ReadValues {
 /// event and any value that it replaced, each after a varint length.
 struct FindStart {
   static constexpr auto kType = PeerType::find_start;
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 9};
   Id flow;
   Stream stream;
   Offset through;  ///< The log has got at least this far.
   std::int64_t time;
   Bytes publisher;
   std::uint64_t number;
+  bool wants_oldest = false;  ///< It asks only for the oldest start that is kept.
 };
 
 /// Has a stream keep what follows `start`, for a replay that is about to be logged in the group. The QueryAnswer comes

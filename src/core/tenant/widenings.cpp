@@ -19,6 +19,13 @@ std::vector<Widening> with_versions(const Tenant& tenant) {
   return widenings;
 }
 
+bool has_too_many_widenings(const Tenant& tenant) {
+  std::size_t bytes = tenant.entitlement.size();
+  for (const Widening& widening : tenant.widenings)
+    bytes += widening.before.size() + widening.at.size() * sizeof(Offset);
+  return tenant.widenings.size() > (bytes > kMostBytesOfWidenings ? kLeastWideningsKept : kMostWideningsKept);
+}
+
 }  // namespace
 
 bool is_widening(const std::string& before, const std::string& after) {
@@ -27,6 +34,13 @@ bool is_widening(const std::string& before, const std::string& after) {
 
 bool may_admit_more(const std::string& before, const std::string& after) {
   return before != after && (lies_within(before, after) || !lies_within(after, before));
+}
+
+void forget_trimmed_widenings(Tenant& tenant, const std::vector<Offset>& trimmed) {
+  std::vector<Widening>& widenings = tenant.widenings;
+  while (widenings.size() >= kLeastWideningsKept &&
+         std::ranges::equal(widenings.front().at, trimmed, std::less_equal()))
+    widenings.erase(widenings.begin());
 }
 
 Error note_new_entitlement(Tenant& tenant, const std::string& before, const std::vector<Offset>& offsets) {
@@ -38,31 +52,28 @@ Error note_new_entitlement(Tenant& tenant, const std::string& before, const std:
   if (!is_wider && lies_within(tenant.entitlement, before)) return {};
   if (offsets.empty())
     return {Code::unavailable, "an entitlement that admits further events needs an answer from every stream"};
-  if (tenant.widenings.size() == kMostWideningsKept) tenant.widenings.erase(tenant.widenings.begin());
   tenant.widenings.push_back({before, offsets, tenant.entitlement_version});
-  return {};
+  if (!has_too_many_widenings(tenant)) return {};
+  return {Code::quota_exceeded,
+          "nothing was changed: the streams still keep events from before too many widenings of this entitlement. "
+          "Repeat this once they are trimmed, which takes as long as `keep`, or as any session stays away"};
 }
 
 EarlierEntitlements::EarlierEntitlements(const Tenant& tenant) {
+  std::vector<Earlier> all;
   for (const auto& [before, at, next_version] : with_versions(tenant))
-    oldest_first_.push_back(
-        {next_version - 1,
-         std::make_shared<const Result<Restriction>>(Restriction::parse(before, SelectorOrigin::stored)), at});
-}
-
-EarlierEntitlements::EarlierEntitlements(EarlierEntitlements of_tenant, const std::vector<WideningPoint>& points)
-    : oldest_first_(std::move(of_tenant.oldest_first_)) {
-  for (const WideningPoint& point : points) {
-    const auto earlier = std::ranges::lower_bound(oldest_first_, point.version, {}, &Earlier::version);
-    if (earlier == oldest_first_.end()) continue;
-    for (std::size_t stream = 0; stream < std::min(earlier->until.size(), point.until.size()); ++stream)
-      earlier->until[stream] = std::max(earlier->until[stream], point.until[stream]);
-  }
+    all.push_back({next_version - 1, Restriction::parse(before, SelectorOrigin::stored), at});
+  oldest_first_ = std::make_shared<const std::vector<Earlier>>(std::move(all));
 }
 
 bool EarlierEntitlements::accept(std::size_t stream, Offset offset, EventView event) const {
-  for (const auto& [version, entitlement, until] : oldest_first_)
-    if (stream < until.size() && offset <= until[stream]) return *entitlement && (*entitlement)->accepts(event);
+  const auto reaches = [&](const std::vector<Offset>& until) {
+    return stream < until.size() && offset <= until[stream];
+  };
+  const auto point = std::ranges::find_if(points_, reaches, &WideningPoint::until);
+  for (const auto& [version, entitlement, until] : *oldest_first_)
+    if (reaches(until) || (point != points_.end() && version >= point->version))
+      return entitlement && entitlement->accepts(event);
   return true;
 }
 

@@ -76,9 +76,21 @@ TEST_F(EntitlementHistory, NoChangeOpensThePast) {
   EXPECT_TRUE(admits(31, 4));
 }
 
-TEST_F(EntitlementHistory, StillForgetsTheOldestOfManyWidenings) {
+TEST_F(EntitlementHistory, KeepsEachWideningUntilItsEventsAreTrimmed) {
   for (int bound = 3; bound < 20; ++bound) ASSERT_EQ(set("n < " + std::to_string(bound), 10 * bound), Code::ok);
-  EXPECTED_TO_FAIL(EXPECT_FALSE(admits(1, 2)));
+  forget_trimmed_widenings(tenant, {29});
+  EXPECT_FALSE(admits(30, 2));
+  forget_trimmed_widenings(tenant, {30});
+  EXPECT_EQ(tenant.widenings.front().before, "n < 3");
+}
+
+TEST_F(EntitlementHistory, RefusesAWideningThatItCouldNotKeep) {
+  for (Offset at = 1; at <= kMostWideningsKept; ++at) ASSERT_EQ(set("n <= " + std::to_string(at), at), Code::ok);
+  const Tenant full = tenant;
+  EXPECT_EQ(set("", 1000), Code::quota_exceeded);
+  tenant = full;
+  forget_trimmed_widenings(tenant, {1});
+  EXPECT_EQ(set("", 1000), Code::ok);
 }
 
 TEST(StoredEntitlement, StillAdmitsWhatItsRoundedNumberEquals) {

@@ -44,7 +44,7 @@ void BackgroundLog::run() {
     const std::uint64_t sure_through = sure_added_;
     lock.unlock();
     if (dropped > 0) lines += log_line("log_lines_dropped", std::to_string(dropped));
-    may_be_torn = !writer_(lines);
+    may_be_torn = !writer_(lines) || (sure_bytes > 0 && !flusher_());
     lock.lock();
     if (!may_be_torn) {
       sure_waiting_.erase(0, sure_bytes);

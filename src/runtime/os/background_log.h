@@ -16,15 +16,19 @@ class BackgroundLog {
  public:
   /// Returns whether it wrote them all.
   using Writer = std::function<bool(std::string_view lines)>;
+  /// Returns whether what has been written would outlast a power cut.
+  using Flusher = std::function<bool()>;
   static constexpr std::size_t kMostWaitingBytes = 1 << 20;
 
-  explicit BackgroundLog(Writer writer) : writer_(std::move(writer)) {}
+  explicit BackgroundLog(
+      Writer writer, Flusher flusher = [] { return true; })
+      : writer_(std::move(writer)), flusher_(std::move(flusher)) {}
   /// Writes what is still waiting.
   ~BackgroundLog();
 
   void add(std::string_view line);
-  /// Such a line is never dropped, and is tried again until it is written. Lines that are added meanwhile may pass it.
-  /// Returns its number.
+  /// Such a line is never dropped, and is tried again until it is written and flushed. Lines that are added meanwhile
+  /// may pass it. Returns its number.
   std::uint64_t add_for_sure(std::string_view line);
   bool has_written(std::uint64_t number) const { return sure_written_ >= number; }
 
@@ -32,6 +36,7 @@ class BackgroundLog {
   void run();
 
   const Writer writer_;
+  const Flusher flusher_;
   std::mutex mutex_;
   std::condition_variable wake_;
   std::string waiting_, sure_waiting_;

@@ -57,5 +57,12 @@ TEST(BackgroundLog, ALineThatMustBeWrittenOutlastsFailures) {
   EXPECT_EQ(written, "\naudit\n");
 }
 
+TEST(BackgroundLog, SuchALineCountsAsWrittenOnlyOnceItIsFlushed) {
+  std::atomic<int> flushes = 0;
+  BackgroundLog log([](std::string_view) { return true; }, [&] { return ++flushes == 2; });
+  for (const std::uint64_t number = log.add_for_sure("audit\n"); !log.has_written(number);) std::this_thread::yield();
+  EXPECT_EQ(flushes, 2);
+}
+
 }  // namespace
 }  // namespace weir::os

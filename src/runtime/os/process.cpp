@@ -24,6 +24,9 @@ bool write_to_stderr(std::string_view lines) {
   return std::fwrite(lines.data(), 1, lines.size(), stderr) == lines.size();
 }
 
+/// A pipe, a socket or a terminal cannot be flushed, and its reader answers for the lines.
+bool flush_stderr() { return fdatasync(STDERR_FILENO) == 0 || errno == EINVAL; }
+
 }  // namespace
 
 Error last_error(std::string_view doing) {
@@ -58,7 +61,7 @@ std::function<bool()> log_for_sure(std::string_view what, std::string_view detai
 
 void log_now(std::string_view what, std::string_view detail) { write_to_stderr(log_line(what, detail)); }
 
-LoggingInBackground::LoggingInBackground() { background_log = new BackgroundLog(write_to_stderr); }
+LoggingInBackground::LoggingInBackground() { background_log = new BackgroundLog(write_to_stderr, flush_stderr); }
 
 LoggingInBackground::~LoggingInBackground() { delete std::exchange(background_log, nullptr); }
 

@@ -74,14 +74,10 @@ std::string spy_on(const Rival& rival) {
   int deliveries = 0;
   std::map<std::string, std::string> receipts;
   for (std::string frame : secure.transcript_of("spy")) {
-    wire::dispatch<wire::Opened, wire::Redirect, wire::Receipt>(std::string(frame), [&](auto message) {
-      // Claims are random but for their count of the name's holders.
-      if constexpr (requires { message.claim; }) message.claim &= wire::kCountBits;
+    wire::dispatch<wire::Opened, wire::Receipt>(std::string(frame), [&](auto message) {
       // Receipts are encrypted, and so show only their sizes, and which of them are equal.
-      if constexpr (requires { message.receipt; }) {
-        const std::string shown = fmt::format("{} of {} bytes", receipts.size(), message.receipt.size());
-        message.receipt = receipts.try_emplace(std::string(message.receipt), shown).first->second;
-      }
+      const std::string shown = fmt::format("{} of {} bytes", receipts.size(), message.receipt.size());
+      message.receipt = receipts.try_emplace(std::string(message.receipt), shown).first->second;
       Buffer rewritten;
       wire::write(rewritten, message);
       frame = rewritten.view().substr(sizeof(std::uint32_t));

@@ -5,6 +5,7 @@
 #include <boost/json.hpp>
 
 #include "core/cluster/settings.h"
+#include "core/tenant/widenings.h"
 #include "tests/sim/stories/secure_cluster.h"
 #include "tests/support/known_issue.h"
 
@@ -93,6 +94,16 @@ TEST_F(TenantTerms, AWiderEntitlementCannotMakeStoredFiltersOutgrowTheirQuota) {
   }
 }
 
+TEST_F(TenantTerms, WideningsAreForgottenOnceTheStreamsAreTrimmed) {
+  secure.add_tenant("acme", R"(,"entitlement":"n <= 0")");
+  RawChannel feed = open("acme", Role::publisher, "feed");
+  for (std::size_t bound = 1; bound <= kMostWideningsKept + 10; ++bound) {
+    feed.publish({Event().set("n", 0)});
+    ASSERT_NO_THROW(secure.set_terms("acme", fmt::format(R"(,"entitlement":"n <= {}")", bound)));
+    world.run_for(100ms);
+  }
+}
+
 TEST_F(TenantTerms, AQuotasRoomCanStillBeTakenOnceAtEachBroker) {
   secure.add_tenant("acme", R"(,"subscriptions":10)");
   std::vector desks{open("acme", Role::subscriber, "one", "a1"), open("acme", Role::subscriber, "two", "a2")};
@@ -125,7 +136,7 @@ TEST(ASessionBeyondTheMemoryLimit, StillCannotBeOpenedToUnsubscribe) {
   EXPECTED_TO_FAIL(EXPECT_NO_THROW(open()));
 }
 
-TEST(AClaim, StillDependsOnWhatOtherTenantsDo) {
+TEST(AClaim, DoesNotDependOnWhatOtherTenantsDo) {
   const auto claim_after = [](int names_of_rival) {
     SecureCluster secure;
     for (const char* tenant : {"acme", "rival"}) secure.add_tenant(tenant);
@@ -135,7 +146,7 @@ TEST(AClaim, StillDependsOnWhatOtherTenantsDo) {
   };
   const wire::Claim alone = claim_after(0), beside_a_rival = claim_after(3);
   ASSERT_EQ(claim_after(0), alone);
-  EXPECTED_TO_FAIL(EXPECT_EQ(beside_a_rival, alone));
+  EXPECT_EQ(beside_a_rival, alone);
 }
 
 }  // namespace

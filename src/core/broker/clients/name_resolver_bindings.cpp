@@ -281,7 +281,8 @@ void NameResolver::on_bound_here(ChannelKey key, const wire::Open& open, LogId l
   if (const Error error = limits_.check_new_name(connections_.account_of(key.connection), open.role, log);
       error.code != Code::ok)
     return refuse(key, error);
-  const wire::Claim claim = wire::next_claim(wire::kUnclaimed, context_.random);
+  const wire::Claim claim =
+      wire::next_claim(wire::kUnclaimed, context_.tenants.claim_generators.of(connections_.account_of(key.connection)));
   invitations_.add(open.name, {claim, log, placements_.of(log).epoch, binding.revision,
                                context_.clock.now + Invitations::kLifetime});
   wire::write(network_.output(key.connection), wire::Redirect{key.channel, log, {}, claim});

@@ -19,7 +19,7 @@ class SessionOpener {
     bool may_be_lost = false;    ///< It is too old to show that the name is free, since names have been lost.
   };
 
-  SessionOpener(Telemetry& telemetry, std::mt19937_64& random, Network& network, SessionRegistry& sessions,
+  SessionOpener(Telemetry& telemetry, ClaimGenerators& claim_generators, Network& network, SessionRegistry& sessions,
                 const TakeoverFencing& fencing, const WideningPoints& widening_points, CrashGuard& crash_guard,
                 FilterLoader& loader);
 
@@ -50,7 +50,7 @@ class SessionOpener {
   Error reason_for_absence(const Session& session, const wire::Open& open) const;
 
   Telemetry& telemetry_;
-  std::mt19937_64& random_;
+  ClaimGenerators& claim_generators_;
   Network& network_;
   SessionRegistry& sessions_;
   const TakeoverFencing& fencing_;

@@ -64,8 +64,10 @@ struct OpeningTest : ChangesFixture {
   FilterLoader loader{context, upstream,   sessions, dispatcher.filters(), catch_up,
                       quotas,  load_pacer, changes,  crash_guard};
   WideningPoints widening_points{context.tenants.accounts, upstream, 1, sessions, fencing};
-  SessionOpener opener{context.telemetry, context.random,  clients,     sessions,
-                       fencing,           widening_points, crash_guard, loader};
+  SessionOpener opener{context.telemetry, context.tenants.claim_generators,
+                       clients,           sessions,
+                       fencing,           widening_points,
+                       crash_guard,       loader};
 };
 
 TEST_F(OpeningTest, ANewSessionIsOpenedOnceTheLogIsSavedAndIsLiveAfterAFence) {

@@ -112,6 +112,10 @@ void SessionTable::apply(Session& session, const FilterCost& note) {
 void SessionTable::apply(Session& session, const Widened& note) {
   std::vector<WideningPoint>& points = session.widening_points;
   if (!points.empty() && points.back().version >= note.version) return;
+  if (session.cursor && points.size() >= kLeastWideningsKept)
+    std::erase_if(points, [&](const WideningPoint& point) {
+      return std::ranges::equal(point.until, *session.cursor, std::less_equal());
+    });
   if (points.size() == kMostWideningsKept) points.erase(points.begin());
   points.push_back({note.version, note.until});
 }

@@ -63,7 +63,9 @@ void PublisherOpener::open(ChannelKey key, const wire::Open& open, Account* acco
                                                         context_.clock.now)) {
     if (const auto holder = channels_.holder_of(open.name)) channels_.at(*holder).is_awaited = true;
     // A name that the stream does not know would have its binding written again each time that the process asks.
-    if (!known) note_holder({.name = open.name}, present.after({.instance = open.instance}, context_.random), account);
+    if (!known)
+      note_holder({.name = open.name},
+                  present.after({.instance = open.instance}, context_.tenants.claim_generators.of(account)), account);
     entry_.append();
     return channels_.send(key, wire::Redirect{key.channel, replica_.id()});
   }
@@ -98,7 +100,7 @@ void PublisherOpener::open(ChannelKey key, const wire::Open& open, Account* acco
   Stopwatch stopwatch(context_.work_clock);
   advertise(channel.advertisement);
   charge_for_advertising(account, stopwatch.lap());
-  const NameHolder next = present.after(open, context_.random);
+  const NameHolder next = present.after(open, context_.tenants.claim_generators.of(account));
   channel.claim = next.claim();
   channels_.add(key, std::move(channel));
   note_holder(open, next, account);

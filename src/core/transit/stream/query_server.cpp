@@ -53,6 +53,9 @@ void QueryServer::on(Link from, const flow::ReadValues& request) {
 void QueryServer::on(Link from, const flow::FindStart& request) {
   // A primary that has been deposed lacks entries that the edge has had.
   if (request.through > replica_.committed()) return dismiss({from, request.flow});
+  if (request.wants_oldest)
+    return peers_.send(
+        from, flow::QueryAnswer{.flow = request.flow, .is_last = true, .start = replica_.local_log().trimmed()});
   const Duration now = context_.read_time_of_day(), time = request.time * 1ns;
   if (request.publisher.empty() && (time < now - context_.settings[setting::keep] || time > now + 1s))
     return peers_.send(from, flow::QueryAnswer{.flow = request.flow, .is_last = true, .is_too_old = true});
