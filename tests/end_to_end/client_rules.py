@@ -6,6 +6,8 @@ Each client has a program in drivers/, which is given STEP NAME NUMBER, and prin
     resume   Resumes a session, and waits for success.
     take     Prints and confirms the `n` of at least so many of a session's events, and closes it cleanly.
     relay    Publishes so many of a session's events again, under the session's name.
+    send     Publishes the events of its input, which drivers/event_lines.py describes.
+    show     Prints so many of a session's events in that form.
     abandon  Opens a session and asks for its filters. Abandons it at the first line of input, and exits at the second.
     greet    Publishes an event, and another from an exit handler.
 """
@@ -21,10 +23,13 @@ import zipfile
 from contextlib import suppress
 from pathlib import Path
 
+from drivers.event_lines import event_of, line_of, text_of
 from harness import PATIENCE, WEIR, stop
+from random_events import events_for, is_same
 
 DRIVERS = Path(__file__).resolve().parent / "drivers"
 LIBRARIES = "cpp", "c", "java", "blocking", "asyncio"
+GATEWAYS = "stomp:client:s", "stomp:client-individual:s"
 HELLO, WELCOME = 1, 32
 
 
@@ -79,6 +84,7 @@ class ClientRules:
         cls.drivers = {"cpp": [root / "driver"], "c": [root / "in_c" / "driver"], "java": ["java", "-cp", f"{jar}:{root}", "Driver"],
                        "blocking": [*python, "blocking"], "asyncio": [*python, "asyncio"],
                        "commands": [sys.executable, DRIVERS / "commands.py", WEIR]}
+        cls.drivers |= dict.fromkeys(GATEWAYS, [sys.executable, DRIVERS / "gateway.py"])
 
     def use_plain_cluster(self):
         self.up("--brokers", 2, "--sites", 1)
@@ -91,13 +97,17 @@ class ClientRules:
         return listener
 
     def begin(self, client, step, number=0):
-        return self.spawn(*self.drivers[client], step, client, number, env=os.environ | {"WEIR_SERVER": self.server},
+        program = self.drivers["commands" if client == "csv" else client]
+        return self.spawn(*program, step, client, number, env=os.environ | {"WEIR_SERVER": self.server},
                           stdin=subprocess.PIPE, stdout=subprocess.PIPE)
 
-    def words_of(self, driver):
-        words = driver.communicate(timeout=PATIENCE)[0].split()
+    def output_of(self, driver, text=None):
+        output = driver.communicate(text, timeout=PATIENCE)[0]
         self.assertEqual(driver.returncode, 0, (self.folder / "processes.log").read_text()[-2000:])
-        return words
+        return output
+
+    def words_of(self, driver):
+        return self.output_of(driver).split()
 
     def drive(self, client, step, number=0):
         return self.words_of(self.begin(client, step, number))
@@ -108,7 +118,7 @@ class ClientRules:
             with self.subTest(client):
                 self.assertEqual(self.drive(client, "resume"), ["no_such_session"])
                 self.assertEqual(self.drive(client, "raise", 41), [])
-                with self.library.Publisher(self.server, client, sequence="n") as successor:
+                with self.library.Publisher(self.server, client.removesuffix(":s"), sequence="n") as successor:
                     self.assertEqual(successor.wait_for_name(timeout=PATIENCE), 41)
 
     def test_after_a_clean_close_the_next_process_gets_exactly_the_rest(self):
@@ -160,8 +170,30 @@ class ClientRules:
                         relayed = sink.next_event(timeout=PATIENCE)
                         self.assertEqual((relayed.publisher, exactly(relayed.attributes, relayed.payload)), (client, exactly(*event)))
 
-    def test_what_an_older_broker_would_ignore_is_refused_and_never_sent(self):
+    def test_what_goes_in_by_any_door_comes_out_of_every_other(self):
+        self.use_plain_cluster()
         for client in self.drivers:
+            stop(self.subscribe("a1", client, "TRUE").process)
+        sent = {}
+        for door in *self.drivers, "csv":
+            events = list(events_for(door, 200))
+            self.assertEqual(self.output_of(self.begin(door, "send"), "".join(line_of(*event) + "\n" for event in events)), "", door)
+            sent |= {attributes[0][1]: (door, dict(attributes), payload) for attributes, payload in events}
+        for client in self.drivers:
+            with self.subTest(client):
+                owed = dict(sent)
+                for line in self.output_of(self.begin(client, "show", len(sent))).splitlines():
+                    attributes, payload = event_of(line)
+                    door, sent_attributes, sent_payload = owed.pop(dict(attributes)[b"destination"])
+                    self.assertEqual((sorted(name for name, _ in attributes), payload), (sorted(sent_attributes), sent_payload), door)
+                    for name, value in attributes:
+                        through_stomp = door in GATEWAYS or client in GATEWAYS
+                        expected = text_of(sent_attributes[name]) if door in GATEWAYS else sent_attributes[name]
+                        self.assertTrue(is_same(value, expected, through_stomp), (door, name, value, expected))
+                self.assertEqual(len(owed), 0)
+
+    def test_what_an_older_broker_would_ignore_is_refused_and_never_sent(self):
+        for client in *LIBRARIES, "commands":
             for step in "raise", "resume":
                 with self.subTest((client, step)):
                     listener, driver = self.play_the_broker(), self.begin(client, step)

@@ -45,6 +45,19 @@ py::object object_of(const Error& error) {
                                 : py::make_tuple(name_of(error.code), object_of(error.message));
 }
 
+/// Names that are not UTF-8 may read alike, and a dictionary would then keep only one. Those gain further U+FFFD.
+void make_distinct(std::vector<py::object>& names) {
+  for (py::object& name : names) {
+    if (!name.get_type().is(undecodable_type)) continue;
+    py::set others;
+    for (const py::object& other : names)
+      if (!other.is(name)) others.add(other);
+    const py::object raw = name.attr("raw");
+    while (others.contains(name)) name = undecodable_type(name + py::str("\ufffd"));
+    name.attr("raw") = raw;
+  }
+}
+
 /// Makes weir.Events. It keeps the strings of the last one's names, since a feed repeats a few shapes.
 class EventMaker {
  public:
@@ -66,6 +79,7 @@ class EventMaker {
   void learn_names(const EventView& event) {
     std::vector<py::object> names;
     for (const Attribute attribute : event) names.push_back(object_of(attribute.name));
+    make_distinct(names);
     names_ = std::move(names);
     shape_ = event.shape();
   }

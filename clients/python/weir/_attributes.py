@@ -8,7 +8,7 @@ from decimal import Decimal
 from numbers import Integral
 from typing import Union
 
-from ._values import Value
+from ._values import Undecodable, Value
 
 Attributes = Mapping[str, Union[Value, Decimal, datetime, None, "Attributes"]]
 
@@ -18,9 +18,17 @@ _EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
 def flattened(attributes: Attributes, prefix: str = "") -> Iterator[tuple[str, Value]]:
     for name, value in attributes.items():
         if isinstance(value, Mapping):
-            yield from flattened(value, f"{prefix}{name}.")
+            yield from flattened(value, _joined(prefix, name if isinstance(name, str) else str(name), "."))
         elif value is not None:
-            yield prefix + name, _converted(prefix + name, value)
+            yield _joined(prefix, name), _converted(prefix + name, value)
+
+
+def _joined(*parts: str) -> str:
+    if Undecodable not in map(type, parts):
+        return "".join(parts)
+    name = Undecodable("".join(parts))
+    name.raw = b"".join(part.raw if isinstance(part, Undecodable) else part.encode() for part in parts)
+    return name
 
 
 def _converted(name: str, value: object) -> Value:

@@ -4,6 +4,7 @@
 
 #include <iostream>
 #include <latch>
+#include <sstream>
 
 namespace {
 
@@ -23,6 +24,45 @@ void take(const std::string& name, std::int64_t count, const std::function<void(
   weir::Session session = client.session({.name = name, .on_event = on_event});
   taken.wait();
   report(session.stop());
+}
+
+std::string bytes_of(const std::string& word) {
+  std::string bytes;
+  for (std::size_t at = 1; at < word.size(); at += 2) bytes += char(std::stoi(word.substr(at, 2), nullptr, 16));
+  return bytes;
+}
+
+weir::Event event_of(const std::string& line) {
+  std::istringstream words(line);
+  std::string name, word;
+  words >> word;
+  weir::Event event;
+  event.set_payload(bytes_of(word));
+  while (words >> name >> word) {
+    const std::string bytes = bytes_of(word);
+    std::int64_t bits = 0;
+    bytes.copy(reinterpret_cast<char*>(&bits), sizeof bits);
+    const weir::Value values[] = {bytes, bits, std::bit_cast<double>(bits), bits != 0};
+    event.set(bytes_of(name), values[std::string_view("sidb").find(word[0])]);
+  }
+  return event;
+}
+
+void show_word(const weir::Value& value) {
+  char number[8] = {};
+  const auto* text = std::get_if<std::string_view>(&value);
+  if (!text) std::visit([&](auto held) { std::memcpy(number, &held, std::min(sizeof held, sizeof number)); }, value);
+  std::printf(" %c", "sidb"[value.index()]);
+  for (const unsigned char byte : text ? *text : std::string_view(number, sizeof number)) std::printf("%02x", byte);
+}
+
+void show(weir::EventView event) {
+  show_word(event.payload());
+  for (const auto [name, value] : event) {
+    show_word(name);
+    show_word(value);
+  }
+  std::puts("");
 }
 
 void greet() {
@@ -45,6 +85,12 @@ int main(int, char** words) {
     report(client.session({.name = name, .mode = weir::OpenMode::resume}).flush());
   } else if (step == "take") {
     take(name, number, [](weir::EventView event) { std::cout << std::get<std::int64_t>(*event.find("n")) << '\n'; });
+  } else if (step == "send") {
+    weir::Publisher publisher = client.publisher({});
+    for (std::string line; std::getline(std::cin, line);) publisher.publish(event_of(line));
+    report(publisher.close());
+  } else if (step == "show") {
+    take(name, number, show);
   } else if (step == "relay") {
     weir::Publisher publisher = client.publisher({.name = name});
     take(name, number, [&](weir::EventView event) {

@@ -7,12 +7,27 @@ from contextlib import suppress
 
 import weir
 import weir.aio
+from event_lines import event_of, line_of
 
 kind, step, name, number = {"blocking": weir, "asyncio": weir.aio}[sys.argv[1]], sys.argv[2], sys.argv[3], int(sys.argv[4])
 
 
 async def done(result):
     return await result if inspect.isawaitable(result) else result
+
+
+def as_text(value):
+    if not isinstance(value, bytes):
+        return value
+    with suppress(UnicodeDecodeError):
+        return value.decode()
+    text = weir.Undecodable(value.hex())
+    text.raw = value
+    return text
+
+
+def as_bytes(value):
+    return getattr(value, "raw", value.encode()) if isinstance(value, str) else value
 
 
 async def take():
@@ -30,6 +45,15 @@ async def main():
         await done(kind.Session(name=name, mode="resume").flush(print))
     elif step == "take":
         print(*[event["n"] for event in await take()])
+    elif step == "send":
+        publisher = kind.Publisher()
+        for attributes, payload in map(event_of, sys.stdin):
+            absent = {"absent": None} if len(payload) % 2 else {}  # That makes the library convert every attribute.
+            await done(publisher.publish(dict(map(as_text, attribute) for attribute in attributes) | absent, payload))
+        await done(publisher.close())
+    elif step == "show":
+        for event in await take():
+            print(line_of([map(as_bytes, attribute) for attribute in event.attributes.items()], event.payload))
     elif step == "relay":
         publisher = kind.Publisher(name=name)
         for event in await take():

@@ -10,6 +10,7 @@ import java.util.Map;
 /** Named attributes and an opaque payload. An attribute is a String, a Long, a Double or a Boolean. It is immutable. */
 public final class Event {
     private static final int STRING = 0, INTEGER = 1, REAL = 2, BOOLEAN = 3;
+    private static final String REPLACEMENT = "\ufffd";
 
     private final byte[] bytes;
     /**
@@ -17,6 +18,8 @@ public final class Event {
      * offset in the bytes, shifted left by 32, and its length.
      */
     private final long[] layout;
+    /** Made when a name with U+FFFD is first looked up. */
+    private volatile Map<String, Integer> knownRows;
 
     Event(byte[] bytes, long[] layout) {
         this.bytes = bytes;
@@ -40,10 +43,19 @@ public final class Event {
         return row < 0 || layout[row + 1] != STRING ? null : copy(layout[row + 2]);
     }
 
-    /** {@return all attributes, in the order in which they were set} */
+    /** {@return the exact bytes of a name in {@link #attributes()}, or null if it has no such name} */
+    public byte[] nameBytes(String name) {
+        int row = rowOf(name);
+        return row < 0 ? null : copy(layout[row]);
+    }
+
+    /**
+     * {@return all attributes, in the order in which they were set} A name that is not UTF-8 gains further U+FFFD if it
+     * would read as another does.
+     */
     public Map<String, Object> attributes() {
         Map<String, Object> all = new LinkedHashMap<>();
-        for (int row = 0; row + 1 < layout.length; row += 3) all.put(text(layout[row]), value(layout[row + 1], layout[row + 2]));
+        rowsByName().forEach((name, row) -> all.put(name, value(layout[row + 1], layout[row + 2])));
         return Collections.unmodifiableMap(all);
     }
 
@@ -72,7 +84,25 @@ public final class Event {
         return Native.publish(publisher, bytes, layout);
     }
 
+    private Map<String, Integer> rowsByName() {
+        Map<String, Integer> rows = new LinkedHashMap<>();
+        for (int row = 0; row + 1 < layout.length; row += 3) {
+            String name = text(layout[row]);
+            if (name.contains(REPLACEMENT) && exactRowOf(name) != row) {
+                while (rows.containsKey(name) || exactRowOf(name) >= 0) name += REPLACEMENT;
+            }
+            rows.put(name, row);
+        }
+        return rows;
+    }
+
     private int rowOf(String name) {
+        if (!name.contains(REPLACEMENT)) return exactRowOf(name);
+        if (knownRows == null) knownRows = rowsByName();
+        return knownRows.getOrDefault(name, -1);
+    }
+
+    private int exactRowOf(String name) {
         byte[] wanted = name.getBytes(StandardCharsets.UTF_8);
         for (int row = 0; row + 1 < layout.length; row += 3) {
             if (Arrays.equals(bytes, start(layout[row]), end(layout[row]), wanted, 0, wanted.length)) return row;

@@ -10,6 +10,8 @@ static weir_client* client;
 static weir_channel* relay;
 static sem_t has_taken, has_ended;
 static int64_t number;
+static bool shows;
+static const char kLetters[] = "sidb";
 
 static weir_bytes text(const char* string) { return (weir_bytes){string, strlen(string)}; }
 
@@ -20,6 +22,41 @@ static void on_ended(void* data, weir_outcome outcome) {
 
 static void on_checkpoint(void* data, uint64_t checkpoint) {}
 
+static void show_word(char letter, weir_bytes bytes) {
+  printf(" %c", letter);
+  for (size_t at = 0; at < bytes.size; ++at) printf("%02x", (unsigned char)bytes.data[at]);
+}
+
+static void show(const weir_attribute* attributes, size_t count, weir_bytes payload) {
+  show_word('s', payload);
+  for (const weir_attribute* at = attributes; at < attributes + count; ++at) {
+    const int64_t bits = at->type == WEIR_BOOLEAN ? at->value.boolean : at->value.integer;
+    show_word('s', at->name);
+    show_word(kLetters[at->type], at->type == WEIR_STRING ? at->value.string : (weir_bytes){(const char*)&bits, sizeof bits});
+  }
+  puts("");
+}
+
+// The bytes take the place of the word.
+static weir_bytes decode(char* word) {
+  const size_t size = strlen(word) / 2;
+  for (size_t at = 0; at < size; ++at) sscanf(word + 1 + 2 * at, "%2hhx", (unsigned char*)word + at);
+  return (weir_bytes){word, size};
+}
+
+static void send_line(weir_channel* publisher, char* line) {
+  weir_attribute attributes[WEIR_MAX_ATTRIBUTES], *next = attributes;
+  const weir_bytes payload = decode(strtok(line, " \n"));
+  for (char* name; (name = strtok(NULL, " \n")); ++next) {
+    char* word = strtok(NULL, " \n");
+    next->name = decode(name);
+    next->type = strchr(kLetters, word[0]) - kLetters;
+    next->value.string = decode(word);
+    if (next->type != WEIR_STRING) memcpy(&next->value, word, sizeof(int64_t));
+  }
+  weir_publish(publisher, attributes, next - attributes, payload);
+}
+
 static void on_event(void* data, const weir_delivery* delivery) {
   if (number == 0) return;
   weir_attribute attributes[WEIR_MAX_ATTRIBUTES];
@@ -27,6 +64,8 @@ static void on_event(void* data, const weir_delivery* delivery) {
   const size_t count = weir_read_event(delivery->event, attributes, WEIR_MAX_ATTRIBUTES, &payload);
   if (relay)
     weir_publish(relay, attributes, count, payload);
+  else if (shows)
+    show(attributes, count, payload);
   else
     printf("%ld\n", attributes[0].value.integer);
   weir_confirm(client, weir_checkpoint(client));
@@ -50,7 +89,8 @@ int main(int count, char** words) {
   number = atol(words[3]);
   sem_init(&has_taken, 0, 0);
   sem_init(&has_ended, 0, 0);
-  const bool takes = !strcmp(step, "take") || !strcmp(step, "relay");
+  shows = !strcmp(step, "show");
+  const bool takes = shows || !strcmp(step, "take") || !strcmp(step, "relay");
   client = weir_client_new(&(weir_client_options){.on_checkpoint = takes ? on_checkpoint : NULL});
   weir_channel_options options = {.name = text(words[2]), .mode = WEIR_RESUME, .on_event = on_event, .on_ended = on_ended};
   if (!strcmp(step, "raise")) {
@@ -59,6 +99,10 @@ int main(int count, char** words) {
     finish(weir_publisher_new(client, &options));
   } else if (!strcmp(step, "resume")) {
     finish(weir_session_new(client, &options));
+  } else if (!strcmp(step, "send")) {
+    weir_channel* publisher = weir_publisher_new(client, &options);
+    for (char line[1 << 16]; fgets(line, sizeof line, stdin);) send_line(publisher, line);
+    finish(publisher);
   } else if (takes) {
     if (!strcmp(step, "relay")) relay = weir_publisher_new(client, &options);
     weir_channel* session = weir_session_new(client, &options);
