@@ -54,14 +54,13 @@ Such a group's sessions may have old filters. Refusing them at once would withho
 
 ## Giving up a site
 
-Delivering a returning site's events would put them behind later ones of the same publishers. So a stream stops after a minute without a word from outside its site, and a recovery from another site waits 65 s.
-A refused connection is taken for a stopped broker, or every recovery would take that long.
+Delivering a returning site's events would put them behind later ones of the same publishers. So a stream needs [a lease](site-lease.md), and a recovery from another site waits for that to run out.
 
 ## What it costs
 
 - One AES-SIV of 16 bytes for each log entry that is answered, and a frame of about 40 bytes with each batch of answers. It has not been measured.
 - Positions are twice as large, and a quiet connection gets one with a delivery at most every five seconds. An edge that has not yet heard from a stream does not use that stream's position.
-- A site that is cut off from etcd and all other sites stops acknowledging after a minute, until it reaches etcd again.
+- A site that is cut off from etcd and all other sites stops acknowledging within 40 s, until it reaches etcd again.
 - A start from disks waits up to `heartbeat_timeout` for a keeper of marks that is down. Each busy log adds a small record to two other journals every five seconds.
 - Folder format 6 and peer protocol 4, so no rolling upgrade from 0.2.0.
 
@@ -70,5 +69,4 @@ A refused connection is taken for a stopped broker, or every recovery would take
 - A stream whose two disks go back forgets takeovers. Two attempts to make a deposed edge deliver in that way failed in the simulator. In the one that was traced, it learnt of the new placement first.
 - A restore of snapshots between which etcd was emptied may need `weir recover`. That was seen twice, and not traced.
 - Clients of earlier releases have no receipts, so they show a loss only for their own names, or by a position.
-- The minute does not protect holders behind a firewall that refuses connections, holders that are cut off from their own site or together with another site, or holders that still reach etcd.
 - A folder that missed a restore is not recognised if the restored cluster has since rebuilt etcd more often than that folder knows.

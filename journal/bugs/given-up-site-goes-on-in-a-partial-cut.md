@@ -1,15 +1,14 @@
-# A site that was given up goes on acknowledging in some partitions
+# A site that was given up went on acknowledging in some partitions
 
-**Status: open.**
+**How it showed.** Events were acknowledged after `weir recover` had given their stream up, and so were lost. It took a firewall that refuses connections, or holders
+that still reached etcd or a cut-off broker of another site.
 
-**How it shows.** Events are acknowledged after `weir recover` has given their stream up, and so are lost. It takes a firewall that refuses connections, or holders
-that still reach etcd or a cut-off broker of another site.
+**Cause.** The recovery took a refused connection for a stopped broker, and so did not wait. Any word from outside the site renewed the holders' lease, without the recovery's knowledge.
 
-**Cause.** The recovery takes a refused connection for a stopped broker, and so does not wait. Any word from outside the site renews the holders' lease.
+**Fix.** The lease is renewed only in ways that a recovery notices, and a refused connection proves nothing. [The design](../site-lease.md) says what remains, and why.
 
-**Why it is not fixed.** No fix has been tried. Distrusting refusals would make every recovery from another site take 65 s. The other two need a lease that is granted by
-something which the recovery must also ask. If that were etcd, its outage would stop all publishers.
+**Test.** `GivenUpSite.*`.
 
-**Test.** The three stories of `GivenUpSite` are expected to fail.
+**Cost.** A recovery from another site waits until the holders have been silent for 45 s, even if they were killed. If etcd and most of another site are both away for 40 s, publishers wait.
 
-**Found by** the developers, while they wrote [the design](../histories.md).
+**Found by** the developers, while they wrote [the design of restores](../histories.md).

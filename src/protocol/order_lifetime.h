@@ -9,6 +9,6 @@ inline constexpr Duration kOrderLifetime = 8s;
 
 /// Goes with `unavailable`, in the refusal of an order to recover a log. The order is then given again.
 inline constexpr const char* kHoldersMayBeCutOff =
-    "its holders may only be cut off, and then take a minute to stop acknowledging events";
+    "its holders may only be cut off, and then take 40 s to stop acknowledging events";
 
 }  // namespace weir

@@ -61,7 +61,7 @@ class OneSite(SiteTest):
 
         wait_until(has_begun, "the others to miss the site")
         self.assertIn("Site 0 is given up", results[-1].stdout, results[-1].stderr)
-        self.assertIn("take a minute to stop", results[-1].stderr)
+        self.assertIn("take 40 s to stop", results[-1].stderr)
 
     def test_giving_one_site_up_leaves_the_logs_of_another_that_is_away(self):
         self.up("--brokers", 6)

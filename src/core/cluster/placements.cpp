@@ -25,6 +25,7 @@ void Placements::learn(LogId log, const Placement& placement) {
   Known& known = known_[log];
   if (placement.revision <= known.placement.revision || !is_plausible_epoch(placement.epoch)) return;
   known.placement = placement;
+  known.learnt_at = clock_.now;
   directory_.remember(key_of(log), {encode_directory_value(placement), placement.revision});
   known.spacing = {};
   known.next_read = known.next_swap = {};
@@ -86,9 +87,10 @@ void Placements::propose(LogId log, const Placement& next) {
   if (known.swapping || !clock_.due(known.next_swap)) return;
   known.swapping = true;
   directory_.swap(key_of(log), next.revision, encode_directory_value(next),
-                  [this, log, &known](const Directory::Answer& answer) {
+                  [this, log, &known, sent = clock_.now](const Directory::Answer& answer) {
                     known.swapping = false;
                     known.next_swap = clock_.now + 2 * kLeastSpacing;
+                    if (answer.reached && answer.swapped) known.written_at = sent;
                     if (answer.reached) learn(log, answer.value);
                   });
 }

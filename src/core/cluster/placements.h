@@ -84,6 +84,10 @@ class Placements {
   Instant read_at(LogId log) { return known_[log].read_at; }
   /// How long that read took.
   Duration read_took(LogId log) { return known_[log].read_took; }
+  /// When this broker first knew of the present revision, which was therefore written before that.
+  Instant learnt_at(LogId log) { return known_[log].learnt_at; }
+  /// When the latest proposal that is known to have succeeded was sent.
+  Instant written_at(LogId log) { return known_[log].written_at; }
 
   /// A hint that some placement is about to change, and that this broker will be waiting for it.
   void expect_change() { directory_.expect_change(); }
@@ -93,7 +97,7 @@ class Placements {
  private:
   struct Known {
     Placement placement;
-    Instant read_at, next_read, next_swap;
+    Instant read_at, learnt_at, written_at, next_read, next_swap;
     Duration spacing{}, read_took{};
     bool reading = false, swapping = false;
   };

@@ -63,7 +63,7 @@ void Primary::lead() {
   keep_backup();
   if (local_log_.unreadable()) backfill_.work({placement_.backup, placement_.former});
   if (change_.proposal() && change_.has_learner() && state_.backup()) change_.keep_proposed_learner();
-  if (!is_checking_after_a_pause() && lease_.check()) commit();
+  if (!is_checking_after_a_pause() && lease_.check(placement_)) commit();
   if (change_.has_learner()) change_.learners_replicator()->probe(state_.round);
   if (!state_.backup()) return;
   state_.backup()->probe(state_.round);

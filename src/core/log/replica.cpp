@@ -287,7 +287,7 @@ bool Replica::has_reached(const Goal& goal) const {
 
 std::string Replica::obstacle_to(const Goal& goal) const {
   if (state_.is_leading() && state_.leading().handover) return "a handover to the backup";
-  if (primary_.lease().has_run_out()) return "a word from etcd or another site, since this one may have been given up";
+  if (primary_.lease().has_run_out()) return "a word from etcd, since this site may have been given up";
   if (storage_.flushed() < goal.head) return "its own disk";
   if (!state_.backup()) return "a backup to replace " + context_.cluster.name_of(placement_.backup);
   for (const Replicator* follower :

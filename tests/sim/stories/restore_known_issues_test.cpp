@@ -7,64 +7,6 @@
 namespace weir::sim {
 namespace {
 
-class GivenUpSite : public Restore {
- protected:
-  enum class Calls { dropped, dropped_unless_to_etcd, refused };
-
-  /// Separates site a, its publisher and `island` from the rest, and gives up the stream from site b.
-  bool acknowledges_afterwards(std::vector<Host*> island, Calls calls = Calls::dropped) {
-    Publisher& pub = feed();
-    acknowledged(pub.publish({"red"}));
-    island.push_back(&pub.app().host());
-    for (const char* name : {"a1", "a2", "a3", "a4"}) island.push_back(&broker(name).host());
-    std::vector<Host*> others = cluster->hosts_other_than(*island.front());
-    std::erase_if(others, [&](Host* host) { return std::ranges::count(island, host) > 0; });
-    if (calls == Calls::dropped_unless_to_etcd) std::erase(others, &cluster->etcd().host());
-    if (calls == Calls::refused)
-      refuse_between(island, others);
-    else
-      cluster->cut(island, others);
-    pass(5s);
-
-    const char* const order = R"({"op":"recover","log":"stream-0","empty":true})";
-    bool is_given_up = false;
-    for (int attempt = 0; attempt < 60 && !is_given_up; ++attempt)
-      is_given_up = cluster->ask(broker("b2"), order).find("error") == std::string::npos;
-    const Publication& late = pub.publish({"red"});
-    pass(10s);
-    pub.app().kill();
-    return is_given_up && late.acknowledged();
-  }
-
- private:
-  void refuse_between(const std::vector<Host*>& island, const std::vector<Host*>& others) {
-    for (const Host* inside : island) {
-      for (const Host* outside : others) {
-        cluster->network().refuse(*inside, *outside);
-        cluster->network().refuse(*outside, *inside);
-      }
-    }
-  }
-};
-
-TEST_F(GivenUpSite, DoesNotYetStopBehindAFirewallThatRefusesCalls) {
-  begin();
-  const bool goes_on = acknowledges_afterwards({}, Calls::refused);
-  EXPECTED_TO_FAIL(EXPECT_FALSE(goes_on));
-}
-
-TEST_F(GivenUpSite, DoesNotYetStopIfItStillReachesEtcd) {
-  begin();
-  const bool goes_on = acknowledges_afterwards({}, Calls::dropped_unless_to_etcd);
-  EXPECTED_TO_FAIL(EXPECT_FALSE(goes_on));
-}
-
-TEST_F(GivenUpSite, DoesNotYetStopIfPartOfAnotherSiteIsCutOffWithIt) {
-  begin();
-  const bool goes_on = acknowledges_afterwards({&broker("b1").host()});
-  EXPECTED_TO_FAIL(EXPECT_FALSE(goes_on));
-}
-
 class RestoreFaults : public Restore {
  protected:
   bool has_a_waiting_log() {

@@ -3,7 +3,9 @@
 #include <cstdlib>
 
 #include "core/cluster/settings.h"
+#include "core/log/placement/site_lease.h"
 #include "core/log/settings.h"
+#include "protocol/order_lifetime.h"
 
 namespace weir::sim {
 namespace {
@@ -117,7 +119,12 @@ void Story::drain(Machine& machine) {
 }
 
 void Story::command(Machine& machine, const std::string& json) {
-  EXPECT_THAT(cluster->ask(machine, json), testing::Not(testing::AnyOf("", testing::HasSubstr("error"))));
+  std::string reply = cluster->ask(machine, json);
+  // As `weir recover` does, it repeats an order until the holders' lease has run out.
+  for (const Duration end = world.now() + kSiteLease + 10s;
+       reply.find(kHoldersMayBeCutOff) != reply.npos && world.now() < end;)
+    reply = cluster->ask(machine, json);
+  EXPECT_THAT(reply, testing::Not(testing::AnyOf("", testing::HasSubstr("error"))));
 }
 
 void Story::recover_stuck_logs(bool empty) {

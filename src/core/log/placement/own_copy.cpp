@@ -1,6 +1,7 @@
 #include "core/log/placement/own_copy.h"
 
 #include <algorithm>
+#include "core/log/placement/site_lease.h"
 
 namespace weir {
 
@@ -40,7 +41,8 @@ CopyState OwnCopy::copy_state() const {
             .saved = end_before_recovery(),
             .newest = newest,
             .history_bytes = ours.history_bytes(),
-            .epoch_ends = ours.kept_epoch_ends(placement_.epoch)};
+            .epoch_ends = ours.kept_epoch_ends(placement_.epoch),
+            .is_primary_long_silent = is_primary_long_silent(storage_.services(), placement_)};
   }
   return {.head = ours.head(),
           .saved = std::max(ours.saved(), end_before_recovery()),
@@ -50,7 +52,8 @@ CopyState OwnCopy::copy_state() const {
           .is_recoverable = flaw_in_copy().empty(),
           .newest = std::max(ours.furthest(), ours.spoiled()),
           .history_bytes = ours.history_bytes(),
-          .epoch_ends = ours.kept_epoch_ends(placement_.epoch)};
+          .epoch_ends = ours.kept_epoch_ends(placement_.epoch),
+          .is_primary_long_silent = is_primary_long_silent(storage_.services(), placement_)};
 }
 
 bool OwnCopy::is_fetching_history() const {

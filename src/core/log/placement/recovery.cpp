@@ -102,7 +102,8 @@ Error Recovery::objection_to(UnrecordedOrder& waiting) {
   if (!empty && state_.is<Waiting>() && placement_.names(context_.cluster.self) && !waiting.record &&
       !copy_.knows_saved_mark())
     return {Code::unavailable, "etcd has yet to say how far this log was saved; try again later"};
-  if (context_.cluster.membership.is_stream(storage_.id()) && may_hold_site_lease(storage_.services(), placement_))
+  // An order that is recorded has waited already.
+  if (!placement_.recovery.is_pending && may_hold_site_lease(storage_, placement_, all_copies(waiting.copies)))
     return {Code::unavailable, kHoldersMayBeCutOff};
   const Salvage salvage(storage_, placement_, all_copies(waiting.copies));
   if (const std::string flaw = copy_.flaw_in_copy(); !empty && !flaw.empty() && !has_only_holes(salvage))

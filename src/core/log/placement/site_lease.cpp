@@ -1,47 +1,96 @@
 #include "core/log/placement/site_lease.h"
 
-namespace weir {
+#include "core/cluster/settings.h"
+#include "core/log/placement/recovery_order.h"
 
-bool SiteLease::check() {
-  const Context& context = services_.context;
-  const Instant now = context.clock.now;
-  if (now - renewed_at_ < kSiteLease / 8 || !(context.clock.housekeeping || has_run_out())) return true;
-  const Membership& membership = context.cluster.membership;
-  std::vector<BrokerId> outside;
-  for (std::uint32_t id = 0; id < membership.members.size() && membership.is_stream(log_); ++id)
-    if (const Member& member = membership.members[id];
-        !member.retired && member.site != membership[context.cluster.self].site)
-      outside.push_back(BrokerId{id});
-  const auto was_heard = [&](BrokerId broker) { return services_.peers.has_heard_from(broker, now - 2s); };
-  // Once it has run out, the stream may have been given up. Only the directory can say that it has not.
-  if (outside.empty() || (!has_run_out() && std::ranges::any_of(outside, was_heard))) renew();
-  renewed_at_ = std::max(renewed_at_, services_.placements.read_at(log_));
-  if (now - renewed_at_ > kSiteLease / 3) services_.placements.refresh(log_);
-  if (now - renewed_at_ > kSiteLease / 2)
-    for (const BrokerId broker : outside)
-      if (services_.peers.reach(broker) || !services_.peers.detector().is_down(broker)) break;
+namespace weir {
+namespace {
+
+constexpr std::size_t kMostGrantorsInASite = 7;
+
+bool has_a_holder(const Membership& membership, const Placement& placement, std::uint32_t site) {
+  return std::ranges::any_of(std::array{placement.primary, placement.backup}, [&](BrokerId holder) {
+    return membership.has(holder) && membership[holder].site == site;
+  });
+}
+
+std::map<std::uint32_t, std::vector<BrokerId>> grantors_by_site(const Membership& membership,
+                                                                const Placement& placement) {
+  std::map<std::uint32_t, std::vector<BrokerId>> grantors;
+  for (std::uint32_t id = 0; id < membership.members.size(); ++id) {
+    const Member& member = membership.members[id];
+    if (member.retired || has_a_holder(membership, placement, member.site)) continue;
+    if (grantors[member.site].size() < kMostGrantorsInASite) grantors[member.site].push_back(BrokerId{id});
+  }
+  return grantors;
+}
+
+/// A lease that was renewed before this has run out. A link that works one way only lasts for `heartbeat_timeout`.
+Instant earliest_live_renewal(const Context& context) {
+  constexpr Duration kMargin = 4s;
+  return context.clock.now - kSiteLease - kMargin - context.settings[setting::heartbeat_timeout];
+}
+
+}  // namespace
+
+bool SiteLease::check(const Placement& placement) {
+  const TurnClock& clock = services_.context.clock;
+  if (age() < kSiteLease / 4 || !(clock.housekeeping || has_run_out())) return true;
+  calling_since_ = has_run_out() ? clock.now : std::min(calling_since_, clock.now);
+  if (call_grantors(placement)) renew_from(calling_since_);
+  renew_from(services_.placements.written_at(log_));
+  if (age() > kSiteLease / 3)
+    services_.placements.propose(log_,
+                                 with_recovery(placement, placement.recovery, services_.peers.gossip().known_write()));
   return !has_run_out();
 }
 
-bool may_hold_site_lease(LogServices& services, const Placement& placement) {
-  constexpr Duration kMargin = 5s;
-  const ClusterView& cluster = services.context.cluster;
-  if (!cluster.membership.has(placement.primary) || !cluster.membership.has(placement.backup)) return false;
-  const std::uint32_t site = cluster.membership[placement.primary].site;
-  if (cluster.membership[placement.backup].site != site || cluster.membership[cluster.self].site == site) return false;
+void SiteLease::renew_from(Instant start) {
+  if (start <= renewed_at_) return;
+  renewed_at_ = start;
+  calling_since_ = kNever;
+}
 
-  const Instant now = services.context.clock.now;
-  bool may_hold = true;
-  for (const BrokerId holder : {placement.primary, placement.backup}) {
-    auto& [since, asked_at] = services.silences.try_emplace(holder, now, now).first->second;
-    if (services.peers.has_heard_from(holder, since) || now - asked_at > kSiteLease / 2) since = now;
-    asked_at = now;
-    // Neither commits without the other, and a machine that refuses the call has no broker running.
-    const Fate fate = services.peers.fate_of({holder});
-    const bool has_stopped = cluster.membership[holder].is_stopped || fate == Fate::died;
-    may_hold &= !has_stopped && now - since < kSiteLease + kMargin;
+/// Returns whether enough have been heard since the calling began. The lease then counts from that beginning, because
+/// a frame may have waited here through a pause.
+bool SiteLease::call_grantors(const Placement& placement) {
+  Peers& peers = services_.peers;
+  bool is_granted = true;
+  for (const auto& [site, grantors] : grantors_by_site(services_.context.cluster.membership, placement)) {
+    std::size_t called = 0, heard = 0;
+    for (const BrokerId broker : grantors) {
+      if (2 * called <= grantors.size()) called += peers.reach(broker) || !peers.detector().is_down(broker);
+      heard += peers.has_heard_from(broker, calling_since_);
+    }
+    // Once it has run out, the stream may have been given up. Only the directory can say that it has not.
+    is_granted &= 2 * heard > grantors.size() && !has_run_out();
   }
-  return may_hold;
+  return is_granted;
+}
+
+bool is_primary_long_silent(const LogServices& services, const Placement& placement) {
+  const Instant since = earliest_live_renewal(services.context);
+  return services.context.clock.started < since && !services.peers.has_heard_from(placement.primary, since);
+}
+
+bool may_hold_site_lease(const ReplicaStorage& storage, const Placement& placement,
+                         const std::map<BrokerId, replication::CopyState>& answers) {
+  const LogServices& services = storage.services();
+  const Membership& membership = services.context.cluster.membership;
+  if (!membership.is_stream(storage.id()) || !placement.has_holders()) return false;
+  if (has_a_holder(membership, placement, membership[services.context.cluster.self].site)) return false;
+  // Neither commits without the other, and an order is refused if one that answers is working.
+  if (answers.contains(placement.primary) || answers.contains(placement.backup)) return false;
+  for (const BrokerId holder : {placement.primary, placement.backup})
+    if (membership.has(holder) && membership[holder].is_stopped) return false;
+
+  if (services.placements.learnt_at(storage.id()) >= earliest_live_renewal(services.context)) return true;
+  const auto has_granted_nothing = [&](BrokerId broker) {
+    return answers.contains(broker) && answers.at(broker).is_primary_long_silent;
+  };
+  return std::ranges::none_of(grantors_by_site(membership, placement), [&](const auto& site) {
+    return 2 * std::ranges::count_if(site.second, has_granted_nothing) >= std::ssize(site.second);
+  });
 }
 
 }  // namespace weir

@@ -1,33 +1,50 @@
 // The two holders of a stream need nobody else to acknowledge events. If their site is cut off, an operator may give it
-// up, and all that they acknowledged afterwards would be thrown away. So they stop when they have long had no word from
-// outside the site, and a recovery from another site waits for that. This alone relies on clocks, for their rates.
+// up, and all that they acknowledged afterwards would be thrown away. So they need a lease, and a recovery from another
+// site waits until that has run out. This alone relies on clocks, for their rates.
+//
+// The primary renews the lease in either of two ways, and a recovery notices both:
+//
+// - It hears from most of the *grantors* of every other site, which are that site's first few brokers. A recovery needs
+//   half of some site's grantors to say that they have not heard from it.
+// - It writes its placement again. A recovery replaces only a placement that is older than a lease.
 
 #pragma once
 
+#include "core/log/replication/messages.h"
 #include "core/log/storage/replica_storage.h"
 
 namespace weir {
 
-inline constexpr Duration kSiteLease = 60s;
+inline constexpr Duration kSiteLease = 40s;
 
 /// The primary's half. Primary owns it.
 class SiteLease {
  public:
   explicit SiteLease(const ReplicaStorage& storage) : services_(storage.services()), log_(storage.id()) {}
 
-  void renew() { renewed_at_ = services_.context.clock.now; }
+  /// Call it when an epoch begins, since its placement has just been written.
+  void renew() { renew_from(services_.context.clock.now); }
   /// Tries to renew it, if that is due. Returns whether entries may be committed.
-  bool check();
-  bool has_run_out() const { return services_.context.clock.now - renewed_at_ > kSiteLease; }
+  bool check(const Placement& placement);
+  bool has_run_out() const { return age() > kSiteLease; }
 
  private:
+  Duration age() const { return services_.context.clock.now - renewed_at_; }
+  void renew_from(Instant start);
+  bool call_grantors(const Placement& placement);
+
   LogServices& services_;
   const LogId log_;
   Instant renewed_at_;
+  Instant calling_since_ = kNever;
 };
 
-/// The other half. Returns whether those holders may still be acknowledging events, as far as this broker can tell.
-/// Ask every few seconds, since their silence counts only for as long as that goes on.
-bool may_hold_site_lease(LogServices& services, const Placement& placement);
+/// Whether this broker is sure that no lease which it helped to grant to that primary is still running.
+bool is_primary_long_silent(const LogServices& services, const Placement& placement);
+
+/// The recovery's half. Returns whether the holders may still be acknowledging events, given what the brokers in reach
+/// have answered. A false result holds for as long as the placement keeps its revision.
+bool may_hold_site_lease(const ReplicaStorage& storage, const Placement& placement,
+                         const std::map<BrokerId, replication::CopyState>& answers);
 
 }  // namespace weir

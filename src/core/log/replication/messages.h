@@ -133,7 +133,7 @@ struct Unpair {
 
 /// What a broker's copy is good for, if an operator orders a recovery.
 struct CopyState {
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 12};
   Offset head = 0, saved = 0;
   bool is_working = false;      ///< It is a holder's complete copy, and the log needs no recovery.
   bool is_fetching = false;     ///< It lacks entries that a broker in reach may yet supply.
@@ -141,6 +141,7 @@ struct CopyState {
   Offset newest = 0;            ///< The newest entry that it has had, even if damage now keeps it from the head.
   std::uint64_t history_bytes = 0;
   std::vector<Offset> epoch_ends = {};  ///< Empty unless the placement may not list them all.
+  bool is_primary_long_silent = false;  ///< See core/log/placement/site_lease.h.
 };
 
 /// Gives the latest placement that the sender knows of. A receiver that knows of a later one replies with that.

@@ -25,8 +25,6 @@ struct LogServices {
   Journal& journal;
   Directory& directory;
   SnapshotOrder snapshot_order = {};
-  /// For each holder that a recovery waits for: since when it has been silent, and when that was last checked.
-  std::map<BrokerId, std::pair<Instant, Instant>> silences = {};
 };
 
 /// This broker's copy of one log: the entries, and the state machine to which they have been applied. A Replica owns

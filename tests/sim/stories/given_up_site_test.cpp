@@ -1,0 +1,76 @@
+// An operator gives up a stream whose holders are running, but out of reach.
+
+#include "tests/sim/stories/restore_story.h"
+#include "tests/support/known_issue.h"
+
+namespace weir::sim {
+namespace {
+
+class GivenUpSite : public Restore {
+ protected:
+  enum class Calls { dropped, dropped_unless_to_etcd, refused };
+
+  /// Separates site a, its publisher and `island` from the rest, and gives up the stream from site b.
+  bool acknowledges_afterwards(std::vector<Host*> island, Calls calls = Calls::dropped) {
+    Publisher& pub = feed();
+    acknowledged(pub.publish({"red"}));
+    island.push_back(&pub.app().host());
+    for (const char* name : {"a1", "a2", "a3", "a4"}) island.push_back(&broker(name).host());
+    std::vector<Host*> others = cluster->hosts_other_than(*island.front());
+    std::erase_if(others, [&](Host* host) { return std::ranges::count(island, host) > 0; });
+    if (calls == Calls::dropped_unless_to_etcd) std::erase(others, &cluster->etcd().host());
+    if (calls == Calls::refused) {
+      refuse_between(island, others);
+      others = {&cluster->etcd().host()};  // The simulated etcd is not called through sockets.
+    }
+    cluster->cut(island, others);
+    pass(5s);
+
+    const char* const order = R"({"op":"recover","log":"stream-0","empty":true})";
+    bool is_given_up = false;
+    for (int attempt = 0; attempt < 60 && !is_given_up; ++attempt)
+      is_given_up = cluster->ask(broker("b2"), order) == "{}";
+    EXPECT_EQ(is_given_up, calls != Calls::dropped_unless_to_etcd);
+    const Publication& late = pub.publish({"red"});
+    pass(10s);
+    pub.app().kill();
+    return is_given_up && late.acknowledged();
+  }
+
+ private:
+  void refuse_between(const std::vector<Host*>& island, const std::vector<Host*>& others) {
+    for (const Host* inside : island) {
+      for (const Host* outside : others) {
+        cluster->network().refuse(*inside, *outside);
+        cluster->network().refuse(*outside, *inside);
+      }
+    }
+  }
+};
+
+TEST_F(GivenUpSite, StopsBehindAFirewallThatRefusesCalls) {
+  begin();
+  EXPECT_FALSE(acknowledges_afterwards({}, Calls::refused));
+}
+
+TEST_F(GivenUpSite, KeepsItsStreamsWhileItStillReachesEtcd) {
+  plan.settings[setting::failback_delay] = 10min;  // So both sites keep their witnesses, and can use etcd.
+  begin();
+  EXPECT_FALSE(acknowledges_afterwards({}, Calls::dropped_unless_to_etcd));
+}
+
+TEST_F(GivenUpSite, StopsIfPartOfAnotherSiteIsCutOffWithIt) {
+  begin();
+  EXPECT_FALSE(acknowledges_afterwards({&broker("b1").host()}));
+}
+
+/// This shows a known issue. No lease can be timed by such a clock.
+TEST_F(GivenUpSite, DoesNotYetStopIfItsClockIsFarTooSlow) {
+  begin();
+  for (const char* name : {"a1", "a2", "a3", "a4"}) broker(name).process().set_clock_rate(35);
+  const bool goes_on = acknowledges_afterwards({});
+  EXPECTED_TO_FAIL(EXPECT_FALSE(goes_on));
+}
+
+}  // namespace
+}  // namespace weir::sim
