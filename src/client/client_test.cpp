@@ -11,6 +11,7 @@
 #include <sys/wait.h>
 
 #include <atomic>
+#include <filesystem>
 #include <latch>
 #include <thread>
 
@@ -460,6 +461,20 @@ TEST_F(Api, AForkedChildThatDestroysAClientLeavesItsParentsAlone) {
   ::waitpid(child, &status, 0);
   EXPECT_EQ(status, 0);
   round_trips();
+}
+
+/// A daemon closes every descriptor, and the application's next file then takes the number.
+TEST(Descriptors, NoneOutlivesTheLastClient) {
+  const auto count_open = [] { return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd")); };
+  // On a new thread, nothing that is local to a thread is left from another test.
+  std::thread([&] {
+    const auto before = count_open();
+    {
+      Loop loop;
+      const Client client(loop, {.servers = {"127.0.0.1:1"}});
+    }
+    EXPECT_LE(count_open(), before);
+  }).join();
 }
 
 }  // namespace

@@ -44,6 +44,8 @@ inline constexpr Duration kCloseTimeout = 20s;
 inline constexpr Duration kSlowReaderTimeout = 600s;
 /// How long a subscription may stand still for want of an ACK that its client has skipped.
 inline constexpr std::chrono::seconds kSkippedAckTimeout = 60s;
+/// How long a frame may wait while ACKs may be unread behind it.
+inline constexpr std::chrono::seconds kUnreadAckTimeout = 60s;
 /// How long CONNECTED waits for the earlier connections of its client-id, and how long one of those is still read once
 /// a later one has a SEND.
 inline constexpr Duration kHandoverTimeout = 5s;

@@ -73,7 +73,7 @@ Instant ProtocolHandler::advance(Instant now) {
   look_ahead();
   has_room_for_large_frame_ |= (!waiting_ || is_looking_ahead()) && partial_frame_bytes() > kSmallFrameBytes &&
                                !client_.environment.are_buffers_full();
-  const Instant due = std::min({announce_held_send(), keep_place(), check_timers()});
+  const Instant due = std::min({announce_held_send(), keep_place(), check_timers(), check_unread_acks()});
   if (stage_ < Stage::closing && is_superseded_ && !has_backlog())
     client_.fail({Code::fenced, "a later connection is sending under this client-id"});
   if (stage_ < Stage::closing && (client_.failure() || transport().has_hung_up()) && !has_backlog()) begin_close({});
@@ -136,6 +136,7 @@ void ProtocolHandler::read_frames() {
     if (!step) client_.fail(step.error(), receipt);
     waiting_.reset();
     ++next_frame_;
+    unread_ack_deadline_ = kNever;
   }
 }
 
@@ -160,6 +161,24 @@ void ProtocolHandler::look_ahead() {
     if (is_ack) is_refusal_ahead_ = !subscriptions_.acknowledge(**next);
     if (!is_ack || is_refusal_ahead_ || (*next)->find("receipt")) read_ahead_.push(std::move(next));
   }
+}
+
+/// If looking ahead has had to stop, the frame may wait for room that only an unread ACK can free. It is refused in the
+/// end, so that the client can connect again and acknowledge. No ACK would help while the publisher is looking for its
+/// stream, so that time does not count. Returns when it is next due.
+Instant ProtocolHandler::check_unread_acks() {
+  const bool may_hide_acks = waiting_ && !client_.failure() && !is_looking_ahead() && subscriptions_.expect_acks();
+  if (!may_hide_acks || (!unanswered_.empty() && !publisher_->search.open())) {
+    unread_ack_deadline_ = kNever;
+    return kNever;
+  }
+  unread_ack_deadline_ = std::min(unread_ack_deadline_, now_ + kUnreadAckTimeout);
+  if (now_ < unread_ack_deadline_) return unread_ack_deadline_;
+  const std::string why =
+      fmt::format("this frame has waited {} s, and ACKs behind it cannot be read: acknowledge on another connection",
+                  kUnreadAckTimeout.count());
+  client_.fail({Code::quota_exceeded, why}, receipt_of(*waiting_, next_frame_));
+  return kNever;
 }
 
 Result<Step> ProtocolHandler::handle(const Frame& frame, const Receipt& receipt) {

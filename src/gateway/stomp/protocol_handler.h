@@ -54,6 +54,7 @@ class ProtocolHandler {
   void read_frames();
   bool is_looking_ahead() const;
   void look_ahead();
+  Instant check_unread_acks();
   std::size_t partial_frame_bytes() const { return decoder_.partial_bytes() + client_.transport.input().size(); }
   Result<Step> handle(const Frame& frame, const Receipt& receipt);
   bool is_in_turn(const Frame& frame) const;
@@ -100,6 +101,7 @@ class ProtocolHandler {
   ReadAhead read_ahead_;
   bool is_refusal_ahead_ = false;  ///< One of the frames that wait will be refused in its turn.
   FrameNumber next_frame_ = 0;     ///< The number of the frame that is waiting, or else of the one that is arriving.
+  Instant unread_ack_deadline_ = kNever;
   std::deque<PendingReceipt> ack_receipts_;
   Heartbeats heartbeats_;
   std::uint64_t written_before_ = 0;

@@ -28,15 +28,25 @@ struct Gateway {
   Lines returned_names;
   std::size_t sends_given_up = 0;
   std::size_t arriving_bytes = 0;  ///< The size of the frame that each native client has begun to read.
-  bool is_etcd_slow = false, has_ample_buffers = true;
+  bool is_etcd_slow = false, has_ample_buffers = true, uses_websockets = false;
   bool has_unread_input = false;  ///< In every connection's socket.
   Environment::OnRank on_rank;    ///< Kept here while etcd is slow.
 };
+
+constexpr Bytes kUpgrade =
+    "GET / HTTP/1.1\r\nHost: h\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
+    "Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n";
+
+/// A short frame from a client, whose mask is all zeros.
+std::string websocket_frame(websocket::Opcode opcode, Bytes payload) {
+  return std::string{char(0x80 | raw(opcode)), char(0x80 | payload.size()), 0, 0, 0, 0}.append(payload);
+}
 
 /// One connection. The test plays both its STOMP client and the cluster.
 class Caller final : private Environment {
  public:
   explicit Caller(Gateway& gateway, Bytes headers = "client-id:desk\naccept-version:1.2") : gateway_(gateway) {
+    if (gateway.uses_websockets) protocol.on_received(kUpgrade, gateway.now);
     send(fmt::format("CONNECT\n{}", headers));
     say(0, wire::Welcome{"a1", 0, 100'000'000}, wire::Reply{1, "{}"});
     heard(0);
@@ -57,7 +67,9 @@ class Caller final : private Environment {
   // ---- The STOMP client ----
 
   void send(Bytes head) {
-    protocol.on_received(std::string(head) + "\n\n" + '\0', gateway_.now);
+    const std::string frame = std::string(head) + "\n\n" + '\0';
+    protocol.on_received(gateway_.uses_websockets ? websocket_frame(websocket::Opcode::text, frame) : frame,
+                         gateway_.now);
     turn();
   }
   /// Takes the gateway's output, as its socket would. Each line is a frame's command and its most telling header.
@@ -1266,15 +1278,40 @@ TEST_F(Stomp, ANameThatTheClusterHadNoRoomForIsNotLentAgain) {
   EXPECT_EQ(gateway.returned_names, Lines{"borrowed"});
 }
 
-TEST_F(Stomp, AnAckFarBehindAWaitingFrameIsStillUnreadIfBuffersAreScarce) {
-  Caller caller(gateway);
-  caller.deliver(caller.subscribe("1", "s", "client"), 1);
-  caller.read();
-  gateway.has_ample_buffers = false;
-  caller.send("SEND\ndestination:d\nreceipt:1");
-  caller.send("SUBSCRIBE\nid:2\ndestination:*\nreceipt:2");
-  for (int count = 0; count < 5000 && caller.protocol.wants_input(); ++count) caller.send("SEND\ndestination:d");
-  EXPECTED_TO_FAIL(EXPECT_TRUE(caller.protocol.wants_input()));
+TEST_F(Stomp, AFrameThatKeepsAcksFromBeingReadIsRefusedInTheEnd) {
+  for (const bool has_ample_buffers : {false, true}) {
+    Caller caller(gateway);
+    caller.deliver(caller.subscribe("1", "s", "client"), 1);
+    caller.read();
+    gateway.has_ample_buffers = has_ample_buffers;
+    caller.send("SEND\ndestination:d\nreceipt:1");
+    caller.say(0, wire::Opened{1, kLog});
+    caller.send("SUBSCRIBE\nid:2\ndestination:*\nreceipt:2");
+    caller.pass(kUnreadAckTimeout / 2);
+    while (caller.protocol.wants_input()) caller.send("SEND\ndestination:d\nx:" + std::string(10'000, 'x'));
+    caller.send("ACK\nid:p:1 1");
+    caller.pass(kUnreadAckTimeout - 1s);
+    ASSERT_FALSE(caller.protocol.has_failed());
+    caller.pass(1s);
+    caller.pass(kCloseTimeout);
+    EXPECT_THAT(caller.protocol.transport().output().view(), testing::HasSubstr("receipt-id:2"));
+    EXPECT_EQ(caller.read(), Lines{"ERROR quota_exceeded"});
+    EXPECT_EQ(caller.events_taken, 1u);
+    EXPECT_FALSE(caller.protocol.is_over());  // The SEND before the refused frame is still to be saved.
+  }
+}
+
+TEST_F(Stomp, AWebSocketsPingIsAnsweredBehindAWaitingFrame) {
+  gateway.uses_websockets = true;
+  Caller caller(gateway, "accept-version:1.2");
+  caller.send("SUBSCRIBE\nid:1\ndestination:*");
+  caller.send("SEND\ndestination:d");
+  ASSERT_THAT(caller.protocol.transport().output().view(), testing::HasSubstr("CONNECTED"));
+  ASSERT_EQ(caller.events_taken, 0u);
+  caller.protocol.transport().output().clear();
+  ASSERT_TRUE(caller.protocol.wants_input());
+  caller.protocol.on_received(websocket_frame(websocket::Opcode::ping, "hi"), gateway.now);
+  EXPECT_EQ(caller.protocol.transport().output().view(), "\x8a\x02hi");
 }
 
 }  // namespace
