@@ -6,12 +6,17 @@ unless WEIR_PASSCODE is empty.
 """
 
 import os
+import queue
+import socket
 import ssl
 import subprocess
+import threading
 import unittest
 from pathlib import Path
 
-from harness import PATIENCE, connect
+import stomp
+
+from harness import PATIENCE, connect, wait_until
 from secure_harness import SecureTest
 from stomp_socket import frame
 
@@ -74,6 +79,26 @@ class StompClients(SecureTest):
         self.up_secure()
         self.passcode = self.operator
         self.check_clients(CLIENTS[1:])  # Debian builds PHP's client without TLS.
+
+    def test_pythons_client_gets_the_message_after_heartbeats_that_gather_while_its_handler_runs(self):
+        self.up("--brokers", 2)
+        host, port = self.brokers["a1"]["stomp"].split(":")
+        wire = stomp.Connection12([(host, int(port))], heartbeats=(0, 100), heart_beat_receive_scale=10 * PATIENCE)
+        bodies, may_return = queue.Queue(), threading.Event()
+        listener = stomp.ConnectionListener()
+        listener.on_message = lambda message: (bodies.put(message.body), may_return.wait(PATIENCE))
+        wire.set_listener("", listener)
+        wire.connect(wait=True)
+        self.addCleanup(wire.disconnect)
+        wire.subscribe("/topic/a", id="1")
+        wire.send("/topic/a", "slow")
+        self.assertEqual(bodies.get(timeout=PATIENCE), "slow")
+        wait_until(lambda: wire.transport.socket.recv(2, socket.MSG_PEEK) == b"\n\n", "two heartbeats")
+        wire.send("/topic/a", "next")
+        wire.send("/topic/a", "last")
+        may_return.set()
+        self.assertEqual(bodies.get(timeout=PATIENCE), "next")
+        self.assertEqual(bodies.get(timeout=PATIENCE), "last")
 
     def test_tls_ends_with_close_notify_after_a_receipt_or_an_error(self):
         self.up_secure()

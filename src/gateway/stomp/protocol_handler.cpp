@@ -128,6 +128,8 @@ void ProtocolHandler::read_frames() {
       waiting_ = std::move(*next);
       if (!waiting_) return;
       has_room_for_large_frame_ = false;
+      python_signs_.on_frame(*waiting_);
+      transport().end_runs_of_heartbeats(python_signs_.are_all_there());
     }
     // A connection that has failed gives no receipts, since it skips every frame but SEND.
     const Receipt receipt = client_.failure() ? Receipt{.frame = next_frame_} : receipt_of(*waiting_, next_frame_);

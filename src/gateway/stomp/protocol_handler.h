@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/stomp/heartbeats.h"
+#include "gateway/stomp/python_client.h"
 #include "gateway/stomp/read_ahead.h"
 #include "gateway/stomp/subscriptions.h"
 
@@ -104,6 +105,7 @@ class ProtocolHandler {
   Instant unread_ack_deadline_ = kNever;
   std::deque<PendingReceipt> ack_receipts_;
   Heartbeats heartbeats_;
+  PythonClientSigns python_signs_;
   std::uint64_t written_before_ = 0;
   Receipt disconnect_receipt_;
 

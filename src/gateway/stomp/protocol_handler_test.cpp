@@ -25,6 +25,7 @@ constexpr std::size_t kLarge = 100'000;
 struct Gateway {
   Instant now{1h};
   SendOrder order;
+  Bytes connect_command = "CONNECT";
   Lines returned_names;
   std::size_t sends_given_up = 0;
   std::size_t arriving_bytes = 0;  ///< The size of the frame that each native client has begun to read.
@@ -47,7 +48,7 @@ class Caller final : private Environment {
  public:
   explicit Caller(Gateway& gateway, Bytes headers = "client-id:desk\naccept-version:1.2") : gateway_(gateway) {
     if (gateway.uses_websockets) protocol.on_received(kUpgrade, gateway.now);
-    send(fmt::format("CONNECT\n{}", headers));
+    send(fmt::format("{}\n{}", gateway.connect_command, headers));
     say(0, wire::Welcome{"a1", 0, 100'000'000}, wire::Reply{1, "{}"});
     heard(0);
   }
@@ -931,6 +932,29 @@ TEST_F(Stomp, InVersionOneAnAckMayCarryAnIdOfItsOwn) {
 }
 
 /// A client may wait for one interval and a half, and some misread two heartbeats that have gathered meanwhile.
+TEST_F(Stomp, OnlyPythonsClientGetsANulAfterARunOfHeartbeats) {
+  const auto after_heartbeats = [this](Bytes command, Bytes connect, Bytes subscribe, int heartbeats = 2) {
+    gateway.connect_command = command;
+    Caller caller(gateway, connect);
+    caller.send(fmt::format("SUBSCRIBE\n{}", subscribe));
+    caller.read();
+    for (int count = 0; count < heartbeats; ++count) {
+      caller.pass(4s);
+      caller.protocol.transport().output().clear();
+    }
+    caller.protocol.transport().send("RECEIPT");
+    return caller.protocol.transport().output().view().at(0);
+  };
+  constexpr Bytes kConnect = "accept-version:1.2\nheart-beat:0,4000", kSubscribe = "ack:auto\ndestination:*\nid:1";
+  EXPECT_EQ(after_heartbeats("STOMP", kConnect, kSubscribe), '\0');
+  EXPECT_EQ(after_heartbeats("STOMP", kConnect, kSubscribe, 1), 'R');
+  EXPECT_EQ(after_heartbeats("CONNECT", kConnect, kSubscribe), 'R');
+  EXPECT_EQ(after_heartbeats("STOMP", "accept-version:1.1,1.2\nheart-beat:0,4000", kSubscribe), 'R');
+  EXPECT_EQ(after_heartbeats("STOMP", "heart-beat:0,4000\naccept-version:1.2", kSubscribe), 'R');
+  EXPECT_EQ(after_heartbeats("STOMP", kConnect, "destination:*\nid:1"), 'R');
+  EXPECT_EQ(after_heartbeats("STOMP", kConnect, "id:1\ndestination:*\nack:auto"), 'R');
+}
+
 TEST_F(Stomp, HeartbeatsComeAtTheAgreedRate) {
   Caller caller(gateway, "accept-version:1.2\nheart-beat:0,4000");
   std::string output;
