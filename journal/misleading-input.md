@@ -23,7 +23,7 @@ A 20-digit STOMP header still reads as a rounded number as well as a string. Mak
 
 **What was stored.** A filter keeps its meaning, since its owner may rely on it. Locking a tenant out for its entitlement would stop a working program at an upgrade, and leaving it as it was would keep the
 leak. So such an entitlement admits what it admits both as written and as it looks, without its invisible characters, and `weir tenant list` says why it should be replaced. One with a lookalike letter or a
-rounded number has no second reading, and admits what it did.
+rounded number [has a second reading too](bugs/stored-entitlement-admits-a-rounded-number.md).
 
 **Not covered.** A string may still hold a lookalike letter, another kind of space, or an ASCII control character, and so may an event's names. Those are data.
 

@@ -61,17 +61,22 @@ void Account::note_moved_usage(const Usage& before) {
 void Accounts::unsettle(Instant now, Duration heartbeat_timeout) {
   // This is time enough for a failover, and for the new primary to report what it has taken over.
   constexpr int kTimeoutsToSettle = 8;
-  if (now < std::exchange(unsettled_until, now + kTimeoutsToSettle * heartbeat_timeout)) return;
   for (auto& [name, account] : *this) {
-    account.least_elsewhere = account.elsewhere;
+    for (const Resource& resource : kResources)
+      account.least_elsewhere.*resource.amount = believed_elsewhere(account, resource, now);
     account.least_elsewhere.connections = 0;  // Those of a dead broker must be made again. Any excess is closed later.
   }
+  unsettled_until = now + kTimeoutsToSettle * heartbeat_timeout;
+}
+
+std::uint64_t Accounts::believed_elsewhere(const Account& account, const Resource& resource, Instant now) const {
+  return std::max(now < double_counted_until ? 0 : account.elsewhere.*resource.amount,
+                  now < unsettled_until ? account.least_elsewhere.*resource.amount : 0);
 }
 
 bool Accounts::has_room(const Account& account, const Resource& resource, std::uint64_t more, Instant now) const {
   const std::uint64_t most = account.tenant.quotas.most.*resource.amount;
-  const std::uint64_t elsewhere = std::max(now < double_counted_until ? 0 : account.elsewhere.*resource.amount,
-                                           now < unsettled_until ? account.least_elsewhere.*resource.amount : 0);
+  const std::uint64_t elsewhere = believed_elsewhere(account, resource, now);
   return most == 0 || account.usage_here().*resource.amount + elsewhere + more <= most;
 }
 

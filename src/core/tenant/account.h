@@ -103,6 +103,7 @@ struct Accounts : std::map<std::string, Account, std::less<>> {
   }
 
   bool has_room(const Account& account, const Resource& resource, std::uint64_t more, Instant now) const;
+  std::uint64_t believed_elsewhere(const Account& account, const Resource& resource, Instant now) const;
   /// Call it before taking in counts that may be too low.
   void unsettle(Instant now, Duration heartbeat_timeout);
   /// Without security there is no account, and all clients count as one tenant.

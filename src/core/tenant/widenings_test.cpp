@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "matching/filter/untyped.h"
 #include "tests/support/known_issue.h"
 #include "weir/event.h"
 
@@ -93,9 +94,38 @@ TEST_F(EntitlementHistory, RefusesAWideningThatItCouldNotKeep) {
   EXPECT_EQ(set("", 1000), Code::ok);
 }
 
-TEST(StoredEntitlement, StillAdmitsWhatItsRoundedNumberEquals) {
-  const Result<Restriction> stored = Restriction::parse("card = 89990000000000000001", SelectorOrigin::stored);
-  EXPECTED_TO_FAIL(EXPECT_FALSE(stored && stored->accepts(Event().set("card", 8.999e19).view())));
+bool stored_one_admits(const std::string& entitlement, Bytes name, Bytes header) {
+  Event event;
+  set_untyped(event, name, header);
+  return Restriction::parse(entitlement, SelectorOrigin::stored)->accepts(event.view());
+}
+
+TEST(StoredEntitlement, AdmitsALongNumberAndNotItsNeighbours) {
+  const std::string own = "89990000000000000001";
+  for (const std::string& entitlement : {"card = " + own, "card IN (7, " + own + ")", "NOT (" + own + " <> card)"}) {
+    EXPECT_TRUE(stored_one_admits(entitlement, "card", own)) << entitlement;
+    EXPECT_FALSE(stored_one_admits(entitlement, "card", "89990000000000000002")) << entitlement;
+    EXPECT_FALSE(
+        Restriction::parse(entitlement, SelectorOrigin::stored)->accepts(Event().set("card", 8.999e19).view()));
+  }
+  EXPECT_TRUE(stored_one_admits("card IN (7, " + own + ")", "card", "7"));
+  EXPECT_TRUE(stored_one_admits("card = -" + own, "card", "-" + own));
+  EXPECT_FALSE(stored_one_admits("card <> " + own, "card", own));
+  EXPECT_TRUE(Restriction::parse("card <> " + own, SelectorOrigin::stored)->accepts(Event().set("card", 7).view()));
+}
+
+TEST(StoredEntitlement, TakesALookalikeNameForAbsentOnlyIfThePlainOneIsToo) {
+  for (const std::string name : {"s\u0435cret", "\uff53ecret", "\u201csecret\u201d"}) {
+    EXPECT_FALSE(stored_one_admits(name + " IS NULL", "secret", "1")) << name;
+    EXPECT_FALSE(stored_one_admits("NOT (" + name + " IS NOT NULL)", "secret", "1")) << name;
+    EXPECT_FALSE(stored_one_admits(name + " IS NULL", name, "1")) << name;
+    EXPECT_TRUE(stored_one_admits(name + " IS NULL", "other", "1")) << name;
+    EXPECT_TRUE(stored_one_admits(name + " IS NOT NULL AND " + name + " = 1", name, "1")) << name;
+  }
+}
+
+TEST(ARange, StillRoundsAHeaderOfTwentyDigits) {
+  EXPECTED_TO_FAIL(EXPECT_FALSE(stored_one_admits("card <= 1e19", "card", "10000000000000000001")));
 }
 
 }  // namespace

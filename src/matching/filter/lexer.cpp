@@ -131,7 +131,7 @@ void Lexer::read_word() {
 }
 
 [[gnu::noinline]] void Lexer::check_characters(std::size_t from, std::size_t to, bool is_quoted) {
-  if (origin_ == SelectorOrigin::stored) return;
+  if (origin_ != SelectorOrigin::offered) return;
   if (const auto found = find_misleading_character(text_.substr(from, to - from), is_quoted))
     fail(from + found->place, found->problem);
 }
@@ -220,9 +220,10 @@ void Lexer::read_whole(Bytes digits, int radix, bool is_negative) {
   if (read.ptr != digits.end()) return fail_as_number("this is not a number");
   if (read.ec == std::errc{} && (radix != 10 || bits <= std::uint64_t{INT64_MAX} + is_negative)) {
     value_ = Literal::of(static_cast<std::int64_t>(is_negative ? 0 - bits : bits));
-  } else if (origin_ == SelectorOrigin::stored && radix == 10) {
+  } else if (origin_ != SelectorOrigin::offered && radix == 10) {
     is_integer_ = false;
     read_real(digits, radix, is_negative);
+    if (origin_ == SelectorOrigin::meant) value_.text = unescaped_.emplace_front(is_negative ? "-" : "").append(digits);
   } else {
     fail(start_, "this number does not fit a 64-bit integer: write an identifier in single quotes, as a string");
   }

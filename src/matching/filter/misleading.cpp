@@ -56,13 +56,16 @@ Look look_of(char32_t point) {
   return block != std::end(kBlocks) && block->first <= point ? block->look : Look::plain;
 }
 
-/// These are Cyrillic and Greek.
-bool passes_for_latin(char32_t point) {
+/// The Latin letter that a Cyrillic or Greek one passes for.
+std::optional<char> latin_twin(char32_t point) {
   constexpr std::u32string_view kLetters =
       U"\u0405\u0406\u0408\u0410\u0412\u0415\u041a\u041c\u041d\u041e\u0420\u0421\u0422\u0425\u0430\u0435\u043e\u0440"
       U"\u0441\u0443\u0445\u0455\u0456\u0458\u04bb\u0501\u0391\u0392\u0395\u0396\u0397\u0399\u039a\u039c\u039d\u039f"
       U"\u03a1\u03a4\u03a5\u03a7\u03bd\u03bf";
-  return kLetters.find(point) != kLetters.npos;
+  constexpr std::string_view kTwins = "SIJABEKMHOPCTXaeopcyxsijhdABEZHIKMNOPTYXvo";
+  static_assert(kTwins.size() == kLetters.size());
+  const std::size_t found = kLetters.find(point);
+  return found == kLetters.npos ? std::nullopt : std::optional(kTwins[found]);
 }
 
 /// What is wrong with the character between `before` and `after`. It is empty if nothing is.
@@ -79,7 +82,7 @@ Bytes problem_with(char32_t point, Bytes before, Bytes after, bool is_quoted) {
            "quotes";
   const bool is_beside_latin =
       (!before.empty() && is_latin_letter(before.back())) || (!after.empty() && is_latin_letter(after.front()));
-  if (is_beside_latin && passes_for_latin(point))
+  if (is_beside_latin && latin_twin(point))
     return "only looks like a Latin letter: replace it, or write the name in double quotes";
   return {};
 }
@@ -121,6 +124,23 @@ std::string as_it_looks(Bytes text) {
     text.remove_prefix(length);
   }
   return seen;
+}
+
+std::string plain_name_like(Bytes name) {
+  constexpr char32_t kFirstWide = 0xff01, kLastWide = 0xff5e, kFirstQuote = 0x2018, kLastQuote = 0x201f;
+  std::string plain;
+  while (!name.empty()) {
+    const std::size_t length = std::max<std::size_t>(character_length(name), 1);
+    const char32_t point = length == 1 ? 0 : code_point(name.substr(0, length));
+    if (const std::optional<char> twin = latin_twin(point))
+      plain += *twin;
+    else if (point >= kFirstWide && point <= kLastWide)
+      plain += static_cast<char>('!' + point - kFirstWide);
+    else if (point < kFirstQuote || point > kLastQuote)
+      plain += name.substr(0, length);
+    name.remove_prefix(length);
+  }
+  return plain;
 }
 
 /// Whatever a program prints for a double loses nothing, be that its shortest form or any fixed number of digits. Some

@@ -11,7 +11,8 @@
 namespace weir {
 
 /// An offered selector is refused if it misleads. A stored one was accepted once, and keeps the meaning that it had.
-enum class SelectorOrigin { offered, stored };
+/// A stored restriction is also read as it was `meant`, and accepts only what both readings do.
+enum class SelectorOrigin { offered, stored, meant };
 
 struct MisleadingCharacter {
   std::size_t place;
@@ -23,6 +24,9 @@ std::optional<MisleadingCharacter> find_misleading_character(Bytes text, bool is
 
 /// The text without its invisible characters, and with a plain space for every other kind.
 std::string as_it_looks(Bytes text);
+
+/// The name with Latin letters in place of Cyrillic, Greek and wide ones that look alike, and without curly quotes.
+std::string plain_name_like(Bytes name);
 
 /// Whether the decimal number `written` says more than `nearest`, the double that it is read as, can keep.
 bool loses_digits(Bytes written, double nearest);

@@ -51,7 +51,7 @@ std::size_t most_program_bytes(Bytes selector) {
 /// afford.
 std::size_t most_bytes_of_operands(Bytes selector, SelectorOrigin origin) {
   constexpr std::size_t kMostOffered = 4 << 20, kMostStored = 64 << 20;
-  return origin == SelectorOrigin::stored ? kMostStored : std::min(2 * most_program_bytes(selector), kMostOffered);
+  return origin != SelectorOrigin::offered ? kMostStored : std::min(2 * most_program_bytes(selector), kMostOffered);
 }
 
 /// Recursive descent, one function for each rule in docs/selectors.md. `negated` carries NOT down to the tests.

@@ -10,7 +10,7 @@ Error parse_both_readings(Bytes selector, Buffer& program) {
   program.clear();
   const std::size_t opened = Step{Op::all}.open(program);
   Error error = parse_selector(selector, program, SelectorOrigin::stored);
-  if (Buffer seen; parse_selector(as_it_looks(selector), seen, SelectorOrigin::stored).code == Code::ok)
+  if (Buffer seen; parse_selector(as_it_looks(selector), seen, SelectorOrigin::meant).code == Code::ok)
     program.append(seen.view());
   Step::close(program, opened);
   return error;

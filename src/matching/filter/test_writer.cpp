@@ -34,6 +34,9 @@ bool is_boolean(const Operand& operand) {
 constexpr std::string_view kBooleansHaveNoOrder = "booleans have no order: use = or <>";
 constexpr std::string_view kRepeatsTooMuch = "this repeats too much of the selector when it is compiled";
 
+/// The lexer keeps the digits of a whole number beyond 64 bits, if it reads a selector as that was meant.
+bool is_rounded(const Literal& literal) { return literal.type == Facet::number && !literal.text.empty(); }
+
 }  // namespace
 
 SmallBytes node_of(const Operand& operand) {
@@ -154,6 +157,14 @@ void TestWriter::like(const Operand& subject, Bytes pattern, bool negated) {
 }
 
 void TestWriter::is_null(const Operand& subject, bool negated) {
+  if (const Bytes name = subject.value.text; lexer_.origin() == SelectorOrigin::meant &&
+                                             subject.kind == OperandKind::attribute &&
+                                             find_misleading_character(name, /*is_quoted=*/false)) {
+    return Step{negated ? Op::any : Op::all}.write(out_, [&] {
+      for (const std::string& either : {std::string(name), plain_name_like(name)})
+        if (!either.empty()) Step{Op::present, !negated, Facet::presence, either}.write(out_, [] {});
+    });
+  }
   if (subject.is_variable())
     return Step{Op::present, !negated, Facet::presence, attribute_of(subject, Facet::number)}.write(out_, [] {});
   if (subject.kind != OperandKind::condition) return result(subject.kind == OperandKind::unknown, negated);
@@ -192,7 +203,30 @@ void TestWriter::members(Bytes attribute, std::span<Literal> list, std::size_t p
     lexer_.fail(place,
                 "a number beyond a 64-bit integer would equal its neighbours too: write an identifier in single "
                 "quotes, as a string");
+  if (lexer_.origin() == SelectorOrigin::meant && std::ranges::any_of(list, is_rounded))
+    return members_with_rounded_numbers(attribute, list, place, negated);
   Step{Op::member, negated, list.front().type, attribute}.write(out_, [&] { Members::write(out_, list); });
+}
+
+/// Such a number equals only a value that also has its digits, as a STOMP header does.
+void TestWriter::members_with_rounded_numbers(Bytes attribute, std::span<Literal> list, std::size_t place,
+                                              bool negated) {
+  std::vector<Literal> exact, rounded, digits;
+  for (const Literal& number : list) {
+    if (!is_rounded(number)) {
+      exact.push_back(number);
+      continue;
+    }
+    rounded.push_back({Facet::number, number.nearest});
+    digits.push_back({.text = number.text});
+  }
+  Step{negated ? Op::all : Op::any}.write(out_, [&] {
+    if (!exact.empty()) members(attribute, exact, place, negated);
+    Step{negated ? Op::any : Op::all}.write(out_, [&] {
+      members(attribute, rounded, place, negated);
+      members(attribute, digits, place, negated);
+    });
+  });
 }
 
 void TestWriter::within(Bytes attribute, const Range& range, std::size_t place) {

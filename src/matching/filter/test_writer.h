@@ -36,6 +36,7 @@ class TestWriter {
   void compare_variable(Bytes attribute, Token comparison, const Operand& constant, bool negated);
   void compare_conditions(const Operand& left, const Operand& right, bool negated);
   void members(Bytes attribute, std::span<Literal> list, std::size_t place, bool negated);
+  void members_with_rounded_numbers(Bytes attribute, std::span<Literal> list, std::size_t place, bool negated);
   void within(Bytes attribute, const Range& range, std::size_t place);
   /// The name of a variable that is to be compared with that type. It lasts until the next call.
   Bytes attribute_of(const Operand& variable, Facet type);

@@ -1,0 +1,22 @@
+#include "core/tenant/account.h"
+
+#include <gtest/gtest.h>
+
+namespace weir {
+namespace {
+
+TEST(UnsettledCounts, KeepWhatWasUsedBetweenTwoFailures) {
+  Accounts accounts;
+  Account& acme = accounts["acme"];
+  acme.tenant.quotas.most.subscriptions = 10;
+  const Instant start = Instant{} + 1h;
+  accounts.unsettle(start, 1s);
+  acme.elsewhere.subscriptions = 10;
+  accounts.unsettle(start + 3s, 1s);
+  acme.elsewhere.subscriptions = 0;
+  EXPECT_FALSE(accounts.has_room(acme, kSubscriptions, 1, start + 10s));
+  EXPECT_TRUE(accounts.has_room(acme, kSubscriptions, 1, start + 12s));
+}
+
+}  // namespace
+}  // namespace weir
