@@ -167,7 +167,8 @@ struct SessionOptions {
   std::function<void(std::string_view waiting_for)> on_waiting;
 
   /// ChangeOptions::snapshot needs the first of these. They are called directly after `on_answer`, for each row and
-  /// then once. Unless the error is `ok`, it says why some rows may be missing or old.
+  /// then once. Unless the error is `ok`, it says why some rows may be missing or old. A subscription that has both a
+  /// snapshot and leaves gets another snapshot, without an answer, when its tenant's entitlement is widened.
   std::function<void(const Delivery&)> on_snapshot;
   std::function<void(SubscriptionId, const Error&)> on_snapshot_end;
   /// ChangeOptions::leaves needs this. That event has deleted its key, or replaced a value which those subscriptions

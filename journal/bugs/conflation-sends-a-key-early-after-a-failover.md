@@ -4,8 +4,10 @@
 
 **Cause.** Only the edge's `Diversion` knows when the interval ends, and that of a resumed session may be flushed at once.
 
-**Fix.** None yet, and none has been tried. Starting a whole interval at each reconnection would starve a client that reconnects more often than that. The library would have to say in its Open how much of the interval is left.
+**Fix.** The library says in its Open how much of the interval is left since its application was last given an event or a leave. Starting a whole interval at each reconnection would starve a client that reconnects more often than that.
 
-**Test.** `Conflating.TheIntervalDoesNotYetOutlastAFailover` is expected to fail.
+**Test.** `Conflating.TheIntervalOutlastsAFailover`. The check of promises no longer allows an early event for each new connection.
+
+**Cost.** One field in Open. The library of 0.2.0 does not send it.
 
 **Found by** an independent test of keys and replay.

@@ -4,8 +4,11 @@
 
 **Cause.** A widening only moves the point from which live events are admitted.
 
-**Fix.** None yet. It needs a snapshot that the broker begins, which the protocol lacks. Asking for a snapshot again gives the values.
+**Fix.** The session's record notes which subscriptions with leaves have had a snapshot, and marks them when it is opened under a wider entitlement. The broker then sends SnapshotOutdated after each Opened, until the subscription is changed.
+The library answers with a modify of its own, to the same selector, so the new snapshot is an ordinary one, and outlasts failovers and processes. A snapshot that the broker began would have needed a second way to confirm and resume one.
 
-**Test.** `test_a_subscription_with_leaves_gets_the_keys_that_a_widening_adds` is expected to fail.
+**Test.** `test_a_subscription_with_leaves_gets_the_keys_that_a_widening_adds` and `test_so_does_the_next_process_of_a_session_that_was_away`.
+
+**Cost.** Each such subscription reads its values again after a widening, and its session's events wait meanwhile. The library of 0.2.0, and subscriptions that 0.2.0 stored, must still ask for themselves.
 
 **Found by** an independent test of tenants.

@@ -16,6 +16,14 @@ Queued Channel::refuse(Error error, Request request) {
   return Queued::yes;
 }
 
+void Channel::push_own(Request request, Bytes body) {
+  request.is_own = true;
+  outbox_.push(request, body, /*sized=*/false);
+  ++own_requests_;
+  own_bytes_ += body.size();
+  mark_dirty();
+}
+
 std::optional<Error> Channel::check_options() const {
   const bool may_have_tenant = intent_ == Intent::erase && name_.find('/') != name_.npos;
   if (name_.size() > (may_have_tenant ? wire::kMaxQualifiedNameBytes : wire::kMaxNameBytes)) {
@@ -73,6 +81,11 @@ void Channel::complete_local_refusals() {
 }
 
 void Channel::give_answer(const Request& request, std::uint64_t number, Code code, Bytes message) {
+  if (request.is_own) {
+    --own_requests_;
+    own_bytes_ -= request.bytes;
+    return answer(request, number, code, message);
+  }
   if (code != Code::ok && code != Code::duplicate && first_refusal_.code == Code::ok)
     first_refusal_ = {code, std::string(message)};
   is_answering_ = true;
@@ -87,9 +100,10 @@ void Channel::report(ConnectionStatus status) {
 void Channel::end(Error error) {
   if (ended()) return;
   ending_ = std::move(error);
-  never_answered_ = outbox_.size();
+  never_answered_ = unanswered();
   const Ending ending{ending_, never_answered_};
   outbox_.clear();
+  own_requests_ = own_bytes_ = 0;
   is_reporting_end_ = true;
   if (intent_ != Intent::release) on_ending();
   if (on_ended_ && intent_ != Intent::release) on_ended_(ending);

@@ -36,11 +36,11 @@ class Channel {
   // ---- For the application ----
 
   const std::string& name() const { return name_; }
-  std::size_t unanswered() const { return outbox_.size(); }
+  std::size_t unanswered() const { return outbox_.size() - own_requests_; }
   /// What a request would return if it were made now.
   Queued room() const {
     if (intent_ != Intent::run || ended()) return Queued::ended;
-    return outbox_.size() < window_requests_ && outbox_.bytes() < window_bytes_ ? Queued::yes : Queued::full;
+    return unanswered() < window_requests_ && outbox_.bytes() - own_bytes_ < window_bytes_ ? Queued::yes : Queued::full;
   }
   /// Queues a request that is never sent, and is answered with `error` after the requests before it.
   Queued refuse(Error error, Tag tag = 0) { return refuse(std::move(error), Request{.tag = tag}); }
@@ -120,6 +120,8 @@ class Channel {
         on_ended_(std::move(options.on_ended)) {}
 
   Queued refuse(Error error, Request request);
+  /// Queues a request of the library's own, which takes nothing of the application's window.
+  void push_own(Request request, Bytes body);
   /// Gives the application one answer. `number` is 0 for a request that the library refused itself.
   virtual void answer(const Request& request, std::uint64_t number, Code code, Bytes message) = 0;
   void give_answer(const Request& request, std::uint64_t number, Code code, Bytes message);
@@ -134,6 +136,7 @@ class Channel {
   Identity identity_;
   DirtyChannels& dirty_channels_;
   std::size_t window_requests_, window_bytes_, never_answered_ = 0;
+  std::size_t own_requests_ = 0, own_bytes_ = 0;
   Error ending_, first_refusal_;
   std::function<void(const ConnectionStatus&)> on_status_;
   std::function<void(const Ending&)> on_ended_;

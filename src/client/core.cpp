@@ -68,6 +68,7 @@ struct Core::Parts {
   }
   bool handle(Link& link, const wire::Existed& existed) { return pass_to_session(link, existed); }
   bool handle(Link& link, const wire::Listed& page) { return pass_to_session(link, page); }
+  bool handle(Link& link, const wire::SnapshotOutdated& notice) { return pass_to_session(link, notice); }
   bool handle(Link& link, const wire::BookmarkSaved& saved) { return pass_to_session(link, saved); }
   bool handle(Link& link, const wire::CaughtUp& notice) { return pass_to_session(link, notice); }
   bool handle(Link& link, const wire::Position& position) {
@@ -147,8 +148,8 @@ bool Core::Parts::on_frame(Link& link, Bytes frame) {
   wire::dispatch<wire::Answered, wire::Receipt, wire::Checkpoint, wire::Heartbeat, wire::Refused, wire::Welcome,
                  wire::Opened, wire::Redirect, wire::Ended, wire::Reply, wire::Part, wire::Pong, wire::StandingBy,
                  wire::SnapshotRow, wire::SnapshotIncomplete, wire::Left, wire::Existed, wire::Listed, wire::CaughtUp,
-                 wire::Position, wire::BookmarkSaved>(frame,
-                                                      [&](const auto& message) { is_valid = handle(link, message); });
+                 wire::Position, wire::BookmarkSaved, wire::SnapshotOutdated>(
+      frame, [&](const auto& message) { is_valid = handle(link, message); });
   return is_valid;
 }
 
@@ -374,7 +375,10 @@ void Core::prefetch_for_turn(int step) const {
   if (step == 2) parts_->inbox.prefetch_for_turn();
 }
 
-void Core::begin_turn(Instant now) { parts_->now = now; }
+void Core::begin_turn(Instant now) {
+  parts_->now = now;
+  parts_->inbox.set_now(now);
+}
 
 Instant Core::end_turn() {
   Parts& parts = *parts_;

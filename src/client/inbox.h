@@ -30,6 +30,10 @@ class Inbox {
     virtual void on_delivery(const Listener& listener, const Delivery& delivery, bool is_leave) = 0;
   };
 
+  /// The time at which this turn's deliveries arrive.
+  Instant now() const { return now_; }
+  void set_now(Instant now) { now_ = now; }
+
   /// It may be null.
   void set_observer(Observer* observer) { observer_ = observer; }
   /// `between` is called after each batch of deliveries, and while there is an observer, before each delivery too.
@@ -72,6 +76,7 @@ class Inbox {
   bool read(Link& link, Reader& in, Batch& batch);
   void dispatch(Batch& batch);
 
+  Instant now_;
   std::uint32_t columns_ = 0;
   Observer* observer_ = nullptr;
   std::function<void()> between_deliveries_;

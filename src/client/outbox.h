@@ -16,6 +16,7 @@ struct Request {
   std::uint32_t bytes = 0;
   ChangeOp op = ChangeOp::subscribe;
   ChangeOptions options;
+  bool is_own = false;  ///< The library made it, so the application is owed no answer.
 };
 
 /// One channel's unanswered requests, numbered from 1, and how many of them have been sent. The Channel owns it. A
@@ -51,6 +52,11 @@ class Outbox {
   /// The highest number that any broker may have seen.
   std::uint64_t ever_sent() const { return ever_sent_; }
   bool has_requests() const { return !requests_.empty(); }
+  bool has_request_for(std::int64_t id) const {
+    for (std::size_t index = 0; index < requests_.size(); ++index)
+      if (requests_[index].id == id) return true;
+    return false;
+  }
   /// The bytes of request answered() + 1.
   Bytes first_bytes() const { return bodies_.view().substr(0, requests_.front().bytes); }
   bool awaits_broker() const { return ever_sent_ > answered_; }

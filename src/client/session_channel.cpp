@@ -28,7 +28,7 @@ Error no_bookmarks() {
 SessionChannel::SessionChannel(SessionOptions options, bool temporary, Inbox& inbox, Identity identity,
                                DirtyChannels& dirty_channels)
     : Channel(options, options.window_changes, identity, dirty_channels),
-      listener_(inbox.add(without_older_series(options.conflate > 0s, std::move(options.on_event)))),
+      listener_(inbox.add(with_conflation(options.conflate > 0s, std::move(options.on_event)))),
       temporary_(temporary),
       mode_(options.from && !options.from->or_resume && options.mode == OpenMode::either ? OpenMode::create
                                                                                          : options.mode),
@@ -84,6 +84,19 @@ void SessionChannel::on(const wire::SnapshotIncomplete& notice) {
   snapshots_[notice.change].incomplete = {notice.code, std::string(notice.message)};
 }
 
+void SessionChannel::on(const wire::SnapshotOutdated& notice) {
+  if (!on_snapshot_ || !on_left_ || notice.selector.size() > kMaxFilterBytes) return;
+  outdated_[notice.id] = notice.selector;
+  renew_snapshot(notice.id);
+}
+
+/// It must not undo a change of the application's, so it waits to see whether such a one is refused.
+void SessionChannel::renew_snapshot(SubscriptionId id) {
+  if (intent() != Intent::run || !outdated_.contains(id) || outbox_.has_request_for(id)) return;
+  push_own({.id = id, .op = ChangeOp::modify, .options = {.snapshot = true, .leaves = true}},
+           outdated_.extract(id).mapped());
+}
+
 /// Repeats are told apart within each series. After a failover, that would let through a value of an older one that was
 /// conflated away the first time, and it would then pass for its key's last.
 bool SessionChannel::is_of_an_older_series(const Delivery& delivery) {
@@ -97,10 +110,12 @@ bool SessionChannel::is_of_an_older_series(const Delivery& delivery) {
   return false;
 }
 
-OnDelivery SessionChannel::without_older_series(bool conflates, OnDelivery on_event) {
+OnDelivery SessionChannel::with_conflation(bool conflates, OnDelivery on_event) {
   if (!conflates || !on_event) return on_event;
   return [this, on_event = std::move(on_event)](const Delivery& delivery) {
-    if (!delivery.has_key || !is_of_an_older_series(delivery)) on_event(delivery);
+    if (delivery.has_key && is_of_an_older_series(delivery)) return;
+    interval_ends_at_ = inbox_.now() + conflate_;
+    on_event(delivery);
   };
 }
 
@@ -112,6 +127,7 @@ void SessionChannel::on(const wire::Left& left) {
   if (std::exchange(inbox_.last_left(listener_, delivery.publisher, left.number), left.number) == left.number) return;
 
   highest = left.number;
+  interval_ends_at_ = inbox_.now() + conflate_;
   if (is_stopped_) return;
   inbox_.tell_observer(listener_, delivery, /*is_leave=*/true);
   if (on_left_) on_left_(delivery);
@@ -234,6 +250,8 @@ wire::Open SessionChannel::open_message() const {
   open.takes_existed = open.takes_positions = true;
   if (!is_stopped_) open.position = search.position;
   open.conflate_ms = conflate_.count();
+  if (interval_ends_at_ > inbox_.now())
+    open.conflate_left_ms = std::chrono::ceil<std::chrono::milliseconds>(interval_ends_at_ - inbox_.now()).count();
   open.wants_sources = wants_times_ || open.takes_leaves || open.conflate_ms > 0 || from_;
   if (from_) {
     open.insists_on_new = insists_on_new_;
@@ -253,6 +271,7 @@ bool SessionChannel::on_opened(const wire::Opened& opened) {
   for (auto next = snapshots_.upper_bound(opened.taken); next != snapshots_.end(); next = snapshots_.erase(next))
     snapshot_bytes_ -= next->second.rows.size();
   existed_.erase(existed_.upper_bound(opened.taken), existed_.end());
+  outdated_.clear();
   listings_.on_opened();
   saver_.on_opened();
   if (!search.ever_opened && listener_.bookmarked)
@@ -282,7 +301,11 @@ void SessionChannel::answer(const Request& request, std::uint64_t number, Code c
   reported_wait_.clear();
   ChangeOp op = request.op;
   if (op == ChangeOp::ensure) op = existed_.erase(number) ? ChangeOp::modify : ChangeOp::subscribe;
-  if (on_answer_) on_answer_({request.tag, code, message, op, request.id});
+  if (code == Code::ok) outdated_.erase(request.id);
+  renew_snapshot(request.id);
+  if (on_answer_ && !request.is_own) on_answer_({request.tag, code, message, op, request.id});
+  if (request.is_own && code != Code::ok && on_snapshot_end_)
+    on_snapshot_end_(request.id, {code, std::string(message)});
   if (request.options.snapshot && code == Code::ok) give_snapshot(request.id, number);
 }
 

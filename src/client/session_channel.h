@@ -61,6 +61,7 @@ class SessionChannel final : public Channel {
 
   void on(const wire::SnapshotRow& row);
   void on(const wire::SnapshotIncomplete& notice);
+  void on(const wire::SnapshotOutdated& notice);
   void on(const wire::Left& left);
   void on(const wire::Existed& existed) { existed_.insert(existed.change); }
   void on(const wire::Listed& page);
@@ -92,8 +93,8 @@ class SessionChannel final : public Channel {
   bool may_save_bookmarks() const { return bookmark_.empty() && search.current.link->version >= 2; }
   void skip_what_was_handled(Bytes bookmark);
   bool is_of_an_older_series(const Delivery& delivery);
-  std::function<void(const Delivery&)> without_older_series(bool conflates,
-                                                            std::function<void(const Delivery&)> on_event);
+  std::function<void(const Delivery&)> with_conflation(bool conflates, std::function<void(const Delivery&)> on_event);
+  void renew_snapshot(SubscriptionId id);
   void give_snapshot(SubscriptionId id, std::uint64_t change);
   void answer(const Request& request, std::uint64_t number, Code code, Bytes message) override;
 
@@ -120,10 +121,12 @@ class SessionChannel final : public Channel {
   std::size_t snapshot_bytes_ = 0, most_snapshot_bytes_;
   bool wants_times_;
   std::chrono::milliseconds conflate_;
+  Instant interval_ends_at_;
   std::optional<ReplayStart> from_;
   std::function<void(const Delivery&)> on_snapshot_, on_left_;
   std::function<void(SubscriptionId, const Error&)> on_snapshot_end_;
-  std::map<std::uint64_t, Snapshot> snapshots_;  ///< By the numbers of unanswered changes.
+  std::map<std::uint64_t, Snapshot> snapshots_;     ///< By the numbers of unanswered changes.
+  std::map<SubscriptionId, std::string> outdated_;  ///< The selectors of snapshots that have yet to be asked for again.
   using Newest = std::pair<std::uint16_t, Time>;
   std::map<std::string, Newest, std::less<>> newest_series_;  ///< By publisher, if it conflates.
 };

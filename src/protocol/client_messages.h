@@ -51,6 +51,7 @@ enum class ClientType : std::uint8_t {
   position,
   bookmark_saved,
   receipt = 60,
+  snapshot_outdated,
 };
 
 /// Chosen by the client, and not reused on a connection, not even when a channel is opened again after a Redirect.
@@ -180,11 +181,12 @@ struct Open {
   Bytes position;                ///< If it is resuming: the token of the last Position that held for this session.
   Bytes receipt;                 ///< The last that an Opened, Receipt or StandingBy has brought.
   bool is_lost = false;          ///< A Redirect has said so. The loss is recorded under the name, for its next process.
-  bool takes_receipts = false;   ///< The client understands Receipt.
+  bool takes_receipts = false;   ///< The client understands Receipt and SnapshotOutdated.
   /// With `create` and a replay: the application asked for `create`, so even a session without filters is refused.
   bool insists_on_new = false;
   bool has_had_no_events = false;  ///< It is resuming, but has nothing beyond the offsets that its session has stored.
   Bytes id_name;  ///< A publisher's, from its last Opened or StandingBy. It is refused if that has changed.
+  std::uint32_t conflate_left_ms = 0;  ///< What is left of the interval that began when it was last sent events.
 
   bool is_first_of_a_session() const { return role == Role::subscriber && !resuming && !erase; }
   bool must_be_new() const { return is_first_of_a_session() && mode == OpenMode::create; }
@@ -406,6 +408,17 @@ struct SnapshotIncomplete {
   std::uint64_t change = 0;
   Code code = Code::ok;
   Bytes message;
+};
+
+/// The tenant's entitlement has been widened since that subscription asked for a snapshot and leaves. This follows each
+/// Opened and its answers until the subscription is next changed. The client modifies it to the same selector, to get
+/// the values that it lacks.
+struct SnapshotOutdated {
+  static constexpr auto kType = ClientType::snapshot_outdated;
+  static constexpr std::size_t kRequiredFields = 3;
+  Channel channel = 0;
+  SubscriptionId id = 0;
+  Bytes selector;
 };
 
 /// That event has deleted its key, or has replaced a value that these subscriptions accepted with one that they reject.

@@ -44,15 +44,29 @@ class EntitledHistory(SecureTest):
         self.assertEqual([self.next_of(desk, "event").get("id") for _ in range(2)], [start, last])
         self.assertEqual(self.next_of(self.desk("--from", self.south), "event").get("code"), "data_lost")
 
-    @unittest.expectedFailure
+    def venues_of_next_snapshot(self, desk):
+        venues = []
+        while (line := desk.next())["type"] == "snapshot":
+            venues.append(line["attributes"]["venue"])
+        self.assertEqual(line, {"type": "snapshot_end", "id": 1})
+        return sorted(venues)
+
     def test_a_subscription_with_leaves_gets_the_keys_that_a_widening_adds(self):
         desk = self.desk("--snapshot", "--leaves")
         self.next_of(desk, "snapshot_end")
         self.tenant("set", "acme", "--entitlement", "venue IN ('north', 'south')")
-        last, venues = self.quote("north", 2), []
-        while (line := desk.next()).get("id") != last:
-            venues.append(line.get("attributes", {}).get("venue"))
-        self.assertIn("south", venues)
+        self.assertEqual(self.venues_of_next_snapshot(desk), ["north", "south"])
+        last = self.quote("south", 2)
+        self.assertEqual(desk.next()["id"], last)
+
+    def test_so_does_the_next_process_of_a_session_that_was_away(self):
+        first = self.desk("--session", "desk", "--snapshot", "--leaves")
+        self.next_of(first, "snapshot_end")
+        first.process.kill()
+        self.tenant("set", "acme", "--entitlement", "venue IN ('north', 'south')")
+        second = Subscriber(self.spawn(WEIR, "sub", "--server", self.server, "--credential", self.acme, "--json", "--session", "desk",
+                                       "--resume", stdout=subprocess.PIPE))
+        self.assertEqual(self.venues_of_next_snapshot(second), ["north", "south"])
 
 
 if __name__ == "__main__":

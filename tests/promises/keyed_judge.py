@@ -215,8 +215,6 @@ class Screen:
             self.snapshots[line["id"]] -= line["type"] == "snapshot_end"
         elif line["type"] == "error":
             raise Breach("answer", f"a sound change was answered {line}")
-        elif line.get("state") == "connected":
-            self.early_flushes += 1
         elif line.get("code") == "data_lost":
             since = self.keys.events[self.start].sent if self.start in self.keys.events else self.start_time
             if not self.start or self.filters or not (since < max(0, time - self.keys.keep) or self.judge.is_disk_full(since, time)):
@@ -226,8 +224,7 @@ class Screen:
         event, is_leave = self.keys.event_of(line), line["type"] == "left"
         if any(self.snapshots[id] for id in line["subscriptions"]):
             raise Breach("snapshot", f"{event.id} came before the end of the snapshot")
-        # An event gets its time before it is saved. One that was still unsaved when the session began is a live event.
-        if not is_leave and event.time < self.start_time and event.acked < self.processes[0].began:
+        if not is_leave and event.time < self.start_time:
             raise Breach("replay", f"{event.id} was saved before the start")
         self.cursors[event.history].take(2 * event.rank + is_leave, sorted(line["subscriptions"]))
         self.early_flushes += (len(str(line)) + OVERHEAD_BYTES) / self.keys.most_waiting_bytes if self.interval else 0

@@ -268,12 +268,13 @@ class SessionChannel : public Channel {
       };
     };
     const auto on_answer = [this](const ChangeAnswer& answer) {
-      last_op_ = answer.op;
+      last_subscribed_ = answer.op == ChangeOp::subscribe ? std::optional(answer.id) : std::nullopt;
       mailbox_.post(Changed{{answer.code, std::string(answer.message)}, answer.op, answer.id});
     };
     const auto on_waiting = [this](std::string_view reason) { mailbox_.post(Waiting{std::string(reason)}); };
     const auto on_snapshot_end = [this](SubscriptionId id, const Error& error) {
-      mailbox_.post(SnapshotEnded{{error, last_op_, id}});
+      const bool is_first = std::exchange(last_subscribed_, std::nullopt) == id;
+      mailbox_.post(SnapshotEnded{{error, is_first ? ChangeOp::subscribe : ChangeOp::modify, id}});
     };
     std::function<void()> on_caught_up;
     if (mark_caught_up) on_caught_up = [this] { mailbox_.post(CaughtUp{}); };
@@ -334,7 +335,7 @@ class SessionChannel : public Channel {
 
  private:
   EventMaker event_maker_;
-  ChangeOp last_op_{};  ///< Only the client's thread uses it.
+  std::optional<SubscriptionId> last_subscribed_;  ///< If the last answer was to a subscribe. Only callbacks use it.
   std::optional<Session> session_;
 };
 

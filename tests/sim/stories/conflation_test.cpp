@@ -46,7 +46,7 @@ TEST_F(Conflating, NorDoesOneThatClosesWhileItCatchesUp) {
   EXPECT_THAT(third.received(), ElementsAre(first.received().back()));
 }
 
-TEST_F(Conflating, TheIntervalDoesNotYetOutlastAFailover) {
+TEST_F(Conflating, TheIntervalOutlastsAFailover) {
   begin();
   Publisher& feed = keyed();
   Subscriber& subscriber = screen(20s);
@@ -55,7 +55,7 @@ TEST_F(Conflating, TheIntervalDoesNotYetOutlastAFailover) {
   const Publication& second = acknowledged(feed.publish({"oak"}));
   kill_for_good(edge());
   pass(15s);
-  EXPECTED_TO_FAIL(EXPECT_EQ(subscriber.received().size(), 1u));
+  EXPECT_EQ(subscriber.received().size(), 1u);
   until_received(subscriber, second);
 }
 

@@ -120,10 +120,20 @@ void ChangeCommitter::start(Session& session, std::uint64_t client_has) {
   changes.is_owed_caught_up = session.options.wants_caught_up && !changes.may_need_queries;
   if (session.options.conflate > 0s) {
     Diversion& diversion = writer_.divert(session);
+    diversion.resume_interval(context_.clock.now + session.options.conflate_left);
     if (session.logged()) diversion.begin_waiting(session.logged());
   }
-  if (session.options.takes_leaves)
-    for (const wire::SubscriptionId id : session.record().wanting_leaves) writer_.divert(session).set_leaves(id, true);
+  if (session.options.takes_leaves) resume_leaves(session);
+}
+
+void ChangeCommitter::resume_leaves(Session& session) {
+  const SessionTable::Session& record = session.record();
+  for (const auto& [id, snapshot] : record.wanting_leaves) {
+    writer_.divert(session).set_leaves(id, true);
+    if (snapshot != SessionTable::Snapshot::outdated || !session.options.takes_receipts) continue;
+    const Selectors::Iterator stored(record.selectors.run_from(id, 1).records);
+    wire::write(network_.output(session.connection->id), wire::SnapshotOutdated{session.channel, id, stored->selector});
+  }
 }
 
 /// No event tells us when a replay passes a session's barrier, so the sessions that are behind are polled.
@@ -342,7 +352,9 @@ void ChangeCommitter::log_batch(Session& session, const OffsetVector& offsets) {
       group.write(SessionTable::FilterRemoved{number, change.id});
     else
       group.write(SessionTable::FilterPut{number, change.id, change.selector});
-    if (change.wants_leaves && !change.refusal) group.write(SessionTable::LeavesWanted{number, change.id});
+    if (!change.wants_leaves || change.refusal) continue;
+    using enum SessionTable::Snapshot;
+    group.write(SessionTable::LeavesWanted{number, change.id, change.wants_snapshot ? current : none});
   }
   group.write_cost(session, cost);
   const std::uint64_t heard = must_prove_refusals_heard(session) ? changes.answered : changes.client_has;

@@ -59,6 +59,7 @@ class ChangeCommitter : ChangeStep {
   void open_batch_behind(Session& session, int& budget);
   /// Opens a batch of the changes whose fence is at most `passed`. The session has been sent all it is owed up to `at`.
   void open_batch(Session& session, flow::FenceNumber passed, const OffsetVector& at, int& budget);
+  void resume_leaves(Session& session);
   void tell_if_caught_up(Session& session);
   void close_if_finished(Session& session);
   void end_after_gap(Session& session);

@@ -55,6 +55,8 @@ class Diversion {
   std::size_t queued_bytes() const { return queue_.bytes(); }
   /// When what is queued may be sent.
   Instant next_flush() const { return next_flush_; }
+  /// Goes on with the interval that the process was in when it reconnected. Nothing may be queued yet.
+  void resume_interval(Instant ends_at) { next_flush_ = ends_at; }
   /// `reached`, if it is known, is how far the session has then been sent its events. The updates of the streams that
   /// are marked in `waiting` stay in the queue.
   void flush(Buffer& out, Instant now, OffsetVector reached, const std::vector<bool>& waiting = {});

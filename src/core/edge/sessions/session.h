@@ -62,6 +62,7 @@ struct alignas(64) Session {
     bool wants_caught_up = false, takes_existed = false;
     std::string position = {};
     bool takes_receipts = false, has_had_no_events = false;
+    Duration conflate_left{};
   };
   struct Changes {
     using Pending = boost::container::small_vector<ChangePtr, 4>;

@@ -40,7 +40,9 @@ void SessionTable::apply(const SessionOpened& note) {
   last_found_ = &session;
   ++turnover_;
   session.is_stopped_at_gap = false;
-  session.entitlement = note.entitlement;
+  if (std::exchange(session.entitlement, note.entitlement) != note.entitlement)
+    for (auto& [id, snapshot] : session.wanting_leaves)
+      if (snapshot == Snapshot::current) snapshot = Snapshot::outdated;
   std::erase_if(session.widening_points, [&](const WideningPoint& point) { return point.version >= note.entitlement; });
   session.claim = note.claim;
   session.rank = note.rank;
@@ -309,8 +311,8 @@ bool SessionTable::write_snapshot_part(Buffer& out, Cursor& cursor) const {
     const wire::SubscriptionId first = cursor.item.value_or(std::numeric_limits<wire::SubscriptionId>::min());
     cursor.item = restate_filters(out, next->second, first);
     const auto& leaves = next->second.wanting_leaves;
-    for (auto id = leaves.lower_bound(first); id != leaves.end() && (!cursor.item || *id < *cursor.item); ++id)
-      wire::write(out, LeavesWanted{next->first, *id});
+    for (auto at = leaves.lower_bound(first); at != leaves.end() && (!cursor.item || at->first < *cursor.item); ++at)
+      wire::write(out, LeavesWanted{next->first, at->first, at->second});
     if (cursor.item) return false;
   }
   return true;

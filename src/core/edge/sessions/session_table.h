@@ -29,6 +29,9 @@ class SessionTable : public StateMachine {
  public:
   using Number = std::uint32_t;
 
+  /// Whether a subscription has had a snapshot, and whether its tenant's entitlement has been widened since.
+  enum class Snapshot : std::uint8_t { none, current, outdated };
+
   struct Session {
     // The fields that a change touches come first, so that they can be prefetched together.
     OffsetVector cursor;  ///< Its confirmed offsets. Null until its first change, before which it is owed nothing.
@@ -58,7 +61,7 @@ class SessionTable : public StateMachine {
     /// See wire::Close. A change drops it, since the offsets then cover all that earlier processes were sent.
     std::string bookmark;
     std::shared_ptr<const ExactStart> exact_start;  ///< Null unless it began with a replay.
-    std::set<wire::SubscriptionId> wanting_leaves;
+    std::map<wire::SubscriptionId, Snapshot> wanting_leaves;
     std::vector<WideningPoint> widening_points;  ///< Oldest first.
 
     /// The memory that the record takes, at the group's primary and again at its backup.
@@ -140,9 +143,10 @@ class SessionTable : public StateMachine {
   /// It holds until the filter is next put or removed.
   struct LeavesWanted {
     static constexpr auto kType = Note::leaves_wanted;
-    static constexpr int kFieldNumbers[] = {1, 2};
+    static constexpr int kFieldNumbers[] = {1, 2, 3};
     Number session;
     wire::SubscriptionId id;
+    Snapshot snapshot = Snapshot::none;
   };
   /// See ExactStart. It is written in the same entry as the replay's filters.
   struct ReplayStarted {
@@ -302,7 +306,7 @@ class SessionTable : public StateMachine {
     forget_leaves(session, note.id);
   }
   void apply(Session& session, const LeavesWanted& note) {
-    session.wanting_leaves.insert(note.id);
+    session.wanting_leaves[note.id] = note.snapshot;
     has_had_leaves_ = true;
   }
   void forget_leaves(Session& session, wire::SubscriptionId id) const {
