@@ -6,13 +6,11 @@ with 10 of 2,000 events.
 **Cause.** The deposed primary went on trimming as `keep` passed, and its copy still counted as complete. Replays had broken the rule that what may once be trimmed always
 may.
 
-**Fix.** With `keep`, a primary trims only what was already unneeded when its backup last confirmed that it leads.
+**Fix.** With `keep`, the backup trims first, and the primary only as far as the backup has reported. No replay begins before what either may have trimmed.
+A first fix only had the backup confirm that the primary still led. A primary could then be cut off between a trim and the probe that told of it.
 
-**Test.** `Replaying.APrimaryThatIsCutOffTrimsNothingThatItsSuccessorMayReplay`.
+**Test.** `Replaying.APrimaryThatIsCutOffTrimsNothingThatItsSuccessorMayReplay` and `Keeping.APrimaryNeverTrimsBeyondItsBackup`.
 
-**Cost.** With `keep`, trimming comes a heartbeat later, and pauses while a stream has no backup.
-
-**What is not covered.** A primary that is short of room may be cut off between a trim and the probe that tells its backup. A successor with more room could then begin a
-replay within that one step.
+**Cost.** With `keep`, trimming comes a heartbeat or two later, and pauses while a stream has no backup.
 
 **Found by** an independent test of the core.

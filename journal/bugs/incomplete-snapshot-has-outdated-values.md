@@ -1,14 +1,13 @@
-# An incomplete snapshot has outdated values, and the documents did not say so
+# A snapshot showed replaced values after a stream was started afresh
 
-**How it showed.** Both holders of a stream came back with old disks, and `weir recover --all --empty` followed. Snapshots then had values whose acknowledged update or deletion was lost.
-One also seemed to lack a later value. That value had been replaced by one that the filter rejects, and the checker had named the wrong key.
+**How it showed.** Both holders came back with old disks, and `weir recover --empty` followed. Snapshots said that they were incomplete, but showed values whose replacement or deletion had been acknowledged. Version 0.2.0 showed none.
 
-**Cause.** A recovery now [keeps the last values](../histories.md) that it finds, as a restore does, where 0.2.0 dropped them. The snapshots say `incomplete`, as promised.
-But the documents and the checker took that to mean only that values may be missing.
+**Cause.** The recovery had begun to [keep what is left of the state](one-damaged-entry-destroys-every-last-value-of-its-stream.md), even where the end of the log is unknown.
 
-**Fix.** The documents now say that they may be out of date too. The product is unchanged: nothing says which keys the lost entries had, so the only other choice is to destroy every value.
+**Fix.** Each name notes the last value that it had at such a recovery, and snapshots leave out all up to that. They stay in the table, so a key that a subscriber still shows gets its leave.
 
-**Test.** `Recovered.AStreamWithOldDisksHasTheirValues...`. The load was also run again, with a checker that allows an earlier value only in an incomplete snapshot, and only
-if every later event of its key was lost. All 401 snapshots passed.
+**Test.** `Recovered.AStreamThatIsStartedAfreshShowsNoValueThatMayHaveBeenReplaced`.
 
-**Found by** an independent check of clients' records under faults.
+**Cost.** Values that were in fact the last are left out too. A restore, and a recovery from damaged entries, still show what is left, since keeping it is their purpose.
+
+**Found by** an independent check of recorded requests.

@@ -4,8 +4,10 @@
 
 **Cause.** `QueryServer::trim_limit` trims to `Shortage::trim_soon`, which is at half of the budget for events. After a burst, that budget is half of the disk.
 
-**Fix.** None yet, and none has been tried. `Shortage` could carry the point at which the whole budget is used. That needs [kept events to give way to a new copy](kept-events-stop-a-new-copy-from-being-made.md) first, or fuller disks would leave no room for a failover.
+**Fix.** Events that nobody is owed now give way at 60% of a broker's capacity, or when its whole budget for events is used. That leaves room for the loss of one broker in three. The primary logs `keep_cut_short`.
 
-**Test.** `Keeping.DoesNotYetLastWhileMostOfEachDiskIsFree` is expected to fail.
+**Test.** `Keeping.LastsWhileMostOfEachDiskIsFree`.
+
+**Cost.** Disks run fuller with `keep`, and the alert at half of the room fires before history is given up.
 
 **Found by** an independent test of keys and replay.

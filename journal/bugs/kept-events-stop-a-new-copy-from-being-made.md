@@ -4,8 +4,10 @@
 
 **Cause.** A backup that lacks room fetches nothing, so it reports no `Shortage`, and `QueryServer::trim_limit` ignores `Progress::lacks_room`.
 
-**Fix.** None yet, and none has been tried. Trimming as soon as a backup lacks room would destroy history that a roomier broker is about to copy. The backup must say how much fits, and the primary trim to that once it has found no other.
+**Fix.** If the backup has lacked room for 20 s, and no roomier broker is taking its place, the primary trims what nobody is owed to half of what the backup has to spare. Trimming at once would destroy history that a restarting holder still has room for.
 
-**Test.** `Keeping.DoesNotYetGiveWayToASecondCopyOnASmallerDisk` is expected to fail.
+**Test.** `Keeping.GivesWayToASecondCopyOnASmallerDisk`.
+
+**Cost.** That history is lost to replays. Last values cannot give way, so a disk that is too small for them is too small for the stream.
 
 **Found by** an independent test of keys and replay.

@@ -4,8 +4,13 @@
 
 **Cause.** `EntryBuilder::stamp` lets times fall by over a minute, and `StartSearch` bisects them. A replay turns an ID into a time, which other primaries judge by their own clocks. `find_what_to_keep` trusts one clock.
 
-**Fix.** None yet, and none has been tried. If times never fell, one clock that was far ahead would spoil all later ones. The stream could instead log each fall, and refuse a start that lies before it.
+**Fix.** A replay from an ID begins at that event's entry in its own stream, and uses no time there. A stream's state notes each fall of its times, and a start that lies within a fall is refused for as long as that is in the log.
+If times never fell, one clock that was far ahead would spoil all later ones. An event is trimmed only once it is too old by the clocks of both holders.
 
-**Test.** `Keeping.AReplayFromAnIdDoesNotYetOutlastAClockThatWentBack` is expected to fail. The two forms with a fast clock have no test.
+A start that is over a second ahead of some primary's clock is still refused, since that stream would omit events. A clock that is wrong without a fall cannot be told from a right one.
+
+**Test.** `Keeping.AReplayFromAnIdOutlastsAClockThatWentBack`, `.ATimeThatAClockHasPassedTwiceIsRefused` and `.OneFastClockTrimsNothing`.
+
+**Cost.** After a clock has been far ahead, replays from the times that it skipped are refused until `keep` has passed.
 
 **Found by** an independent test of keys and replay.

@@ -76,7 +76,6 @@ class RecoveringAll(WeirTest):
 
 
 class Lag(WeirTest):
-    @unittest.expectedFailure
     def test_a_sessions_lag_outlasts_a_restart_of_its_broker(self):
         def lag_ms():
             listed = weir("session", "list", "--json", "--server", self.brokers["a1"]["client"]).stdout
@@ -90,8 +89,7 @@ class Lag(WeirTest):
         stop(self.process)
         self.up("--brokers", 2, "--sites", 1)
         self.await_health()
-        least_ms = 4000 + 1000 * (time.monotonic() - began)
-        self.assertGreater(lag_ms(), least_ms)
+        wait_until(lambda: 4000 + 1000 * (time.monotonic() - began) < lag_ms(), "the lag to include the time before the restart")
 
 
 class ARestoreDrill(EtcdTest):

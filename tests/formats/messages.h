@@ -46,6 +46,7 @@ void for_each_message(Visit&& visit) {
   visit("weir.flow.RelayReplay", flow::RelayReplay{});
   visit("weir.flow.ReadValues", flow::ReadValues{});
   visit("weir.flow.FindStart", flow::FindStart{});
+  visit("weir.flow.ReadTimes", flow::ReadTimes{});
   visit("weir.flow.HoldStart", flow::HoldStart{});
   visit("weir.flow.QueryAnswer", flow::QueryAnswer{});
   visit("weir.flow.ShowPosition", flow::ShowPosition{});
@@ -90,6 +91,8 @@ void for_each_message(Visit&& visit) {
   visit("weir.stream_log.EventsLost", PublisherTable::EventsLost{});
   visit("weir.stream_log.Started", PublisherTable::Started{});
   visit("weir.stream_log.Takeover", PublisherTable::Takeover{});
+  visit("weir.stream_log.TimeFell", PublisherTable::TimeFell{});
+  visit("weir.stream_log.ValuesDoubted", PublisherTable::ValuesDoubted{});
   visit("weir.stream_log.ReplayBegun", PublisherTable::ReplayBegun{});
   visit("weir.stream_log.Stamp", PublisherTable::Stamp{});
   visit("weir.stream_log.LastValue", PublisherTable::LastValue{});

@@ -74,6 +74,16 @@ struct FindStart {
   bool wants_oldest = false;  ///< It asks only for the oldest start that is kept.
 };
 
+/// A query for the times of the first entry with events after an offset, and of a few later ones. Each row of the
+/// QueryAnswer is a varint offset and a varint time.
+struct ReadTimes {
+  static constexpr auto kType = PeerType::read_times;
+  static constexpr int kFieldNumbers[] = {1, 2, 3};
+  Id flow;
+  Stream stream;
+  Offset after;
+};
+
 /// Has a stream keep what follows `start`, for a replay that is about to be logged in the group. The QueryAnswer comes
 /// once the stream has saved that. The group's reports of its low watermark cover the replay if they are beyond
 /// `as_of`.

@@ -11,7 +11,7 @@ namespace weir {
 /// page, it asks the next. Its owner must call front() in every turn, since that also starts it.
 class Query final : public ChildEnd {
  public:
-  using Request = std::variant<flow::ReadValues, flow::FindStart, flow::HoldStart>;
+  using Request = std::variant<flow::ReadValues, flow::FindStart, flow::HoldStart, flow::ReadTimes>;
   struct Page {
     flow::QueryAnswer answer;  ///< Without its rows.
     Buffer rows;

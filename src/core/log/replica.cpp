@@ -276,6 +276,25 @@ Shortage Replica::shortage() const {
   return worse_of(storage_.shortage(), state_.backup() ? state_.backup()->progress().shortage : Shortage{});
 }
 
+std::optional<std::uint64_t> Replica::room_of_stuck_backup() const {
+  if (!state_.backup() || !state_.backup()->progress().lacks_room || change_.has_learner()) return std::nullopt;
+  return storage_.services().peers.gossip().spare_bytes(placement_.backup);
+}
+
+std::optional<Duration> Replica::earliest_time_of_day() const {
+  if (!state_.backup() || !state_.backup()->is_in_sync()) return std::nullopt;
+  return std::min(context_.read_time_of_day(), state_.backup()->followers_time_of_day());
+}
+
+void Replica::trim_backup_first(Offset offset) {
+  if (!state_.backup()) return;
+  offset = std::min(offset, local_log().saved());
+  state_.backup()->ask_to_trim(offset);
+  trim(std::min(offset, trimmed_by_backup()));
+}
+
+Offset Replica::trimmed_by_backup() const { return state_.backup() ? state_.backup()->progress().trimmed : 0; }
+
 Replica::Goal Replica::set_goal() {
   WEIR_CHECK(state_.is_leading());
   return {placement_.epoch, local_log().head(), state_.confirm()};

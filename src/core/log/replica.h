@@ -57,6 +57,10 @@ class Replica {
   bool is_disk_exhausted() const;
   /// How far the log's two holders need it trimmed.
   Shortage shortage() const;
+  /// What the backup has to spare, if that is too little for the log's history and no other broker is taking its place.
+  std::optional<std::uint64_t> room_of_stuck_backup() const;
+  /// The time of day by the slower of the two holders' clocks, or nothing while the backup's is not known.
+  std::optional<Duration> earliest_time_of_day() const;
   /// For a stream, a count of the recoveries and rebuilds of etcd in which a publisher's record could have been lost.
   /// A publisher can have come from another stream only if that has lost its record, and etcd its binding.
   std::uint64_t record_resets() const {
@@ -77,6 +81,9 @@ class Replica {
   std::uint64_t confirm() { return state_.confirm(); }
   std::uint64_t confirmed() const { return state_.leading().commits.confirmed(); }
   void trim(Offset offset) { local_log().trim(std::min(offset, local_log().saved())); }
+  /// Asks the backup to trim that far, and trims this copy as far as the backup has. Call it again until that is done.
+  void trim_backup_first(Offset offset);
+  Offset trimmed_by_backup() const;
 
   // ---- For the broker ----
 

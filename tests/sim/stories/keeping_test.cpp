@@ -24,17 +24,17 @@ class Keeping : public Keyed {
   }
 };
 
-TEST_F(Keeping, DoesNotYetLastWhileMostOfEachDiskIsFree) {
+TEST_F(Keeping, LastsWhileMostOfEachDiskIsFree) {
   plan.disk_bytes = 4 << 20;
   begin();
   const Time start = time_now();
   const std::vector<std::uint64_t> expected = publish_bulk(publisher(), "oak", 1200);
   pass(10s);
   const std::vector<std::uint64_t> replayed = replay_from({start});
-  EXPECTED_TO_FAIL(EXPECT_EQ(replayed, expected));
+  EXPECT_EQ(replayed, expected);
 }
 
-TEST_F(Keeping, DoesNotYetGiveWayToASecondCopyOnASmallerDisk) {
+TEST_F(Keeping, GivesWayToASecondCopyOnASmallerDisk) {
   begin();
   for (Machine* machine : cluster->machines())
     if (machine != &primary() && machine != &backup()) machine->drive().set_capacity(1 << 20);
@@ -44,11 +44,27 @@ TEST_F(Keeping, DoesNotYetGiveWayToASecondCopyOnASmallerDisk) {
   pass(60s);
   const ClusterReport report = cluster->report();
   ASSERT_TRUE(report.find(kStream, "backup"));
-  EXPECTED_TO_FAIL(EXPECT_TRUE(report.find(kStream, "backup")->complete));
+  EXPECT_TRUE(report.find(kStream, "backup")->complete);
   for (Machine* machine : cluster->machines()) machine->drive().set_capacity(1 << 30);
 }
 
-TEST_F(Keeping, AReplayFromAnIdDoesNotYetOutlastAClockThatWentBack) {
+/// Otherwise its copy could lack the start of a replay that its successor begins.
+TEST_F(Keeping, APrimaryNeverTrimsBeyondItsBackup) {
+  plan.settings[setting::keep] = 2s;
+  begin();
+  Publisher& feed = publisher();
+  Offset trimmed = 0;
+  for (int step = 0; step < 20'000; ++step, pass(250us)) {
+    if (step % 400 == 0) feed.publish({"oak"});
+    if (step < 12'000) continue;
+    const ClusterReport report = cluster->report();
+    trimmed = report.find(kStream, "primary")->trimmed;
+    ASSERT_LE(trimmed, report.find(kStream, "backup")->trimmed);
+  }
+  EXPECT_GT(count_of(trimmed), 10u);
+}
+
+TEST_F(Keeping, AReplayFromAnIdOutlastsAClockThatWentBack) {
   begin();
   cluster->history().clock_was_wrong = true;
   Publisher& feed = publisher();
@@ -60,7 +76,48 @@ TEST_F(Keeping, AReplayFromAnIdDoesNotYetOutlastAClockThatWentBack) {
   }
   const std::vector<std::uint64_t> replayed =
       replay_from({.publisher = "feed", .number = cluster->history().events[expected[0]].number});
-  EXPECTED_TO_FAIL(EXPECT_EQ(replayed, expected));
+  EXPECT_EQ(replayed, expected);
+}
+
+TEST_F(Keeping, ATimeThatAClockHasPassedTwiceIsRefused) {
+  begin();
+  cluster->history().clock_was_wrong = true;
+  Publisher& feed = publisher();
+  const Time start = time_now();
+  for (int event = 0; event < 35; ++event, pass(100ms)) {
+    primary().time_of_day_error = event >= 10 && event < 30 ? -2min : 0min;
+    acknowledged(feed.publish({"oak"}));
+  }
+  expect_refusal({start});
+  const Time later = time_now();
+  expect_replay(later, {acknowledged(feed.publish({"oak"})).serial});
+}
+
+TEST_F(Keeping, OneFastClockTrimsNothing) {
+  begin();
+  const Time start = time_now();
+  const std::vector<std::uint64_t> expected = publish_bulk(publisher(), "oak", 10);
+  Machine& fast = backup();
+  fast.time_of_day_error = 48h;
+  kill_for_good(primary());
+  pass(20s);
+  fast.time_of_day_error = {};
+  EXPECT_EQ(replay_from({start}), expected);
+}
+
+TEST_F(Keeping, ASequencedPublishersNewKeyWaitsWhileAnotherProgramTakesTheDisk) {
+  begin();
+  Publisher& feed = keyed(Sequencing::sequenced);
+  for (int key = 1; key <= 500; ++key)
+    feed.publish({.topic = fmt::format("k{}", key), .payload_bytes = 4000, .sequence = key});
+  pass(10s);
+  for (Machine* machine : cluster->machines()) machine->drive().set_capacity(8'000'000);
+  pass(5s);
+  const Publication& event = feed.publish({.topic = "new", .sequence = 501});
+  pass(10s);
+  EXPECT_EQ(event.answered, kNotYet);
+  for (Machine* machine : cluster->machines()) machine->drive().set_capacity(1 << 30);
+  acknowledged(event);
 }
 
 TEST_F(Keeping, ABrokerDoesNotYetTakeEventsWhileLastValuesFillHalfOfItsDisk) {

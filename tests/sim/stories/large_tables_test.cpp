@@ -18,12 +18,12 @@ class LargeTable : public Keyed {
   }
 
   /// Publishes new keys until one is refused, and returns how many were not.
-  std::size_t fill(Publisher& feed) {
+  std::size_t fill(Publisher& feed, Code refusal = Code::quota_exceeded) {
     for (std::size_t key = 0;; ++key) {
       const Publication& event =
           answered(feed.publish({.topic = fmt::format("k{}", key), .payload_bytes = kValueBytes}));
       if (event.code == Code::ok) continue;
-      cluster->history().events[event.serial].deserves = Code::quota_exceeded;
+      cluster->history().events[event.serial].deserves = refusal;
       return key;
     }
   }
@@ -53,8 +53,19 @@ TEST_F(LargeTable, ItStopsGrowingWhileItsDisksCanStillRewriteIt) {
   plan.disk_bytes = 20 << 20;
   begin();
   Publisher& feed = keyed();
-  EXPECT_GT(fill(feed) * kValueBytes, 3u << 20);
+  EXPECT_GT(fill(feed, Code::disk_full) * kValueBytes, 3u << 20);
   for (int round = 0; round < 30; ++round) {
+    pass(5s);
+    publish_keys(feed, 100, kValueBytes);
+  }
+}
+
+TEST_F(LargeTable, ItMayTakeHalfOfTheRetentionBytes) {
+  plan.settings[setting::retention_bytes] = 16 << 20;
+  begin();
+  Publisher& feed = keyed();
+  EXPECT_GT(fill(feed, Code::disk_full) * kValueBytes, 7u << 20);
+  for (int round = 0; round < 15; ++round) {
     pass(5s);
     publish_keys(feed, 100, kValueBytes);
   }
@@ -64,7 +75,7 @@ TEST_F(LargeTable, AKnownKeyMayGrowALittleThoughAnotherProgramHasTakenPartOfTheD
   plan.disk_bytes = 60 << 20;
   begin();
   Publisher& feed = keyed();
-  fill(feed);
+  fill(feed, Code::disk_full);
   pass(20s);
   backup().drive().set_capacity(48 << 20);
   pass(3s);

@@ -439,9 +439,9 @@ TEST_F(Recovered, AStreamKeepsItsIntactValuesAndTellsOnlyThoseWhoWantLeaves) {
   until([&] { return !again.record().leaves.empty(); }, "a leave");
 }
 
-TEST_F(Recovered, AStreamWithOldDisksHasTheirValuesAndASnapshotSaysThatItIsIncomplete) {
+TEST_F(Recovered, AStreamThatIsStartedAfreshShowsNoValueThatMayHaveBeenReplaced) {
   begin();
-  const Publication &intact = quote("intact", 6), &outdated = quote("replaced", 6);
+  quote("replaced", 6);
   back_up_all();
   quote("replaced", 7);
   pass(6s);
@@ -451,7 +451,7 @@ TEST_F(Recovered, AStreamWithOldDisksHasTheirValuesAndASnapshotSaysThatItIsIncom
   recover_stuck_logs(/*empty=*/true);
   const Publication& later = quote("later", 6);
   restart_all();
-  EXPECT_EQ(incomplete_snapshot(), (std::set{intact.serial, outdated.serial, later.serial}));
+  EXPECT_EQ(incomplete_snapshot(), std::set{later.serial});
 }
 
 TEST_F(Recovered, AStreamKeepsTheNamesOfItsEventsThroughALossOfEtcd) {

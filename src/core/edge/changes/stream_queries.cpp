@@ -116,6 +116,7 @@ void StreamQueries::ask_every_stream(Task& task) {
   for (flow::Stream stream = 0; stream < task.at->size(); ++stream) {
     // No low watermark has been beyond the offsets at which the batch opened.
     if (task.stage == Stage::holding_start && task.start[stream] == (*task.at)[stream]) continue;
+    if (task.stage == Stage::seeking_start && stream == task.stream_of_id) continue;
     task.queries[stream] = std::make_unique<Query>(flows_, request_to(stream));
     task.queries[stream]->front();
   }
@@ -182,12 +183,14 @@ void StreamQueries::take_sought_event(Task& task, flow::Stream stream, Query::Pa
     if (session.account && !session.account->entitlement.accepts(event)) continue;
     if (earlier && !earlier->accept(stream, page.answer.start + 1, event)) continue;
     task.exact_start.time = std::max(task.exact_start.time, page.answer.time);
+    task.stream_of_id = stream;
   }
   page.rows.clear();
 }
 
 void StreamQueries::take_answer(Task& task, flow::Stream stream, const flow::QueryAnswer& answer) {
-  if (task.stage != Stage::seeking_start) return;
+  const bool is_of_the_id = task.stage == Stage::seeking_id && stream == task.stream_of_id;
+  if (task.stage != Stage::seeking_start && !is_of_the_id) return;
   task.start[stream] = std::min(task.start[stream], answer.start);
   task.exact_start.early_through[stream] = answer.early_through;
 }

@@ -57,6 +57,7 @@ class StreamQueries : ChangeStep {
     Stage stage = Stage::reading_values;
     ExactStart exact_start;
     Offsets start;
+    std::optional<flow::Stream> stream_of_id;     ///< Its start is that event, whatever the clocks have done.
     std::vector<std::unique_ptr<Query>> queries;  ///< By stream. Each is null once it is done.
     Instant began_at, had_room_at;
   };

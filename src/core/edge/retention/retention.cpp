@@ -78,6 +78,7 @@ void Retention::work() {
   for (const auto& [id, group] : groups)
     groups_[id].round.is_disrupted |= was_stalled || are_all_shed || !group.is_accepting();
   WEIR_CHECK(groups_.size() == groups.size());
+  earlier_times_.work(*edge);
 
   const bool is_reviewing =
       std::ranges::any_of(groups_, [](const auto& group) { return group.second.is_review_due || group.second.review; });
@@ -242,7 +243,7 @@ void Retention::charge(SessionGroup& group, GroupState& state, const SessionTabl
   round.unconfirmed = entries_between(needed, edge);
   round.unsent = is_served ? entries_between(offsets_.reached(*session), edge) : round.unconfirmed;
   round.has_advanced = needed && session_state.needed && is_short_of(*session_state.needed, *needed);
-  round.lag = round.unconfirmed ? lag_of(needed) : Duration{};
+  round.lag = round.unconfirmed ? history_.lag_of(*needed) : Duration{};
   session_state.needed = needed;
   if (is_served && round.unsent == 0) session_state.shed_for = {};
   session_state.timer.add(round);
@@ -349,7 +350,7 @@ bool Retention::make_room(SessionGroup& group, Review& review, const SessionTabl
       return true;
     }
     if (needed[stream] < report.shortage.trim_soon && (!risk || risk->used_percent < report.shortage.used_percent))
-      risk = {history_.lag_of(needed), record.name, stream, report.shortage.used_percent, group.id()};
+      risk = {lag_of(cursor), record.name, stream, report.shortage.used_percent, group.id()};
   }
   if (risk) review.at_risk.push_back(std::move(*risk));
   return false;
@@ -358,6 +359,7 @@ bool Retention::make_room(SessionGroup& group, Review& review, const SessionTabl
 void Retention::hold_back_watermark(SessionGroup& group, GroupState& state, const SessionTable::Session& record) {
   const OffsetVector needed = needed_from(group, record);
   if (!needed) return;
+  earlier_times_.want(*needed);
   const bool is_serving = !state.round.is_disrupted && state.served_for > Duration{};
   const auto session_state =
       is_serving && !shortages_.empty() ? state.sessions.find(record.number) : state.sessions.end();

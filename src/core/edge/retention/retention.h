@@ -3,6 +3,7 @@
 #include "core/cluster/findings.h"
 #include "core/edge/delivery/live_offsets.h"
 #include "core/edge/opening/quarantine.h"
+#include "core/edge/retention/earlier_times.h"
 #include "core/edge/retention/fault_timer.h"
 #include "core/edge/retention/lag_history.h"
 #include "core/edge/sessions/session_registry.h"
@@ -35,8 +36,10 @@ class Retention {
   /// Goes on with the reviews that work() has begun, since a large group's takes several turns. The same applies.
   void continue_reviews();
 
-  /// How long ago, roughly, the edge was where that cursor is.
-  Duration lag_of(const OffsetVector& cursor) const { return cursor ? history_.lag_of(*cursor) : Duration{}; }
+  /// How long ago, roughly, the streams were where that cursor is.
+  Duration lag_of(const OffsetVector& cursor) const {
+    return cursor ? std::max(history_.lag_of(*cursor), earlier_times_.lag_of(*cursor)) : Duration{};
+  }
   /// The oldest offsets from which the session may yet have to be replayed. Null if it is owed nothing.
   static OffsetVector needed_from(const SessionGroup& group, const SessionTable::Session& record);
 
@@ -127,6 +130,7 @@ class Retention {
   std::map<LogId, GroupState> groups_;
   std::map<flow::Stream, ShortageReport> shortages_;
   LagHistory history_;
+  EarlierTimes earlier_times_{upstream_.flows()};
   std::vector<Risk> at_risk_;
   Instant last_work_, last_review_;
 };

@@ -93,7 +93,7 @@ class Journal {
   std::uint64_t spare_bytes() const { return budget_.spare_bytes(free_bytes()); }
   /// How large the journal may become, including the room that it keeps for snapshots.
   std::uint64_t capacity() const {
-    return budget_.room(disk_.free_bytes() - std::min(disk_.free_bytes(), unflushed_bytes()));
+    return budget_.room_for_snapshots(disk_.free_bytes() - std::min(disk_.free_bytes(), unflushed_bytes()));
   }
   /// How much history a copy of a log may lack, for this broker to fetch it.
   std::uint64_t room_for_history() const { return budget_.room_for_history(free_bytes()); }
@@ -118,6 +118,7 @@ class Journal {
   const SpaceBudget::Assessment& space() const { return budget_.assessment(); }
   /// It rises each time that space() has been worked out afresh.
   std::uint64_t assessments() const { return budget_.assessments(); }
+  std::uint64_t remove_unowed() const { return budget_.remove_unowed(); }
   std::uint64_t recent_growth() const { return budget_.recent_growth(); }
   std::uint64_t recent_growth_of(LogId log) const { return budget_.recent_growth_of(log); }
   std::uint64_t index_bytes() const { return budget_.index_bytes(); }

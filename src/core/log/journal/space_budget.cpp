@@ -16,6 +16,9 @@ constexpr std::size_t kTicksOfMargin = 60;
 constexpr std::size_t kTicksToSettle = 3;
 /// A segment is sparse once one part in so many is gaps. So at most three bytes are copied for each that is freed.
 constexpr std::uint64_t kPartsForOneGap = 4;
+/// Events that nobody is owed may take so much of the room. When one of three brokers is lost, the others need half as
+/// much again.
+constexpr std::uint64_t kPercentForUnowed = 60;
 /// Some file systems report no limit at all, and the sums here must not overflow.
 constexpr std::uint64_t kLargestDisk = std::uint64_t{1} << 56;
 
@@ -90,6 +93,10 @@ std::uint64_t SpaceBudget::room(std::uint64_t free_bytes) const {
   return std::min(room_on_disk(free_bytes), settings_[setting::retention_bytes]);
 }
 
+std::uint64_t SpaceBudget::room_for_snapshots(std::uint64_t free_bytes) const {
+  return std::min(room_on_disk(free_bytes), 2 * room(free_bytes));
+}
+
 SpaceBudget::Spare SpaceBudget::spare_by_limit(std::uint64_t free_bytes) const {
   const std::uint64_t room = less_or_zero(room_on_disk(free_bytes), free_bytes == 0 ? shortfall_ : 0);
   return {disk_credit_.spare_of(room, bytes_), retention_credit_.spare_of(settings_[setting::retention_bytes], bytes_)};
@@ -150,6 +157,7 @@ void SpaceBudget::assess(std::uint64_t free_bytes, const std::map<std::uint64_t,
   const std::uint64_t room = room_to_plan_for();
 
   assessment_ = {};
+  remove_unowed_ = 0;
   // Something else has filled the disk, and no trimming would make it fit for use.
   if (room < 2 * settings_[setting::segment_bytes]) return;
   const std::uint64_t margin = std::clamp(recent_growth(), room / 10, room / 2);
@@ -179,6 +187,8 @@ void SpaceBudget::assess(std::uint64_t free_bytes, const std::map<std::uint64_t,
     const std::uint64_t percent = is_being_written ? 0 : percent_of_budget(bytes, records);
     if (percent >= 50 && !assessment_.remove_soon) assessment_.remove_soon = number;
     if (percent >= 100 && !assessment_.remove_now) assessment_.remove_now = number;
+    const bool leaves_too_little = std::max(100 * bytes / room, 100 * records / most_records()) >= kPercentForUnowed;
+    if (!remove_unowed_ && (percent >= 100 || (leaves_too_little && !is_being_written))) remove_unowed_ = number;
   }
   std::ranges::reverse(assessment_.sparse);
 }

@@ -71,6 +71,8 @@ class SpaceBudget {
 
   /// How large the journal may become, if the disk has that much free.
   std::uint64_t room(std::uint64_t free_bytes) const;
+  /// The same for snapshots and those that replace them. Only one of each pair counts against `retention_bytes`.
+  std::uint64_t room_for_snapshots(std::uint64_t free_bytes) const;
   /// How much more may be written before publishes are refused, if the disk has that much free.
   std::uint64_t spare_bytes(std::uint64_t free_bytes) const;
   Spare spare_by_limit(std::uint64_t free_bytes) const;
@@ -100,6 +102,8 @@ class SpaceBudget {
   void assess(std::uint64_t free_bytes, const std::map<std::uint64_t, std::uint64_t>& live_records,
               std::uint64_t unclaimed_bytes = 0);
   const Assessment& assessment() const { return assessment_; }
+  /// The newest segment that lies beyond what may be kept for replays that nobody has begun, or zero.
+  std::uint64_t remove_unowed() const { return remove_unowed_; }
   std::uint64_t assessments() const { return assessments_; }
 
  private:
@@ -130,6 +134,7 @@ class SpaceBudget {
   RewriteCredit disk_credit_, retention_credit_;
   std::deque<Reading> readings_;  ///< Newest first.
   Assessment assessment_;
+  std::uint64_t remove_unowed_ = 0;
 };
 
 }  // namespace weir

@@ -106,19 +106,20 @@ void Follower::work() {
   // Fetched entries are written after the head, so they may be unflushed although the head is on disk.
   const bool has_tail_on_disk = *in_sync_at_ <= services.journal.flushed();
   const std::uint64_t capacity = services.journal.capacity();
-  const Progress progress{storage_.id(),
-                          replication_id_,
-                          storage_.local_log().head(),
-                          has_tail_on_disk ? storage_.flushed() : 0,
-                          round_,
-                          has_tail_on_disk && storage_.is_complete_on_disk(),
-                          services.journal.is_nearly_full(),
-                          storage_.shortage(),
-                          intent_,
-                          services.journal.is_exhausted(),
-                          lacks_room_,
-                          storage_.state_machine().is_warming(),
-                          capacity - capacity % (std::bit_floor(capacity) / 16 + 1)};
+  Progress progress{storage_.id(),
+                    replication_id_,
+                    storage_.local_log().head(),
+                    has_tail_on_disk ? storage_.flushed() : 0,
+                    round_,
+                    has_tail_on_disk && storage_.is_complete_on_disk(),
+                    services.journal.is_nearly_full(),
+                    storage_.shortage(),
+                    intent_,
+                    services.journal.is_exhausted(),
+                    lacks_room_,
+                    storage_.state_machine().is_warming(),
+                    capacity - capacity % (std::bit_floor(capacity) / 16 + 1),
+                    storage_.local_log().trimmed()};
   if (progress == reported_) return;
   // The source commits and acknowledges on this report, so it must not claim more than we hold, or less than the last.
   WEIR_CHECK(progress.flushed <= progress.head);
@@ -130,6 +131,7 @@ void Follower::work() {
   but_for_head.head = reported_.head;
   if (but_for_head == reported_) return;
   reported_ = progress;
+  progress.time_of_day = services.context.read_time_of_day() / 1ns;
   services.peers.send(link_, progress);
 }
 

@@ -115,19 +115,20 @@ void Replicator::send(Offset previous, Offset offset, Bytes body) {
 
 void Replicator::probe(std::uint64_t round) {
   const LocalLog& local_log = storage_.local_log();
-  const bool has_news = local_log.trimmed() > trimmed_sent_ || local_log.saved() > saved_sent_;
+  const Offset trimmed = std::max(local_log.trimmed(), asked_to_trim_);
+  const bool has_news = trimmed > trimmed_sent_ || local_log.saved() > saved_sent_;
   const std::uint64_t generation = storage_.services().peers.gossip().known_write().generation;
   const bool has_been_rebuilt = generation > generation_sent_;
   const bool has_changed =
       round > round_sent_ || has_been_rebuilt || (storage_.services().context.clock.housekeeping && has_news);
   if (!begun_ || unpaired_ || !has_changed) return;
-  WEIR_CHECK(round >= round_sent_ && local_log.trimmed() >= trimmed_sent_);
+  WEIR_CHECK(round >= round_sent_ && trimmed >= trimmed_sent_);
   round_sent_ = round;
-  trimmed_sent_ = local_log.trimmed();
+  trimmed_sent_ = trimmed;
   saved_sent_ = local_log.saved();
   generation_sent_ = generation;
-  storage_.services().peers.send(link_, Probe{storage_.id(), replication_id_, round, local_log.trimmed(),
-                                              local_log.saved(), has_been_rebuilt ? generation + 1 : 0});
+  storage_.services().peers.send(link_, Probe{storage_.id(), replication_id_, round, trimmed, local_log.saved(),
+                                              has_been_rebuilt ? generation + 1 : 0});
 }
 
 void Replicator::unpair(const Placement& placement) {

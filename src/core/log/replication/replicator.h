@@ -34,6 +34,9 @@ class Replicator {
   bool is_in_sync() const { return progress_.replication_id == replication_id_; }
   /// All zeros until it is in sync.
   const replication::Progress& progress() const { return progress_; }
+  Duration followers_time_of_day() const {
+    return progress_.time_of_day * 1ns + (storage_.services().context.clock.now - progress_at_);
+  }
   std::uint64_t slices_acknowledged() const { return slices_acknowledged_; }
   /// Whether the follower has acknowledged more of a snapshot since then.
   bool has_advanced_since(Instant then) const { return slices_acknowledged_ > 0 && advanced_at_ >= then; }
@@ -41,7 +44,10 @@ class Replicator {
   bool is_falling_behind() const;
 
   void on(const replication::Accept& accept);
-  void on(const replication::Progress& progress) { progress_ = progress; }
+  void on(const replication::Progress& progress) {
+    progress_ = progress;
+    progress_at_ = storage_.services().context.clock.now;
+  }
   void on(const replication::SnapshotAck& ack);
   void on(const replication::Unpair&) { unpaired_ = true; }
 
@@ -51,6 +57,8 @@ class Replicator {
   void work();
   /// Sends a Probe if `round` is new, or from time to time if the log has been saved or trimmed further.
   void probe(std::uint64_t round);
+  /// Has the follower trim that far, although we have not. It must be saved.
+  void ask_to_trim(Offset offset) { asked_to_trim_ = std::max(asked_to_trim_, offset); }
   /// Ends the pairing, and tells the follower so.
   void unpair(const Placement& placement);
 
@@ -74,8 +82,8 @@ class Replicator {
   std::uint64_t round_sent_ = 0, slices_acknowledged_ = 0;
   std::uint64_t queued_bytes_ =
       0;  ///< Of the entries that were sent since the link was last found not to be backed up.
-  Offset trimmed_sent_ = 0, saved_sent_ = 0;
-  Instant advanced_at_;
+  Offset trimmed_sent_ = 0, saved_sent_ = 0, asked_to_trim_ = 0;
+  Instant advanced_at_, progress_at_;
 };
 
 }  // namespace weir

@@ -23,6 +23,12 @@ Offset LocalLog::trim_to_free(std::uint64_t segment) const {
   return last > trimmed() ? last : 0;
 }
 
+Offset LocalLog::trim_to_fit(std::uint64_t bytes) const {
+  for (auto entry = run().end(), first = run().after(trimmed()); entry != first; bytes -= entry->location.length)
+    if ((--entry)->location.length > bytes) return entry->offset;
+  return 0;
+}
+
 // ---- Entries ----
 
 LocalLog::Entry LocalLog::write(Record::Kind kind, Offset previous, Offset offset, Bytes body) {

@@ -81,6 +81,8 @@ class LocalLog {
   /// How far the log must be trimmed to free as many bytes as it has in that segment and all before it. Zero if it has
   /// been. Those are the very same entries, unless history was fetched.
   Offset trim_to_free(std::uint64_t segment) const;
+  /// How far it must be trimmed for its history to take no more than that.
+  Offset trim_to_fit(std::uint64_t bytes) const;
   /// Reads the latest snapshot from the disk. It is used when the broker starts. Throws DiskError if it cannot.
   std::string stored_snapshot() const { return snapshot_.read(); }
 

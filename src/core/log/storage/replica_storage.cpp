@@ -240,6 +240,7 @@ void ReplicaStorage::assess_shortage() {
   const SpaceBudget::Assessment& space = services_.journal.space();
   shortage_ = {local_log_->trim_to_free(space.remove_soon)};
   if (shortage_.trim_soon) shortage_.used_percent = space.used_percent;
+  shortage_.trim_unowed = local_log_->trim_to_free(services_.journal.remove_unowed());
 }
 
 /// Each entry that joins a draft is written twice, so on a full disk a draft that took its time would outgrow its room.

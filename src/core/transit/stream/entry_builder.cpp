@@ -36,12 +36,13 @@ bool EntryBuilder::is_backed_up() const {
 }
 
 /// It is the time at which the entry is due to be appended, so that its events can share one. Times do not fall when a
-/// clock is a little behind, but one that was far ahead must not spoil all later ones.
+/// clock is a little behind, but one that was far ahead must not spoil all later ones. They then fall between entries,
+/// where the log shows it.
 wire::EventTime EntryBuilder::stamp() {
   constexpr Duration kMostAhead = 1min;
   const Duration now = context_.read_time_of_day(),
                  wait = std::max(linger_.next(), context_.clock.now) - context_.clock.now;
-  if (time_ * 1ns < now || time_ * 1ns > now + kMostAhead)
+  if (time_ * 1ns < now || (time_ * 1ns > now + kMostAhead && events_.empty()))
     time_ = std::chrono::ceil<std::chrono::microseconds>(now + wait) / 1ns;
   return time_;
 }

@@ -48,6 +48,10 @@ class GroupLowWatermarks {
     return groups_.empty() ? 0 : std::ranges::min(groups_, {}, &flow::LowWatermark::offset).offset;
   }
 
+  /// Some holder may be trimming this far, so no replay may begin before it.
+  void release(Offset through) { released_ = std::max(released_, through); }
+  Offset released() const { return released_; }
+
  private:
   struct Replays {
     std::map<Offset, Offset> starts;  ///< By `as_of`, those that no report has covered yet.
@@ -60,6 +64,7 @@ class GroupLowWatermarks {
   }
 
   std::uint32_t first_group_ = 0;
+  Offset released_ = 0;
   std::vector<flow::LowWatermark> groups_;
   std::map<LogId, Replays> replays_;
 };

@@ -75,8 +75,9 @@ std::uint64_t KeyWriter::bytes_of_tenant(Bytes tenant) const {
 /// finds room. A disk needs room for the values' snapshot, for the next one, and for the entries in between.
 Error KeyWriter::check_room(std::uint64_t disk_capacity) const {
   constexpr std::uint64_t kShareOfMemory = 4, kShareOfDisk = 4;
+  constexpr std::string_view kMoreDisk = "give its brokers more free disk";
   if (growth() <= 0) return {};
-  // A disk's capacity falls while another program uses it. That must not end a feed whose values only vary a little.
+  // A disk's capacity falls while another program uses it. That must not stop a feed whose values only vary a little.
   constexpr std::int64_t kLittleGrowth = 64;
   if (!replaced_.empty() && growth() <= kLittleGrowth + std::ssize(replaced_) / 8) disk_capacity = UINT64_MAX;
   const std::uint64_t streams = context_.cluster.layout.most_streams_held();
@@ -85,8 +86,7 @@ Error KeyWriter::check_room(std::uint64_t disk_capacity) const {
   auto [limit, remedy] =
       std::min({Limit{context_.settings[setting::last_value_bytes], "raise `last_value_bytes`"},
                 Limit{memory ? memory / kShareOfMemory / streams : UINT64_MAX, "raise `memory_limit`"},
-                Limit{std::max(disk_capacity / kShareOfDisk / streams, StateMachine::kSmallBulkBytes),
-                      "give its brokers more disk"}});
+                Limit{std::max(disk_capacity / kShareOfDisk / streams, StateMachine::kSmallBulkBytes), kMoreDisk}});
   // The values of known keys vary a little in size, and should not be refused because new keys have filled the table.
   if (!replaced_.empty()) limit += limit / 8;
   const std::uint64_t more = unapplied_growth_ + growth();
@@ -95,7 +95,8 @@ Error KeyWriter::check_room(std::uint64_t disk_capacity) const {
   if (context_.tenants.is_secure() && 2 * needed > limit)
     needed += bytes_of_tenant(table_.find(event_.publisher)->tenant) + more;
   if (needed <= limit) return {};
-  return {Code::quota_exceeded, "the stream's table of keys is full; delete keys, or " + std::string(remedy)};
+  return {remedy == kMoreDisk ? Code::disk_full : Code::quota_exceeded,
+          "the stream's table of keys is full; delete keys, or " + std::string(remedy)};
 }
 
 std::span<const wire::Publication> KeyWriter::take(wire::EventTime time) {

@@ -27,7 +27,7 @@ class KeyWriter {
 
   /// The bytes must last until take() has been called.
   Error read(const wire::Publication& event, const Key& key);
-  /// Fails with `quota_exceeded`. `disk_capacity` is that of the holder which has less.
+  /// Fails with `quota_exceeded` or `disk_full`. `disk_capacity` is that of the holder which has less.
   Error check_room(std::uint64_t disk_capacity) const;
   /// Returns what to add to the entry. It is valid until the next call.
   std::span<const wire::Publication> take(wire::EventTime time);

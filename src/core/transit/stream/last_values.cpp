@@ -63,11 +63,11 @@ std::vector<std::string> LastValues::other_forms_of(Bytes publisher, Bytes key) 
   return others;
 }
 
-std::vector<std::string> LastValues::forms_to_replace(Bytes publisher) const {
+std::optional<std::string> LastValues::form_to_replace(Bytes publisher) const {
   std::vector<std::string> others = other_forms_of(publisher, key_);
   std::erase_if(others,
                 [&](Bytes other) { return !wire::are_same_key(other, key_) || find(publisher, other).empty(); });
-  return others;
+  return others.size() == 1 ? std::optional(std::move(others.front())) : std::nullopt;
 }
 
 Bytes LastValues::stored_at(Bytes publisher, Bytes key, const Value& value, Offset offset) const {
@@ -115,12 +115,13 @@ void LastValues::apply(Offset offset, const wire::Publication& event, Owner owne
   const wire::Source source(event.publisher);
   const bool is_deletion = source.kind() == wire::Source::Kind::deletion;
   changed_at_ = offset;
+  restored_forms_.clear();
   const auto next_in_history = [this] { return first_in_history_ + history_.size(); };
   remember(put(event, offset, next_in_history(), owner), source.name(), key_, is_deletion);
   if (!history_.back().value.stored.empty()) return;  // A key has a value in only one form at a time.
-  for (const std::string& other : forms_to_replace(source.name())) {
+  if (const auto other = form_to_replace(source.name())) {
     Table& table = tables_.find(source.name())->second;
-    remember(exchange(table, other, {offset, next_in_history()}), source.name(), other, /*is_deletion=*/true);
+    remember(exchange(table, *other, {offset, next_in_history()}), source.name(), *other, /*is_deletion=*/true);
   }
 }
 
@@ -132,19 +133,47 @@ void LastValues::remember(Value old, Bytes publisher, const std::string& key, bo
   history_bytes_ += 2 * bytes_of(key, 1);
 }
 
+/// Format 5 kept a value for each form of a key, and its snapshots have them in any order. The outcome must be that of
+/// the order in which they were published, so the events of a key that has several forms are kept until all is read.
 void LastValues::restore(const wire::Publication& event, Owner owner) {
-  const wire::Source source(event.publisher);
-  put(event, 0, 0, owner);
-  bool is_last = source.kind() == wire::Source::Kind::value;
-  // Format 5 kept a value for each form of a key, and its snapshots have them in any order.
-  for (const std::string& other : forms_to_replace(source.name())) {
-    if (wire::Publication::read(find(source.name(), other)).number < event.number) {
-      drop_key(source.name(), other);
-    } else {
-      is_last = false;
-    }
+  const Bytes name = wire::Source(event.publisher).name();
+  wire::write_key(key_, event.event, wire::Source(event.publisher).key_positions());
+  std::vector<std::string> forms = other_forms_of(name, key_);
+  if (forms.empty() && restored_forms_.empty()) return restore_latest(event, owner);
+  std::pair stem(std::string(name), std::string(wire::stem_of(key_)));
+  if (forms.empty() && !restored_forms_.contains(stem)) return restore_latest(event, owner);
+
+  forms.push_back(key_);
+  const auto [found, is_new] = restored_forms_.try_emplace(std::move(stem));
+  std::map<std::uint64_t, Restored>& events = found->second;
+  for (const std::string& form : forms) {
+    if (!is_new || find(name, form).empty()) continue;
+    const Table& table = tables_.find(name)->second;
+    const Value& value = *table.values.find(form);
+    events[wire::Publication::read(value.stored).number] = {value.stored, table.shares[value.share]};
   }
-  if (!is_last) drop_key(source.name(), key_);
+  const bool is_latest = events.empty() || events.rbegin()->first < event.number;
+  stored_.clear();
+  event.write(stored_);
+  events[event.number] = {std::string(stored_.view()), {std::string(owner.tenant), owner.deletions}};
+  if (is_latest) return restore_latest(event, owner);
+  for (const std::string& form : forms) drop_key(name, form);
+  for (const auto& [number, each] : events)
+    restore_latest(wire::Publication::read(each.stored), {each.owner.tenant, each.owner.deletions});
+}
+
+void LastValues::restore_latest(const wire::Publication& event, Owner owner) {
+  const wire::Source source(event.publisher);
+  if (put(event, 0, 0, owner).stored.empty())
+    if (const auto other = form_to_replace(source.name())) drop_key(source.name(), *other);
+  if (source.kind() != wire::Source::Kind::value) drop_key(source.name(), key_);
+}
+
+void LastValues::doubt_all() {
+  for (auto& [publisher, table] : tables_)
+    for (const auto& [key, value] : table.values)
+      if (!value.stored.empty())
+        table.doubted_through = std::max(table.doubted_through, wire::Publication::read(value.stored).number);
 }
 
 void LastValues::advance_to(wire::EventTime time) {
@@ -202,6 +231,7 @@ void LastValues::erase_if_forgotten(const std::string& publisher, const std::str
 }
 
 void LastValues::drop(Bytes publisher, Bytes before_key) {
+  std::erase_if(restored_forms_, [&](const auto& forms) { return forms.first.first == publisher; });
   const auto table = tables_.find(publisher);
   if (table == tables_.end()) return;
   auto& values = table->second.values;

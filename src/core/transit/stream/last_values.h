@@ -42,6 +42,9 @@ class LastValues {
     bool is_indexed_by_text = true, is_indexed_by_reading = true;
     std::uint64_t bytes = 0;
     std::vector<Share> shares;
+    /// Values up to this number may have been replaced by events that are lost. They make leaves, but are in no
+    /// snapshot.
+    std::uint64_t doubted_through = 0;
   };
   using Tables = std::map<std::string, Table, std::less<>>;
 
@@ -76,6 +79,11 @@ class LastValues {
     forgotten_ = changed_at_ = offset;
     pinned_.clear();
   }
+  /// Call it where the end of the log was lost.
+  void doubt_all();
+  void restore_doubt(Bytes publisher, std::uint64_t through) {
+    if (const auto table = tables_.find(publisher); table != tables_.end()) table->second.doubted_through = through;
+  }
   /// Lets go of old history. The time is that of the entry which is about to be applied.
   void advance_to(wire::EventTime time);
   /// Forgets the publisher's values whose keys sort before that one, or all of them if it is empty.
@@ -89,6 +97,10 @@ class LastValues {
     wire::EventTime time;
     bool was_deleted;  ///< It then has an entry in `deletions_`.
   };
+  struct Restored {
+    std::string stored;
+    Share owner;
+  };
   struct Deletion {
     std::string publisher, key;
   };
@@ -96,8 +108,10 @@ class LastValues {
   /// Gives the key, which is left in `key_`, its new value. Returns the old one.
   Value put(const wire::Publication& event, Offset offset, std::uint64_t previous, Owner owner);
   CachedMap<Value>::Iterator erase(Table& table, CachedMap<Value>::Iterator value);
-  /// The keys under which `key_` has a value in another form.
-  std::vector<std::string> forms_to_replace(Bytes publisher) const;
+  /// The key under which `key_` has a value in another form. An event that is equal to two replaces neither, and only
+  /// format 5 has such events.
+  std::optional<std::string> form_to_replace(Bytes publisher) const;
+  void restore_latest(const wire::Publication& event, Owner owner);
   Value exchange(Table& table, const std::string& key, Value value);
   void remember(Value old, Bytes publisher, const std::string& key, bool is_deletion);
   bool is_pinned(const Replaced& replaced) const;
@@ -117,6 +131,8 @@ class LastValues {
   std::deque<Replaced> history_;
   std::uint64_t first_in_history_ = 1, history_bytes_ = 0;
   std::deque<Deletion> deletions_;
+  /// By publisher and stem, and then by number.
+  std::map<std::pair<std::string, std::string>, std::map<std::uint64_t, Restored>> restored_forms_;
   std::string key_;
   Buffer stored_;
 };

@@ -190,13 +190,19 @@ TEST_F(LastValuesTest, OnlyTheLaterFormOfAKeyIsRestored) {
   }
 }
 
-TEST_F(LastValuesTest, AnOldNumberStillReplacesBothTextsThatItEquals) {
+TEST_F(LastValuesTest, AnOldNumberReplacesNeitherOfTwoTextsThatItEquals) {
+  const Event events[] = {untyped_key("1.1"), untyped_key("1.10"), Event().set("k", 1.1)};
   std::string source;
   const Bytes feed = wire::Source::write(source, "feed", 1, wire::Source::Kind::value, Bytes("\0", 1));
-  values.restore({feed, 1, untyped_key("1.1").bytes()}, {});
-  values.restore({feed, 2, untyped_key("1.10").bytes()}, {});
-  values.restore({feed, 3, Event().set("k", 1.1).bytes()}, {});
-  EXPECTED_TO_FAIL(EXPECT_GT(values.tables().at("feed").values.size(), 1u));
+  std::array<std::uint64_t, 3> order = {1, 2, 3};
+  do {
+    for (const std::uint64_t number : order) values.restore({feed, number, events[number - 1].bytes()}, {});
+    EXPECT_EQ(values.tables().at("feed").values.size(), 3u);
+    values = {};
+  } while (std::ranges::next_permutation(order).found);
+
+  for (const Event& event : events) put("feed", event);
+  for (const auto& [key, value] : values.tables().at("feed").values) EXPECT_FALSE(value.stored.empty());
 }
 
 }  // namespace

@@ -3,7 +3,6 @@
 namespace weir {
 
 LogSearch::Progress LogSearch::run(LocalLog& log, std::int64_t& budget) {
-  constexpr std::int64_t kWorkOfAnEntry = 2000;
   const auto after = [&log](Offset offset) { return log.after(std::max(offset, log.trimmed())); };
   while (budget > 0) {
     const LocalLog::Iterator first = after(last_before_), end = after(through_);

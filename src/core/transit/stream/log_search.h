@@ -11,6 +11,7 @@ class LogSearch {
   /// Whether the entry is before the point, or nothing if it does not tell. The next entry is then asked instead.
   using Test = std::function<std::optional<bool>(Bytes entry)>;
   enum class Progress { done, awaits_disk, out_of_budget };
+  static constexpr std::int64_t kWorkOfAnEntry = 2000;
 
   LogSearch(Offset through, Test is_before)
       : is_before_(std::move(is_before)), through_(through), before_the_rest_(through) {}

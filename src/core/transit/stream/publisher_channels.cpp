@@ -70,7 +70,8 @@ void PublisherChannels::resume_input() {
 }
 
 /// The connection is still read, since it may carry the very confirmations that will free the room.
-void PublisherChannels::await_room(PublisherChannel& channel, std::string_view name) {
+void PublisherChannels::await_room(PublisherChannel& channel, std::string_view name, Duration at_least) {
+  channel.retry_at = context_.clock.now + at_least;
   context_.telemetry.notice("publisher_awaits_room", name);
   channel.awaits_room = is_anybody_awaiting_room_ = true;
 }
@@ -80,7 +81,7 @@ void PublisherChannels::redirect_those_awaiting_room(bool is_full) {
   if (!std::exchange(is_anybody_awaiting_room_, false)) return;
   for (auto next = channels_.begin(); next != channels_.end();) {
     const auto& [key, channel] = *next++;
-    if (channel.awaits_room && is_full && !channel.sequence.empty())
+    if (channel.awaits_room && ((is_full && !channel.sequence.empty()) || context_.clock.now < channel.retry_at))
       is_anybody_awaiting_room_ = true;
     else if (channel.awaits_room)
       redirect(key);

@@ -20,6 +20,7 @@ struct PublisherChannel {
   MemoryReservation reservation;  ///< Charges the advertisement to the tenant.
   bool is_open = false;           ///< Whether Opened has been sent.
   bool awaits_room = false;       ///< Its frames are dropped unanswered, until the disks have free space.
+  Instant retry_at;               ///< If it awaits room, it does so at least until then.
   bool wants_to_close = false;    ///< It closes once its queued frames have been taken.
   bool is_ending = false;
   bool is_ranked = false;
@@ -79,7 +80,7 @@ class PublisherChannels {
 
   void enqueue(ChannelKey key, const PublisherChannel& channel, const wire::Publish& publish, bool is_over_rate);
   void resume_input();
-  void await_room(PublisherChannel& channel, std::string_view name);
+  void await_room(PublisherChannel& channel, std::string_view name, Duration at_least = {});
   /// While the disk `is_full` there is room only for refusals, so those that have a sequence go on waiting.
   void redirect_those_awaiting_room(bool is_full);
 

@@ -50,6 +50,10 @@ void QueryServer::on(Link from, const flow::ReadValues& request) {
   queries_.emplace_back(from, request.flow).scan.emplace(request.at, request.filters);
 }
 
+bool QueryServer::is_within_keep(wire::EventTime time) const {
+  return time * 1ns >= context_.read_time_of_day() - context_.settings[setting::keep];
+}
+
 void QueryServer::on(Link from, const flow::FindStart& request) {
   // A primary that has been deposed lacks entries that the edge has had.
   if (request.through > replica_.committed()) return dismiss({from, request.flow});
@@ -57,7 +61,7 @@ void QueryServer::on(Link from, const flow::FindStart& request) {
     return peers_.send(
         from, flow::QueryAnswer{.flow = request.flow, .is_last = true, .start = replica_.local_log().trimmed()});
   const Duration now = context_.read_time_of_day(), time = request.time * 1ns;
-  if (request.publisher.empty() && (time < now - context_.settings[setting::keep] || time > now + 1s))
+  if (request.publisher.empty() && (!is_within_keep(request.time) || time > now + 1s))
     return peers_.send(from, flow::QueryAnswer{.flow = request.flow, .is_last = true, .is_too_old = true});
   Query& query = queries_.emplace_back(from, request.flow);
   if (request.publisher.empty()) {
@@ -71,6 +75,10 @@ void QueryServer::on(Link from, const flow::FindStart& request) {
 
 void QueryServer::on(Link from, const flow::HoldStart& request) {
   queries_.emplace_back(from, request.flow).hold = request;
+}
+
+void QueryServer::on(Link from, const flow::ReadTimes& request) {
+  queries_.emplace_back(from, request.flow).times_after = request.after;
 }
 
 QueryServer::Queries::iterator QueryServer::find(Link from, flow::Id flow) {
@@ -98,6 +106,7 @@ QueryServer::Outcome QueryServer::refuse(const Query& query) {
 QueryServer::Outcome QueryServer::advance(Query& query, std::int64_t& budget) {
   if (!peers_.is_alive(query.link)) return Outcome::finished;
   if (query.hold) return advance_hold(query);
+  if (query.times_after) return advance_times(query, budget);
   return query.scan ? advance_scan(query, budget) : advance_search(query, budget);
 }
 
@@ -129,7 +138,12 @@ QueryServer::Outcome QueryServer::advance_search(Query& query, std::int64_t& bud
   if (!query.id_search && !query.start_search) {
     if (!context_.clock.due(query.time_comes_at) || !replica_.can_append()) return Outcome::waits;
     entry_.append();  // Every event from before that time must be in the log.
-    query.start_search.emplace(replica_, query.time);
+    // Events on both sides of a fall would claim that time.
+    const auto is_across = [&](const PublisherTable::TimeFell& fall) {
+      return fall.at > log.trimmed() && fall.to < query.time && query.time <= fall.from;
+    };
+    if (std::ranges::any_of(table_.falls(), is_across)) return refuse(query);
+    query.start_search.emplace(replica_, query.time, log.head());
     query.awaited = log.head();
     context_.clock.wake_at(context_.clock.now);
   }
@@ -139,13 +153,38 @@ QueryServer::Outcome QueryServer::advance_search(Query& query, std::int64_t& bud
   if (progress == LogSearch::Progress::awaits_disk) return Outcome::waits;
   if (progress == LogSearch::Progress::out_of_budget) return Outcome::has_more;
   flow::QueryAnswer answer{.flow = query.flow, .is_last = true, .rows = query.rows.view(), .time = query.time};
-  if (query.id_search) answer.start = query.id_search->before_the_rest();
   if (query.start_search) {
     answer.start = query.start_search->start();
     answer.early_through = query.start_search->early_through(log);
     answer.is_too_old = answer.start < log.trimmed() || query.start_search->is_among_untimed_events();
+  } else {
+    answer.start = query.id_search->before_the_rest();
+    const LocalLog::Iterator entry = log.after(std::max(answer.start, log.trimmed()));
+    answer.early_through = entry == log.end() ? answer.start : entry->offset;
+    if (!is_within_keep(query.time)) answer = {.flow = query.flow, .is_last = true};
   }
   peers_.send(query.link, answer);
+  return Outcome::finished;
+}
+
+/// The entries lie twice as far apart at each step.
+QueryServer::Outcome QueryServer::advance_times(Query& query, std::int64_t& budget) {
+  LocalLog& log = replica_.local_log();
+  if (!log.is_complete()) return Outcome::waits;
+  for (auto next = log.after(std::max(*query.times_after, log.trimmed())); next != log.end(); ++next) {
+    if (budget <= 0) return Outcome::has_more;
+    const std::optional<Bytes> body = log.fetch(*next) ? log.try_body(*next) : std::nullopt;
+    if (!body) return Outcome::waits;
+    budget -= LogSearch::kWorkOfAnEntry + body->size();
+    if (const wire::EventTime time = PublisherTable::stamp_of(*body).time; time > 0) {
+      query.rows.append_varint(next->offset);
+      query.rows.append_varint(time);
+      next += std::min(query.entries_to_skip, log.end() - next - 1);
+      query.entries_to_skip = 2 * query.entries_to_skip + 1;
+    }
+    query.times_after = next->offset;
+  }
+  peers_.send(query.link, flow::QueryAnswer{.flow = query.flow, .is_last = true, .rows = query.rows.view()});
   return Outcome::finished;
 }
 
@@ -154,7 +193,9 @@ QueryServer::Outcome QueryServer::advance_hold(Query& query) {
   const flow::HoldStart& hold = *query.hold;
   if (query.awaited == 0) {
     // An exhausted disk is about to give the events up, and could not if the replay waited for room.
-    if (hold.start < replica_.local_log().trimmed() || replica_.is_disk_exhausted()) return refuse(query);
+    if (hold.start < std::max(replica_.local_log().trimmed(), low_watermarks_.released()) ||
+        replica_.is_disk_exhausted())
+      return refuse(query);
     if (!replica_.can_append()) return Outcome::waits;
     low_watermarks_.hold(hold.group, hold.as_of, hold.start);
     wire::write(entry_.notes(), PublisherTable::ReplayBegun{hold.group, hold.as_of});
@@ -163,12 +204,14 @@ QueryServer::Outcome QueryServer::advance_hold(Query& query) {
     context_.clock.wake_at(context_.clock.now);
   }
   if (replica_.committed() < query.awaited) return Outcome::waits;
+  // After a restart, the backup may remember a later trim than we do.
+  if (hold.start < replica_.trimmed_by_backup()) return refuse(query);
   peers_.send(query.link, flow::QueryAnswer{.flow = query.flow, .is_last = true});
   return Outcome::finished;
 }
 
 void QueryServer::work() {
-  if (keep_search_ || context_.clock.housekeeping) find_what_to_keep();
+  keep_limit_.work();
   if (queries_.empty()) return table_.last_values().pin({});
   std::int64_t budget = kWorkOfQueriesInATurn;
   std::size_t left = queries_.size();
@@ -186,25 +229,6 @@ void QueryServer::work() {
   for (const Query& query : queries_)
     if (query.scan) being_read.insert(query.scan->at());
   table_.last_values().pin(std::move(being_read));
-}
-
-void QueryServer::find_what_to_keep() {
-  const Duration keep = context_.settings[setting::keep];
-  if (!keep_search_) {
-    if (keep == 0s || context_.clock.now < next_keep_search_) return;
-    keep_search_.emplace(replica_, (context_.read_time_of_day() - keep) / 1ns);
-  }
-  std::int64_t budget = kWorkOfQueriesInATurn / 4;
-  LocalLog& log = replica_.local_log();
-  if (!log.is_complete() || keep_search_->run(log, budget) != LogSearch::Progress::done) return;
-  too_old_ = keep_search_->start();
-  keep_search_.reset();
-  next_keep_search_ = context_.clock.now + std::clamp<Duration>(keep / 64, 1s, 1min);
-}
-
-Offset QueryServer::trim_limit() const {
-  const Offset limit = context_.settings[setting::keep] == 0s ? ~Offset{0} : too_old_;
-  return std::max(limit, replica_.shortage().trim_soon);
 }
 
 }  // namespace weir

@@ -7,6 +7,7 @@
 #include "core/log/replica.h"
 #include "core/transit/stream/entry_builder.h"
 #include "core/transit/stream/group_low_watermarks.h"
+#include "core/transit/stream/keep_limit.h"
 #include "core/transit/stream/value_scan.h"
 
 namespace weir {
@@ -25,6 +26,7 @@ class QueryServer {
   void on(Link from, const flow::ReadValues& request);
   void on(Link from, const flow::FindStart& request);
   void on(Link from, const flow::HoldStart& request);
+  void on(Link from, const flow::ReadTimes& request);
   /// Each returns false unless the message is for one of its queries.
   bool receive(Link from, const flow::ReplayCredit& credit);
   bool receive(Link from, const flow::Detach& detach);
@@ -32,7 +34,7 @@ class QueryServer {
   void work();
 
   /// The log may be trimmed this far, if no session needs it.
-  Offset trim_limit() const;
+  Offset trim_limit() const { return keep_limit_.trim_limit(); }
 
  private:
   struct Query {
@@ -41,11 +43,14 @@ class QueryServer {
     Link link;
     flow::Id flow;
     std::uint32_t credit = flow::kQueryWindow;
-    /// At most one of `scan`, `id_search` and `hold` is set. If none is, it is for the start of a replay.
+    /// At most one of `scan`, `id_search`, `hold` and `times_after` is set. If none is, it is for the start of a
+    /// replay.
     std::optional<ValueScan> scan;
     Buffer rows;
     std::optional<LogSearch> id_search;
     std::optional<flow::HoldStart> hold;
+    std::optional<Offset> times_after;
+    std::ptrdiff_t entries_to_skip = 0;  ///< After the next one whose time is read.
     std::optional<StartSearch> start_search;
     wire::EventTime time = 0;  ///< That of the start, or of the event with the ID once that is found.
     Instant time_comes_at;     ///< A start that is a moment ahead is sought only then.
@@ -58,10 +63,11 @@ class QueryServer {
   Outcome advance_scan(Query& query, std::int64_t& budget);
   Outcome advance(Query& query, std::int64_t& budget);
   Outcome advance_search(Query& query, std::int64_t& budget);
+  Outcome advance_times(Query& query, std::int64_t& budget);
   Outcome advance_hold(Query& query);
   Outcome refuse(const Query& query);
   void dismiss(const Query& query);
-  void find_what_to_keep();
+  bool is_within_keep(wire::EventTime time) const;
 
   Context& context_;
   Peers& peers_;
@@ -70,10 +76,7 @@ class QueryServer {
   EntryBuilder& entry_;
   GroupLowWatermarks& low_watermarks_;
   Queries queries_;  ///< The first has the next turn.
-
-  std::optional<StartSearch> keep_search_;
-  Instant next_keep_search_;
-  Offset too_old_ = 0;  ///< The last entry that `keep` does not cover.
+  KeepLimit keep_limit_{context_, replica_};
 };
 
 }  // namespace weir

@@ -19,11 +19,11 @@ inline wire::EventTime time_of_last_event(const Replica& replica) {
 /// earlier one was, even if those have been trimmed or lost.
 class StartSearch {
  public:
-  StartSearch(const Replica& replica, wire::EventTime time)
+  StartSearch(const Replica& replica, wire::EventTime time, Offset through)
       : history_(replica.state_machine().history()),
         time_(time),
-        previous_time_(time_of_last_event(replica)),
-        search_(replica.local_log().head(), [this](Bytes entry) { return is_too_early(entry); }) {}
+        previous_time_(through == replica.local_log().head() ? time_of_last_event(replica) : time),
+        search_(through, [this](Bytes entry) { return is_too_early(entry); }) {}
   StartSearch(const StartSearch&) = delete;
 
   LogSearch::Progress run(LocalLog& log, std::int64_t& budget) { return search_.run(log, budget); }

@@ -12,6 +12,9 @@ namespace {
 /// Taking a frame is about as much work as taking this many bytes of events.
 constexpr std::size_t kBytesOfAFrame = 256;
 
+/// Nothing tells us when a disk has room for more keys, so their publisher tries again after so long.
+constexpr Duration kWaitForRoomForKeys = 2s;
+
 const Error kOutOfSequence{Code::protocol_error, "events were sent out of sequence"};
 
 /// Each event gains a name and an ID on its way, so a frame of tiny ones grows many times over.
@@ -108,7 +111,8 @@ Error StreamWriter::take(PublisherChannel& channel, Bytes events, bool is_full) 
       error = has_key ? check_keyed(channel, publication) : check_sequence(channel, publication.event);
     if (error.code != Code::ok) {
       // After a refusal for want of room, a later event would take the name's sequence beyond a hole.
-      if (error.code == Code::unavailable || (error.code == Code::quota_exceeded && has_sequence))
+      const bool lacks_room = error.code == Code::quota_exceeded || error.code == Code::disk_full;
+      if (error.code == Code::unavailable || (lacks_room && has_sequence))
         stopped = error;
       else if (refusals.empty() && keeps_too_many_refusals(channel))
         stopped = {Code::quota_exceeded,
@@ -192,6 +196,8 @@ void StreamWriter::take_frame(ChannelKey key, const wire::Publish& publish) {
   entry_.add_answer({key, channel.taken, channel.last_taken});
   if (stopped.code == Code::unavailable)
     channels_.redirect(key);
+  else if (stopped.code == Code::disk_full)
+    channels_.await_room(channel, channel.name, kWaitForRoomForKeys);
   else if (stopped.code != Code::ok)
     end_once_saved(key, stopped);
   else if (channel.taken - publish.answered > wire::kMaxUnansweredEvents)

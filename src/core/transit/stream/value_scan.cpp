@@ -93,7 +93,9 @@ bool ValueScan::run(const LastValues& values, Buffer& rows, std::size_t bytes, s
         }
         budget -= kWorkOfAValue;
         const Bytes stored = values.stored_at(publisher_, next->first, next->second, at_);
-        if (stored.empty() || !may_accept(wire::Publication::read(stored).event, budget)) continue;
+        if (stored.empty()) continue;
+        const wire::Publication value = wire::Publication::read(stored);
+        if (value.number <= table->second.doubted_through || !may_accept(value.event, budget)) continue;
         rows.append_varint(filters_begun_ - 1);
         rows.append_varint(stored.size());
         rows.append(stored);
