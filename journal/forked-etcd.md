@@ -29,6 +29,9 @@ confirmed. So all confirmed writes are on one branch. Every request requires the
 Two confirmations need not share a witness, since half will do. But a broker that meets another branch has seen an election or another member, and so checks etcd with more than half.
 That check leaves its write with the witnesses too, and meets every confirmation. `tests/model/forks.pml` has the case of three witnesses.
 
+That is not enough if both branches take writes at the same time, since they look alike until the first. So where the witnesses can be split in halves, a check begins with a write of its own.
+Allowing only the half with the first witness to confirm was tried before that, and [undone](bugs/etcd-faults-that-witnesses-miss.md).
+
 A write must also belong to one branch only. A late transaction used to be sent again as it was, and each branch could carry out one copy. A later copy now writes under a new ID.
 
 **Cost.** A request has up to three comparisons in place of one, though usually they are the same write. A poll adds one small record to each witness's journal. A transaction that is
@@ -36,8 +39,6 @@ sent again leaves two empty keys in etcd.
 
 **What is still assumed.**
 
-- Two branches do not both take writes *at the same time* while the witnesses are even in number, as with two or four brokers, or two sites. Each half may then confirm alone, so that it can
-  outlive the other, and etcd is all that decides between them. If etcd says yes to both, neither can tell that from the other's death. With three or five witnesses this is safe too.
 - A member that is merely behind does not answer reads, which Raft ensures unless its log has forked in entries that are no writes of Weir's. Such a read is noticed only when a peer tells of a newer write.
 
 The forks here are simulated. No test makes real etcd members alternate.

@@ -1,18 +1,27 @@
-# Two faults of etcd that the witnesses miss
+# Two faults of etcd that the witnesses missed
 
-**Status: open.**
+**How they showed.** In each, two processes were given one session's name.
 
-**How they show.** In each, two processes are given one session's name.
+1. In a cluster of two sites, etcd forked so that both branches took writes, and the sites were cut off from each other.
+2. etcd and one witness both went back, while every other broker that knew of the write was out of reach.
 
-1. In a cluster of two sites, etcd forks so that both branches take writes, and the sites are cut off from each other.
-2. etcd and one witness both go back, while every other broker that knows of the write is out of reach.
+**Cause.** In the first, both branches passed their checks, since neither had been written to. Then each site confirmed a write alone, as it may so that it can outlive the other.
+In the second, the witnesses that answered overlapped those that had confirmed only in the one that had forgotten.
 
-**Cause.** In the first, either site may confirm a write alone, so that it can outlive the other. In the second, the witnesses that answer overlap those that confirmed only in the one that has forgotten.
+**Fix.** For the first, a check begins with a write wherever the witnesses can be split in halves, and leaves that on the disks of more than half. No write of another branch can then be confirmed.
 
-**What was tried.** For the first, an exact half was allowed to confirm only if it had the first witness. Three stories then failed, in which the survivor of two brokers or of two sites must go on:
-`EtcdLoss.ABrokerWhoseOnlyPeerIsDead...`, `Operation.WhenASiteIsGoneForGood...` and `SiteOutage.FrozenHolders...`. So it was undone. It would be a fix, at the price of an operator's order after one such failure.
-Nothing was tried for the second. It would take four of five witnesses for each check, so that a lost site would stop every restart.
+For the second, a witness says if it has not finished a check since it started. A check must hold without any one such witness, unless all witnesses but one have answered.
 
-**Test.** `ForkedEtcdInTwoSites.DoesNotYet...` and `EtcdAndAWitnessGoBack.IsNotYet...` are expected to fail.
+**Test.** `ForkedEtcdInTwoSites.*` and `EtcdAndAWitnessGoBack.*`.
+
+**Cost.** With two sites, or two or four witnesses, each broker writes to etcd once after a break in contact, and so cannot use an etcd that refuses writes. If one of five witnesses restarts while two are
+out of reach and have not been replaced, checks wait for one of those, or for `weir rebuild-etcd --without`. A poll has one more purpose, and its reply one more field.
+
+**What failed.** For the first, an exact half was allowed to confirm only if it had the first witness. The survivor of two brokers or two sites then needed an operator, so that was undone.
+
+For the second, the exception for one silent witness was left out. Five stories then failed, such as `SharedHosts.AWitnessThatRestartsDuringADrain...`, so it was put back.
+
+**What remains.** With two sites or under five witnesses, two can confirm a write. If one of them goes back with etcd and the other is down, the rest see exactly what they would after a plain restart
+beside a dead broker, from which they must go on unaided. `EtcdAndOneOfThreeWitnessesGoBack.*` is expected to fail.
 
 **Found by** the developers, while they designed the witnesses.

@@ -27,6 +27,7 @@ Confirmer::Confirmer(Context& context, Store& store, Peers& peers, Directory& di
 
 void Confirmer::on_entered(State state) {
   if (state == State::checking) poll_.begin(PeerPoll::Purpose::check, etcd_.seen());
+  if (state == State::in_use) poll_.on_caught_up();
   if (state == State::starting) confirmed_at_root_ = 0;
   next_root_check_ = {};
   wanted_ = 0;
@@ -64,6 +65,7 @@ void Confirmer::start_or_stop_confirming() {
 void Confirmer::keep_polling() {
   if (etcd_.is_enrolled()) replacer_.assume_witnesses_if_none();
   if (etcd_.state() == State::in_use) start_or_stop_confirming();
+  if (must_mark_branch()) mark_branch();
   if (is_polling()) poll_.ask(witnesses().all());
   // This is how a broker soon learns that it has been made a witness.
   if (poll_.take_was_asked() && !witnesses().includes(context_.cluster.self)) next_root_check_ = {};
@@ -72,8 +74,32 @@ void Confirmer::keep_polling() {
   if (!is_reading_root_) read_root_if_due();
 }
 
+/// Two branches of etcd look alike until one is written to, so each could pass its checks, and then have its writes
+/// confirmed by another half of the witnesses. A check therefore begins with a write, which it leaves with both halves.
+bool Confirmer::must_mark_branch() const {
+  return etcd_.state() == State::checking && poll_.purpose() == PeerPoll::Purpose::check && etcd_.is_enrolled() &&
+         local_.header().has_cluster && (witnesses().current.can_split() || witnesses().former.can_split());
+}
+
+void Confirmer::mark_branch() {
+  // A swap that fails is a write all the same.
+  constexpr Store::Revision kImpossibleRevision = std::numeric_limits<std::int64_t>::max();
+  if (is_marking_ || !context_.clock.due(next_mark_)) return;
+  is_marking_ = true;
+  store_.swap(Root::kKey, kImpossibleRevision, "never written", etcd_.required(),
+              etcd_.validated([this, poll = poll_.number()](const Store::Answer& answer) {
+                is_marking_ = false;
+                if (!answer.reached)
+                  next_mark_ = context_.clock.now + context_.settings[setting::heartbeat];
+                else if (poll == poll_.number() && must_mark_branch())
+                  poll_.begin(PeerPoll::Purpose::check_branch, etcd_.seen());
+                context_.clock.wake_at(context_.clock.now);
+              }));
+}
+
 void Confirmer::read_root_if_due() {
-  const std::uint64_t finished_poll = is_polling() && poll_.has_enough_replies(witnesses()) ? poll_.number() : 0;
+  const std::uint64_t finished_poll =
+      is_polling() && !must_mark_branch() && poll_.has_enough_replies(witnesses()) ? poll_.number() : 0;
   const bool is_awaited = finished_poll != 0 || unconfirmed_.has_any_through(etcd_.confirmed());
   const bool has_changed =
       finished_poll > last_root_check_.finished_poll || etcd_.confirmed() > last_root_check_.confirmed;

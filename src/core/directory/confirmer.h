@@ -45,6 +45,8 @@ class Confirmer {
 
   const Witnesses& witnesses() const { return replacer_.witnesses(); }
   bool is_polling() const { return etcd_.is_enrolled() && (etcd_.state() == State::checking || announced_); }
+  bool must_mark_branch() const;
+  void mark_branch();
   void want_confirmed(Store::Revision revision);
   void start_or_stop_confirming();
   void read_root_if_due();
@@ -67,7 +69,8 @@ class Confirmer {
 
   bool is_reading_root_ = false;  ///< Or swapping it. There is one such request at a time.
   RootCheck last_root_check_;
-  Instant next_root_check_, next_root_swap_;
+  bool is_marking_ = false;
+  Instant next_root_check_, next_root_swap_, next_mark_;
   Root root_;                          ///< As it was last read.
   Store::Revision root_revision_ = 0;  ///< Of the root that named the witnesses.
 

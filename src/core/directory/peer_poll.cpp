@@ -40,6 +40,7 @@ bool PeerPoll::on_frame(Link from, Bytes frame) {
     if (reply.number != number_ || asked_[from.peer].link != from) return;
     local_.add_unconfirmed(reply.generation, reply.unconfirmed);
     asked_[from.peer].has_replied = true;
+    asked_[from.peer].may_have_forgotten = reply.may_have_forgotten;
     clock_.wake_at(clock_.now);
   };
   return wire::dispatch<Query>(frame, on_query) || wire::dispatch<Reply>(frame, on_reply);
@@ -49,9 +50,16 @@ void PeerPoll::send_replies() {
   std::erase_if(owed_, [this](const auto& entry) {
     const OwedReply& owed = entry.second;
     if (!local_.is_on_disk(owed.after)) return false;
-    peers_.send(owed.link, Reply{owed.number, local_.header().newest.generation, local_.header().unconfirmed});
+    peers_.send(owed.link, Reply{owed.number, local_.header().newest.generation, local_.header().unconfirmed,
+                                 may_have_forgotten_});
+    if (may_have_forgotten_) owed_again_[entry.first] = owed;
     return true;
   });
+}
+
+void PeerPoll::on_caught_up() {
+  may_have_forgotten_ = false;
+  owed_.merge(std::exchange(owed_again_, {}));
 }
 
 bool PeerPoll::has_replied(BrokerId broker) const {
@@ -63,7 +71,16 @@ bool PeerPoll::has_enough_replies(const Witnesses& witnesses) const {
   const PlantedBugs& planted = settings_.planted;
   const auto replied = [this](BrokerId broker) { return has_replied(broker); };
   if (purpose_ == Purpose::confirm) return planted.confirm_writes_alone || witnesses.can_confirm(replied);
-  return planted.use_etcd_without_polling || witnesses.can_check(replied);
+  if (planted.use_etcd_without_polling) return true;
+  if (!witnesses.can_check(replied)) return false;
+  // A check must not rest on one witness that may have forgotten a write. But it cannot wait for every witness, since
+  // any one broker may stay dead.
+  const std::vector<BrokerId> all = witnesses.all();
+  const auto is_doubtful_and_needed = [&](BrokerId witness) {
+    return replied(witness) && asked_.at(witness).may_have_forgotten &&
+           !witnesses.can_check([&](BrokerId other) { return other != witness && replied(other); });
+  };
+  return std::ranges::count_if(all, std::not_fn(replied)) <= 1 || std::ranges::none_of(all, is_doubtful_and_needed);
 }
 
 }  // namespace weir::directory

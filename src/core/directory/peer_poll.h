@@ -20,8 +20,9 @@ namespace weir::directory {
 class PeerPoll {
  public:
   enum class Purpose : std::uint8_t {
-    check,    ///< To hear of any write that etcd must have.
-    confirm,  ///< To tell of a write. A witness replies once that is on its disk.
+    check,         ///< To hear of any write that etcd must have.
+    confirm,       ///< To tell of a write. A witness replies once that is on its disk.
+    check_branch,  ///< Both at once. The write is one that only the poller's branch of etcd has, if that has forked.
   };
   struct Query {
     static constexpr auto kType = wire::PeerType::poll_query;
@@ -32,10 +33,11 @@ class PeerPoll {
   };
   struct Reply {
     static constexpr auto kType = wire::PeerType::poll_reply;
-    static constexpr int kFieldNumbers[] = {1, 2, 3};
+    static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
     std::uint64_t number;
     std::uint64_t generation;
     Store::Writes unconfirmed;
+    bool may_have_forgotten = false;  ///< It has not checked etcd since it started, and its disk may be old or empty.
   };
 
   PeerPoll(const Settings& settings, TurnClock& clock, Peers& peers, LocalCopy& local)
@@ -45,6 +47,7 @@ class PeerPoll {
   void begin(Purpose purpose, const Store::WriteId& seen);
   /// Rises with every poll, and is never zero.
   std::uint64_t number() const { return number_; }
+  Purpose purpose() const { return purpose_; }
   /// Asks whoever has not been asked on its present link. Call it in every turn until has_enough_replies().
   void ask(const std::vector<BrokerId>& brokers);
   bool has_enough_replies(const Witnesses& witnesses) const;
@@ -56,13 +59,15 @@ class PeerPoll {
   bool on_frame(Link from, Bytes frame);
   /// Sends the replies that were waiting for this broker's disk. Call it in every turn.
   void send_replies();
+  /// Says that this broker has finished a check, and so knows of every write that its disk may have lost.
+  void on_caught_up();
   /// Whether some broker has polled this one since the last call.
   bool take_was_asked() { return std::exchange(was_asked_, false); }
 
  private:
   struct Asked {
     Link link;
-    bool has_replied = false;
+    bool has_replied = false, may_have_forgotten = false;
   };
   struct OwedReply {
     Link link;
@@ -78,9 +83,10 @@ class PeerPoll {
   Purpose purpose_ = Purpose::check;
   KnownWrite seen_;
   Instant began_;
-  bool was_asked_ = false;
+  bool was_asked_ = false, may_have_forgotten_ = true;
   std::map<BrokerId, Asked> asked_;
-  std::map<BrokerId, OwedReply> owed_;  ///< Only a peer's latest poll matters.
+  std::map<BrokerId, OwedReply> owed_;        ///< Only a peer's latest poll matters.
+  std::map<BrokerId, OwedReply> owed_again_;  ///< Once this broker has caught up.
 };
 
 }  // namespace weir::directory

@@ -56,6 +56,11 @@ bool WitnessSet::can_check(const BrokerTest& has_replied) const {
   return has_quorum(*this, has_replied, is_more_than_half);
 }
 
+bool WitnessSet::can_split() const {
+  const auto is_even = [](const auto& items) { return !items.empty() && items.size() % 2 == 0; };
+  return is_even(groups) || std::ranges::any_of(groups, is_even);
+}
+
 bool Witnesses::can_confirm(const BrokerTest& has_replied) const {
   return current.can_confirm(has_replied) && (former.empty() || former.can_confirm(has_replied));
 }

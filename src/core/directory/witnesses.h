@@ -25,6 +25,8 @@ struct WitnessSet {
   std::vector<BrokerId> members() const;
   bool can_confirm(const BrokerTest& has_replied) const;
   bool can_check(const BrokerTest& has_replied) const;
+  /// Whether two confirmations can have no witness in common.
+  bool can_split() const;
 
   friend bool operator==(const WitnessSet&, const WitnessSet&) = default;
 };

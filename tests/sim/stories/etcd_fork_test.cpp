@@ -113,8 +113,8 @@ INSTANTIATE_TEST_SUITE_P(Clusters, ForkedEtcdWithFiveWitnesses, testing::Values(
 
 using ForkedEtcdInTwoSites = ForkedEtcd;
 
-/// This shows a known issue. Half of the witnesses are enough to confirm a write.
-TEST_P(ForkedEtcdInTwoSites, DoesNotYetKeepTwoHalvesFromGivingOutOneName) {
+/// Half of the witnesses are enough to confirm a write.
+TEST_P(ForkedEtcdInTwoSites, TwoHalvesDoNotGiveOutOneName) {
   App &one = app_near("a3"), &other = app_near("b1");
   pass(100ms);
   etcd().fork(/*both_take_writes=*/true);
@@ -126,39 +126,71 @@ TEST_P(ForkedEtcdInTwoSites, DoesNotYetKeepTwoHalvesFromGivingOutOneName) {
   first = &open(one);
   second = &open(other);
   pass(20s);
-  EXPECTED_TO_FAIL(EXPECT_FALSE(first->opened() && second->opened()));
+  EXPECT_FALSE(first->opened() && second->opened());
 }
 
 INSTANTIATE_TEST_SUITE_P(Clusters, ForkedEtcdInTwoSites, testing::Values(Sites{4, 5}));
 
-using EtcdAndAWitnessGoBack = ForkedEtcd;
+class EtcdAndAWitnessGoBack : public ForkedEtcd {
+ protected:
+  using Names = std::vector<const char*>;
 
-/// This shows a known issue. Of the three witnesses that answer, the only one that knew of the write has forgotten it.
-TEST_P(EtcdAndAWitnessGoBack, IsNotYetNoticedWhileAllWhoKnowBetterAreCutOff) {
-  App &one = app_near("a3"), &other = app_near("a1");
-  Machine& forgetful = broker("a5");
-  etcd().back_up();
-  forgetful.drive().back_up();
-  const std::vector<Host*> knowing{&broker("a3").host(), &broker("a4").host(), &one.host()};
-  const std::vector<Host*> ignorant{&broker("a1").host(), &broker("a2").host(), &other.host()};
-  const std::vector<Host*> between{&forgetful.host(), &etcd().host()};
-  cluster->cut(ignorant, knowing);
-  cluster->cut(ignorant, between);
-  first = &open(one);
-  until([&] { return first->opened(); });
-  cluster->cut(knowing, between);
-  forgetful.crash();
-  forgetful.drive().damage(Damage::rolled_back);
-  etcd().restore();
-  for (const char* name : {"a1", "a2"}) broker(name).crash();
-  cluster->heal(ignorant, between);
-  for (const char* name : {"a5", "a1", "a2"}) broker(name).start();
-  second = &open(other);
-  pass(30s);
-  EXPECTED_TO_FAIL(EXPECT_FALSE(second->opened() && !first->left()));
+  /// Of the witnesses that answer, the only one that knew of the first session has forgotten it.
+  bool gives_out_a_name_twice(Machine& forgetful, const Names& knowing_names, const Names& ignorant_names) {
+    App &one = app_near(knowing_names.front()), &other = app_near(ignorant_names.front());
+    etcd().back_up();
+    forgetful.drive().back_up();
+    std::vector<Host*> knowing{&one.host()}, ignorant{&other.host()};
+    for (const char* name : knowing_names) knowing.push_back(&broker(name).host());
+    for (const char* name : ignorant_names) ignorant.push_back(&broker(name).host());
+    const std::vector<Host*> between{&forgetful.host(), &etcd().host()};
+    cluster->cut(ignorant, knowing);
+    cluster->cut(ignorant, between);
+    first = &open(one);
+    until([&] { return first->opened(); });
+    cluster->cut(knowing, between);
+    forgetful.crash();
+    forgetful.drive().damage(Damage::rolled_back);
+    etcd().restore();
+    for (const char* name : ignorant_names) broker(name).crash();
+    cluster->heal(ignorant, between);
+    forgetful.start();
+    for (const char* name : ignorant_names) broker(name).start();
+    second = &open(other);
+    pass(30s);
+    return second->opened() && !first->left();
+  }
+};
+
+TEST_P(EtcdAndAWitnessGoBack, NobodyGoesOnWhileAllWhoKnowBetterAreCutOff) {
+  EXPECT_FALSE(gives_out_a_name_twice(broker("a5"), {"a3", "a4"}, {"a1", "a2"}));
 }
 
 INSTANTIATE_TEST_SUITE_P(Clusters, EtcdAndAWitnessGoBack, testing::Values(Sites{5}));
+
+using EtcdAndOneOfThreeWitnessesGoBack = ForkedEtcd;
+
+/// This shows a known issue. To the two that are left, it looks like a restart beside a dead broker.
+TEST_P(EtcdAndOneOfThreeWitnessesGoBack, IsNotYetNoticedWhileTheOneThatKnowsBetterIsDown) {
+  const auto is_a3_draining = [&] {
+    return cluster->ask(broker("a1"), R"({"op":"membership"})").find(R"("draining":true)") != std::string::npos;
+  };
+  broker("a1").crash();
+  pass(1s);
+  etcd().back_up();
+  broker("a2").drive().back_up();
+  command(broker("a2"), R"({"op":"drain","broker":"a3","state":"draining"})");
+  for (const char* name : {"a2", "a3"}) broker(name).crash();
+  broker("a2").drive().damage(Damage::rolled_back);
+  etcd().restore();
+  for (const char* name : {"a1", "a2"}) broker(name).start();
+  pass(10s);
+  const bool waits = cluster->ask(broker("a1"), R"({"op":"membership"})").find("error") != std::string::npos;
+  const bool is_right = waits || is_a3_draining();
+  EXPECTED_TO_FAIL(EXPECT_TRUE(is_right));
+}
+
+INSTANTIATE_TEST_SUITE_P(Clusters, EtcdAndOneOfThreeWitnessesGoBack, testing::Values(Sites{3}));
 
 }  // namespace
 }  // namespace weir::sim
