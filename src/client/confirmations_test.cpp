@@ -137,6 +137,17 @@ TEST_F(ConfirmingEachEvent, ABookmarkIsNotHeldBackLikeAChange) {
   }
 }
 
+TEST_F(ConfirmingEachEvent, ABookmarkIsNotHeldBackByAnUnansweredChange) {
+  auto& desk = session();
+  open_with("");
+  desk.change(ChangeOp::ensure, 1, "TRUE");
+  harness.turn();
+  harness.heard("a");
+  desk.save_bookmark("p:1\n");
+  harness.turn();
+  EXPECT_EQ(harness.heard("a"), Lines{"save 1 #1 p:1\n"});
+}
+
 using ClosingUnopened = CoreFixture;
 
 TEST_F(ClosingUnopened, APublisherWithNoEventsWaitsForItsOpenToBeAnswered) {

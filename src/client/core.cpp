@@ -320,7 +320,8 @@ void Core::Parts::send_requests(Channel& channel, Link& link, wire::Channel numb
     return;
   }
   // Only changes linger. A bookmark brings no answer of the kind that would release the next one.
-  if (channel.unanswered() == 0) return channel.send(links.output(link), number);
+  if (channel.unanswered() == 0 || static_cast<SessionChannel&>(channel).has_bookmark_to_send())
+    return channel.send(links.output(link), number);
   const bool fills_its_window = channel.unanswered() >= wire::kMaxUnansweredChanges;
   channel.send(fills_its_window ? links.output(link) : links.output_for_changes(link, number, now), number);
   links.on_changes_added(link, {number, channel.outbox().ever_sent(), now});

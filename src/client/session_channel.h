@@ -35,6 +35,7 @@ class SessionChannel final : public Channel {
   /// Has the broker save a bookmark while the session stays open, also across a failover. `on_saved` is told the
   /// outcome of this one or of a later one that has replaced it, or else why the session has ended.
   void save_bookmark(std::string bookmark, BookmarkSaver::OnSaved on_saved = {});
+  bool has_bookmark_to_send() const { return saver_.has_to_send(); }
   bool takes_bookmark() const { return takes_bookmark_; }
   /// What an earlier process left, or nothing if it has been taken already. It is known before the first event. Only a
   /// session with a rank has any: for others the library skips those events itself.
