@@ -67,6 +67,9 @@ class Directory {
   /// Why the directory cannot be used although etcd answers. Empty if there is no such reason.
   virtual std::string trouble() const { return {}; }
 
+  /// What to tell a user when an answer has just said that the directory was not reached.
+  virtual std::string why_unreached() const { return "etcd did not answer"; }
+
   /// A hint that this broker is about to write a key, or to read one that is just being written. The directory can then
   /// start to connect to the brokers that it will need for that.
   virtual void expect_change() {}

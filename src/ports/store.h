@@ -51,6 +51,7 @@ class Store {
     /// How many times this process has lost contact with the store, or seen it elect a leader. The store cannot have
     /// gone back between two answers that have the same count.
     std::uint64_t interruptions = 0;
+    std::string refusal = {};  ///< If `reached` is false because the store refused the operation, this is its reason.
   };
   /// Called exactly once, within ten seconds or so.
   using Done = std::function<void(const Answer&)>;

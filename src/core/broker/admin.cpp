@@ -169,7 +169,7 @@ void settle(const json::object& request, Roles& roles, Reply reply) {
     if (changed.code != Code::ok) return reply(outcome(changed));
     const Placement same = with_recovery(present, present.recovery, roles.services.peers.gossip().known_write());
     const auto on_answer = [=, &roles](const Directory::Answer& answer) {
-      if (!answer.reached) return reply(outcome({Code::unavailable, "etcd did not answer"}));
+      if (!answer.reached) return reply(outcome({Code::unavailable, roles.services.directory.why_unreached()}));
       if (decode_directory_value<Placement>(answer.value.bytes)) return settle(request, roles, reply);
       reply(outcome({Code::unavailable, "this broker cannot read the placement that etcd holds"}));
     };

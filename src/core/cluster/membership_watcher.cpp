@@ -259,8 +259,7 @@ void MembershipWatcher::refresh(std::function<void(bool)> done) {
 void MembershipWatcher::update(std::string name, std::function<Error(Member&)> change,
                                std::function<void(Error)> done) {
   refresh([=, this](bool reached) {
-    const Error unreachable{Code::unavailable, "etcd did not answer"};
-    if (!reached) return done(unreachable);
+    if (!reached) return done({Code::unavailable, directory_.why_unreached()});
     Membership membership = context_.cluster.membership;
     const BrokerId id = membership.find(name);
     if (id == kNoBroker) return done({Code::invalid_request, "there is no broker named " + name});
@@ -268,7 +267,7 @@ void MembershipWatcher::update(std::string name, std::function<Error(Member&)> c
     directory_.swap(Membership::kKey, context_.cluster.membership_revision,
                     encode_directory_value(membership, context_.cluster.membership_bytes),
                     [=, this](const Directory::Answer& answer) {
-                      if (!answer.reached) return done(unreachable);
+                      if (!answer.reached) return done({Code::unavailable, directory_.why_unreached()});
                       if (!answer.value.bytes.empty() && !decode_directory_value<Membership>(answer.value.bytes))
                         return done({Code::unavailable, "this broker cannot read the membership that etcd holds"});
                       apply(answer.value);

@@ -44,6 +44,9 @@ Store::Writes EtcdState::required() const {
 /// rebuild. If the answer cannot be used, `then` is told that etcd was not reached.
 Store::Done EtcdState::validated(Then then) {
   return [this, rebuilds = rebuilds_, then = std::move(then)](const Store::Answer& answer) {
+    refusal_ = answer.refusal;
+    if (!refusal_.empty() && std::exchange(logged_refusal_, refusal_) != refusal_)
+      context_.telemetry.notice("etcd_refused", refusal_);
     if (!answer.reached || rebuilds != rebuilds_ || answer.interruptions < interruptions_) return then({});
     if (answer.lacks_required) {
       begin_rebuilding();

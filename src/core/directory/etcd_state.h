@@ -40,6 +40,8 @@ class EtcdState final : private Rebuild::Owner {
   /// Some broker has confirmed all writes up to this revision of etcd's own.
   Store::Revision confirmed() const { return local_.header().confirmed.revision; }
   const Store::WriteId& seen() const { return seen_; }
+  /// That of the latest answer.
+  const std::string& refusal() const { return refusal_; }
   Store::Done validated(Then then);
   void note_write(const Store::WriteId& write);
   void note_confirmed(const Store::WriteId& write);
@@ -86,6 +88,7 @@ class EtcdState final : private Rebuild::Owner {
   std::unique_ptr<Rebuild> rebuild_;
 
   State state_ = State::starting;
+  std::string refusal_, logged_refusal_;
   bool has_been_in_use_ = false, is_etcd_foreign_ = false;
   Store::WriteId seen_;                         ///< The newest write in any answer since the last interruption.
   std::optional<RebuildOrder> recorded_order_;  ///< As etcd last showed it, until it is obeyed.

@@ -141,7 +141,7 @@ void TenantRegistry::update(const std::string& name, Edit edit, std::function<vo
       const bool is_unanswered = write->done != nullptr;
       writes_.erase(write);
       if (!is_unanswered) return;
-      if (!answer.reached) return done(kUnreachable);
+      if (!answer.reached) return done({Code::unavailable, directory_.why_unreached()});
       if (answer.swapped) return done({});
       update(name, edit, done, offsets);
     };

@@ -11,6 +11,7 @@
 #include <csignal>
 #include <fstream>
 #include <future>
+#include <random>
 
 #include "runtime/http/server.h"
 #include "tests/support/scratch_folder.h"
@@ -402,6 +403,22 @@ TEST_F(EtcdStoreTest, OperationsThatRequireManyWritersDoNotOverfillATransaction)
     store->get(std::to_string(n), writes, [&](const Answer& answer) { refused += answer.lacks_required; });
   }
   EXPECT_TRUE(run_until([&] { return refused == 20; }));
+}
+
+TEST_F(EtcdStoreTest, ARequestThatIsRefusedForGoodSaysWhyAndFailsNoOther) {
+  start(1);
+  std::string incompressible(1'800'000, 0);
+  std::ranges::generate(incompressible,
+                        [random = std::mt19937(std::random_device()())]() mutable { return char(random()); });
+  std::vector<Answer> small;
+  std::optional<Answer> large;
+  for (int n = 0; n < 10; ++n)
+    store->swap(std::to_string(n), 0, "small", {}, [&](const Answer& answer) { small.push_back(answer); });
+  store->swap("large", 0, std::move(incompressible), {}, [&](const Answer& answer) { large = answer; });
+  ASSERT_TRUE(run_until([&] { return large && small.size() == 10; }));
+  EXPECT_TRUE(std::ranges::all_of(small, &Answer::reached));
+  EXPECT_FALSE(large->reached);
+  EXPECT_EQ(large->refusal, "etcdserver: request is too large");
 }
 
 TEST(Interruptions, AreElectionsFailuresAndChangesOfMember) {

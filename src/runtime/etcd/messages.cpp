@@ -142,6 +142,13 @@ std::string transaction_request(const Writer& writer, const std::vector<Operatio
                      fmt::join(requests, ","), if_refused);
 }
 
+std::string final_refusal_in(int status, std::string_view response) {
+  constexpr int kInvalid = 400, kUnauthenticated = 401, kForbidden = 403, kExhausted = 429;
+  if (status != kInvalid && status != kUnauthenticated && status != kForbidden && status != kExhausted) return {};
+  std::string reason(text(field(parse(response), "message")));
+  return reason.ends_with("too many requests") ? "" : reason;
+}
+
 std::string failing_swap_request(const std::string& key) {
   // An empty etcd is at revision 1, so no key was ever written at that revision.
   constexpr Store::Revision kImpossibleRevision = 1;

@@ -45,6 +45,9 @@ std::string transaction_request(const Writer& writer, const std::vector<Operatio
 std::optional<Outcome> read_transaction(std::string_view response, const Writer& writer,
                                         const std::vector<Operation>& operations);
 
+/// Returns etcd's reason if it has refused a request that it would refuse again, and otherwise nothing.
+std::string final_refusal_in(int status, std::string_view response);
+
 /// Reads the response to /v3/maintenance/status.
 bool has_leader(std::string_view response);
 /// Reads the same response. Returns the revision up to which that member has applied etcd's log.

@@ -19,7 +19,7 @@ void TransactionSender::stop() {
 void TransactionSender::send(std::size_t member) {
   cancel_probes();
   const auto on_response = [self = shared_from_this(), member, attempt = attempts_.size() + 1](int status, auto body) {
-    if (status == 200 && self->handle_response_(member, body)) return self->stop();
+    if (self->handle_response_(member, status, body)) return self->stop();
     self->members_.interruptions().note_failure(member);
     if (attempt == 1 && attempt == self->attempts_.size()) self->probe_all();
   };

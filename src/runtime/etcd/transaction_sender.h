@@ -14,8 +14,8 @@ namespace weir::etcd {
 /// It runs on the HTTP client's thread, and its own requests and timers keep it alive.
 class TransactionSender : public std::enable_shared_from_this<TransactionSender> {
  public:
-  /// Returns whether the response was valid, in which case sending stops.
-  using HandleResponse = std::function<bool(std::size_t member, std::string_view response)>;
+  /// Returns whether the response settles the transaction, in which case sending stops.
+  using HandleResponse = std::function<bool(std::size_t member, int status, std::string_view response)>;
   /// Returns the body of the first request, or of a later one.
   using MakeRequest = std::function<std::string(bool is_resent)>;
 

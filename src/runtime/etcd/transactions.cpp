@@ -16,6 +16,7 @@ constexpr std::size_t kMostBatchesInFlight = 2;
 
 constexpr Duration kQuick = 250ms, kSlow = 1s;
 constexpr int kPauseForASlowAnswer = 4;
+constexpr Duration kPauseForARefusal = 100ms;  ///< Callers may try again at once.
 /// An operation may wait this long in the queue, and as long again for its answer. It is about etcd's own limit.
 constexpr Duration kTimeout = 5s;
 
@@ -89,7 +90,12 @@ void Transactions::send_batch(std::vector<Operation> operations) {
   ++batches_in_flight_;
   const bool writes = std::ranges::any_of(operations, &Operation::is_swap);
   const auto batch = std::make_shared<Batch>(Batch{std::move(operations), writes ? take_writer() : unused_writer_});
-  const auto handle_response = [this, batch, writes](std::size_t member, std::string_view response) {
+  const auto handle_response = [this, batch, writes](std::size_t member, int status, std::string_view response) {
+    if (const std::string refusal = final_refusal_in(status, response); !refusal.empty()) {
+      on_refused(*batch, refusal);
+      return true;
+    }
+    if (status != 200) return false;
     auto outcome = read_transaction(response, batch->writer, batch->operations);
     if (!outcome) return false;
     last_responder_ = member;
@@ -126,7 +132,19 @@ void Transactions::send_batch(std::vector<Operation> operations) {
   });
 }
 
-void Transactions::finish(Batch& batch, std::vector<Store::Answer> answers) {
+/// One operation may be to blame, so each is then sent by itself.
+void Transactions::on_refused(Batch& batch, const std::string& refusal) {
+  if (batch.operations.size() == 1) return finish(batch, {Store::Answer{.refusal = refusal}}, kPauseForARefusal);
+  batch.finished = true;
+  --batches_in_flight_;
+  for (Operation& operation : batch.operations) {
+    std::vector<Operation> alone;
+    alone.push_back(std::move(operation));
+    send_batch(std::move(alone));
+  }
+}
+
+void Transactions::finish(Batch& batch, std::vector<Store::Answer> answers, Duration least_pause) {
   if (batch.finished) return;
   batch.finished = true;
   const Duration taken = Instant::clock::now() - batch.sent - members_.round_trip();
@@ -137,7 +155,7 @@ void Transactions::finish(Batch& batch, std::vector<Store::Answer> answers) {
   // The more requests etcd has open, the longer it takes over each. So the brokers of a large cluster take turns.
   const Duration pause = std::min(kPauseForASlowAnswer * (taken - kQuick / 4), members_.pace.load() / 2);
   --batches_in_flight_;
-  paused_until_ = Instant::clock::now() + pause;
+  paused_until_ = Instant::clock::now() + std::max(pause, least_pause);
   schedule_sending();
 }
 

@@ -40,7 +40,8 @@ class Transactions {
   std::vector<Operation> take_batch();
   Writer take_writer();
   void send_batch(std::vector<Operation> operations);
-  void finish(Batch& batch, std::vector<Store::Answer> answers);
+  void on_refused(Batch& batch, const std::string& refusal);
+  void finish(Batch& batch, std::vector<Store::Answer> answers, Duration least_pause = {});
 
   http::Client& http_;
   Members& members_;
