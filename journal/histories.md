@@ -50,7 +50,7 @@ lost history ended a session that had been made after the restore, with its filt
 A later snapshot may know a placement or a mark beyond every copy. The log goes on by itself only if etcd has gone back without being emptied, the copy has all that this etcd knew to be saved,
 and every broker answers with nothing better. At first the copy also had to have its whole history. But the newest is often what a restart finds of a discarded one, so it now fetches the rest, as in any recovery.
 
-Such a group's sessions may have old filters. Refusing them at once would withhold what the backup was restored for, so they are told when they have caught up. Until then they may get events under those filters.
+Such a group's sessions may have old filters. Refusing them at once would withhold what the backup was restored for, so they are told [at the first event that is newer than the group's copy](bugs/restored-session-gets-events-under-old-filters.md).
 
 ## Giving up a site
 

@@ -66,6 +66,7 @@ void for_each_message(Visit&& visit) {
   visit("weir.session_log.SessionOpened", SessionTable::SessionOpened{});
   visit("weir.session_log.Started", SessionTable::Started{});
   visit("weir.session_log.ReadSince", SessionTable::ReadSince{});
+  visit("weir.session_log.Settled", SessionTable::Settled{});
   visit("weir.session_log.CurrentOffsets", SessionTable::CurrentOffsets{});
   visit("weir.session_log.OffsetsReached", SessionTable::OffsetsReached{});
   visit("weir.session_log.FilterPut", SessionTable::FilterPut{});

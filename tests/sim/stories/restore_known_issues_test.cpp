@@ -16,26 +16,6 @@ class RestoreFaults : public Restore {
   }
 };
 
-TEST_F(RestoreFaults, ASessionIsNotYetToldBeforeItGetsEventsUnderAnOldFilter) {
-  begin();
-  absent_reader().life().over = true;  // It keeps the events from being trimmed.
-  Subscriber& sub = reader("desk", topic_is("red"));
-  pass(6s);
-  back_up_all();
-  acknowledged(sub.modify(1, topic_is("blue")));
-  sub.app().kill();
-  publish_once({"red"});
-  pass(6s);
-  // Only the two holders of its group keep their earlier snapshots.
-  for (const char* name : {"a1", "a2", "a3", "a4", "b2", "b3", "b4"}) broker(name).drive().back_up();
-  restore_all();
-  until_replicated();
-  Subscriber& back = successor(sub);
-  EXPECT_EQ(ending_of(back), Code::data_lost);
-  EXPECTED_TO_FAIL(EXPECT_THAT(back.received(), testing::IsEmpty()));
-  sub.life().incarnations.front().changes.pop_back();  // The restore has undone it.
-}
-
 TEST_F(RestoreFaults, AFolderThatMissedItIsNotYetRefusedAfterARebuildOfEtcd) {
   begin();
   back_up_all();

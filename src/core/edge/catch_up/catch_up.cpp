@@ -311,6 +311,8 @@ ReplayGroup& CatchUp::form_group(std::vector<SessionRef> members, bool far, bool
     lower(replay_group.cursor, *member->progress().sent);
     member->set_state(State::catching_up);
     member->progress.edit().replayed = &replay_group.cursor;
+    if (member->progress().has_gap && member->group->session_table().is_in_doubt(member->record()))
+      replay_group.in_doubt.push_back(member);
   }
   const ReplayFeed::Services services{flows_, upstream_, offsets_, catch_up_buffer_,
                                       dispatcher_.filters().load_marker()};

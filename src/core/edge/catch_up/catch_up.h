@@ -91,6 +91,7 @@ class CatchUp {
  private:
   void skip_to_position(Session& session, const std::string& token);
   void stop_at_gap(Session& session, const flow::Batch& lost);
+  static std::size_t stop_members_in_doubt(ReplayGroup& replay_group, std::size_t end);
   /// The session has been sent everything up to `sent`, and some of what came after.
   void fall_behind_partly_sent(Session& session, OffsetVector sent);
   void fall_behind_live(Session& session);

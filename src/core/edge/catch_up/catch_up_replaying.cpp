@@ -123,12 +123,34 @@ bool CatchUp::is_failing_over(const ReplayGroup& replay_group) const {
          context.clock.now - replay_group.began < context.settings[setting::heartbeat_timeout];
 }
 
+/// A member that may have lost a change is stopped at the first event for which that could matter. It reads on until
+/// then, so that it is told of a gap before that event at the same time. Returns the index of the next such event.
+std::size_t CatchUp::stop_members_in_doubt(ReplayGroup& replay_group, std::size_t end) {
+  const ReplayGroup::Batch& batch = replay_group.batch;
+  for (const SessionRef& member : replay_group.in_doubt) {
+    if (!replay_group.has(member) || batch.next == end) continue;
+    Session::Progress& progress = member->progress.edit();
+    const OffsetVector settled = member->group->session_table().settled_through(member->record().sure_since);
+    const Offset sure = std::max((*progress.sent)[batch.stream], settled ? (*settled)[batch.stream] : 0);
+    if (batch.events[batch.next].offset <= sure) {
+      while (batch.events[end - 1].offset > sure) --end;
+      continue;
+    }
+    Offsets sent = *progress.sent, beyond = *progress.beyond_gaps;
+    beyond[batch.stream] = std::max(sent[batch.stream], replay_group.cursor[batch.stream]);
+    sent[batch.stream] = kStoppedInDoubt;
+    progress.sent = offset_vector_at(std::move(sent));
+    progress.beyond_gaps = offset_vector_at(std::move(beyond));
+  }
+  return end;
+}
+
 /// A checkpoint can stand only between two entries, since all the events of an entry have the same offset.
 bool CatchUp::deliver_entries(ReplayGroup& replay_group) {
   ReplayGroup::Batch& batch = replay_group.batch;
   const std::size_t spacing = checkpoints_.spacing_bytes();
   const std::size_t step_bytes = is_failing_over(replay_group) ? SIZE_MAX : std::max(replay_group.step_bytes, spacing);
-  const std::size_t end = end_of_entries(batch.events, batch.next, step_bytes);
+  const std::size_t end = stop_members_in_doubt(replay_group, end_of_entries(batch.events, batch.next, step_bytes));
   const std::size_t first = batch.next;
   batch.next =
       dispatcher_.deliver_replayed(batch.events, first, batch.stream, replay_group.cursor, batch.long_searches, end);

@@ -13,7 +13,8 @@ std::uint64_t entries_behind(const Offsets& sent, const Offsets& now);
 /// The sessions of a replay group, and how far the group has read. The sessions point at `cursor`, so it never moves.
 struct ReplayMembers {
   Offsets cursor;
-  std::vector<SessionRef> members;  ///< It still lists those that have left. See has().
+  std::vector<SessionRef> members;   ///< It still lists those that have left. See has().
+  std::vector<SessionRef> in_doubt;  ///< Those of them that SessionTable::is_in_doubt().
 
   bool has(const SessionRef& session) const { return session->progress().replayed == &cursor; }
   bool has_at_most(std::size_t filters) const;

@@ -33,6 +33,14 @@ std::uint64_t entries_between(const OffsetVector& cursor, const Offsets& edge) {
   return entries;
 }
 
+/// If the group is ever restored from a backup, this tells which events its sessions' filters are good for.
+void log_as_settled(SessionGroup& group, Offsets through) {
+  if (group.log().is_disk_nearly_full() || group.log().is_congested()) return;
+  const std::uint64_t start = group.session_table().history().latest_id();
+  const OffsetVector logged = group.session_table().settled_through(start);
+  if (!logged || is_short_of(*logged, through)) group.write(SessionTable::Settled{start, std::move(through)});
+}
+
 }  // namespace
 
 Retention::Retention(Context& context, Peers& peers, const Network& network, Placements& placements, Upstream& upstream,
@@ -123,7 +131,7 @@ void Retention::begin_reviews(const OffsetVector& edge) {
 void Retention::begin_review(SessionGroup& group, GroupState& state) {
   const Settings& settings = context_.settings;
   // A session that needs nothing now will first need events after a fence, and so after the edge's present offsets.
-  state.review = std::make_unique<Review>(Review{.low_watermark = *offsets_.current()});
+  state.review = std::make_unique<Review>(Review{.low_watermark = *offsets_.current(), .settled = *offsets_.current()});
   Round& round = state.round;
   const Duration age = context_.clock.now - round.began;
   round.is_disrupted |= age > 2 * settings[setting::watermark_interval] + 6 * settings[setting::heartbeat_timeout];
@@ -190,6 +198,7 @@ void Retention::finish_review(SessionGroup& group, GroupState& state) {
   }
   if (!is_due) return;
   state.next_raise = context_.clock.now + routine_interval(context_.cluster.membership, {});
+  if (is_short_of(review->low_watermark, review->settled)) log_as_settled(group, std::move(review->settled));
   group.save_low_watermark(std::move(review->low_watermark));
 }
 
@@ -360,6 +369,8 @@ void Retention::hold_back_watermark(SessionGroup& group, GroupState& state, cons
   const OffsetVector needed = needed_from(group, record);
   if (!needed) return;
   earlier_times_.want(*needed);
+  if (const Session* session = group.attached(record.number); session && !session->changes().pending.empty())
+    lower(state.review->settled, *needed);
   const bool is_serving = !state.round.is_disrupted && state.served_for > Duration{};
   const auto session_state =
       is_serving && !shortages_.empty() ? state.sessions.find(record.number) : state.sessions.end();

@@ -82,6 +82,7 @@ class Retention {
   struct Review {
     std::optional<Round> ended;  ///< The round that sessions are charged for, if one could be ended.
     Offsets low_watermark;
+    Offsets settled;  ///< No change that has yet to be logged takes effect before this.
     std::vector<Risk> at_risk;
     SessionTable::Number next = 0;
   };

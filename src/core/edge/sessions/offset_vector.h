@@ -25,13 +25,16 @@ inline void prefetch_references(const OffsetVector& offsets) {
 /// Stands in a session's offsets for a stream that has lost events which the session may have been owed. It is beyond
 /// every event, so the session is sent nothing from after the gap. It is never logged, but older records may have it.
 inline constexpr Offset kStoppedAtGap = std::numeric_limits<Offset>::max();
+/// The same for a stream that has lost nothing, but whose next events may fall under a change that has been lost.
+inline constexpr Offset kStoppedInDoubt = kStoppedAtGap - 1;
 
-inline bool has_gap(const OffsetVector& offsets) { return offsets && std::ranges::count(*offsets, kStoppedAtGap) > 0; }
+inline bool is_stop(Offset offset) { return offset >= kStoppedInDoubt; }
+inline bool has_gap(const OffsetVector& offsets) { return offsets && std::ranges::any_of(*offsets, is_stop); }
 
-/// Replaces each kStoppedAtGap with that stream's offset in `substitutes`.
+/// Replaces each stop with that stream's offset in `substitutes`.
 inline OffsetVector without_gaps(Offsets offsets, const Offsets& substitutes) {
   for (std::size_t stream = 0; stream < offsets.size(); ++stream)
-    if (offsets[stream] == kStoppedAtGap) offsets[stream] = substitutes[stream];
+    if (is_stop(offsets[stream])) offsets[stream] = substitutes[stream];
   return offset_vector_at(std::move(offsets));
 }
 

@@ -193,7 +193,8 @@ void SessionRegistry::stop_at_gap(Session& session, const OffsetVector& beyond) 
   Error why = gap_reason(sent);
   if (group.session_table().is_in_doubt(record)) {
     why = doubt_reason();
-    if (has_gap(session.progress().sent)) why.message += "; some events that it may have been owed are lost too";
+    if (std::ranges::count(sent, kStoppedAtGap) > 0)
+      why.message += "; some events that it may have been owed are lost too";
   }
   end(session, std::move(why));
 }

@@ -298,10 +298,20 @@ std::optional<wire::SubscriptionId> SessionTable::restate_filters(Buffer& out, c
   return run.next;
 }
 
+OffsetVector SessionTable::settled_through(std::uint64_t start) const {
+  const std::vector<LogStart>& starts = history().starts();
+  const auto next_break =
+      std::ranges::find_if(starts, [start](const LogStart& later) { return later.id > start && later.is_break(); });
+  const auto end = next_break == starts.end() ? settled_.end() : settled_.lower_bound(next_break->id);
+  return end == settled_.begin() ? nullptr : std::prev(end)->second;
+}
+
 bool SessionTable::write_snapshot_part(Buffer& out, Cursor& cursor) const {
   constexpr std::size_t kSessions = 8, kBytes = 32 << 10;
-  if (cursor.number == 0)
+  if (cursor.number == 0) {
     for (const LogStart& start : history().starts()) wire::write(out, Started{start});
+    for (const auto& [start, through] : settled_) wire::write(out, Settled{start, *through});
+  }
   auto next = sessions().lower_bound(cursor.number);
   for (std::size_t count = 0, end = out.size() + kBytes; next != sessions_.end(); ++next) {
     if (cursor.number != next->first) cursor.item.reset();

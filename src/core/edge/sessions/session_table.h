@@ -84,6 +84,7 @@ class SessionTable : public StateMachine {
     replay_started,
     started = 50,
     read_since,
+    settled,
     filter_cost = 32,
     load_attempts,
     crash_reported,
@@ -120,6 +121,13 @@ class SessionTable : public StateMachine {
       std::ranges::transform(offsets, offsets.begin(), epoch_of);
       return {session, std::move(offsets)};
     }
+  };
+  /// Every change that takes effect before these offsets has been logged before this note.
+  struct Settled {
+    static constexpr auto kType = Note::settled;
+    static constexpr int kFieldNumbers[] = {1, 2};
+    std::uint64_t start;  ///< The log's latest when it was written.
+    Offsets through;
   };
   /// Sets the offsets that the following OffsetsReached notes refer to.
   struct CurrentOffsets {
@@ -243,6 +251,8 @@ class SessionTable : public StateMachine {
   bool is_in_doubt(const Session& session) const {
     return history().loss_since(session.sure_since) != LogStart::Loss::none;
   }
+  /// The offsets up to which no break since that start can have taken a change. Null if none are known.
+  OffsetVector settled_through(std::uint64_t start) const;
   /// One more than the highest that has been used, so that no lost entry can make one session take the notes of
   /// another. If there is no such number, it is the lowest that is free. It is never zero.
   Number unused_number() const;
@@ -280,8 +290,8 @@ class SessionTable : public StateMachine {
 
  private:
   using Notes = wire::NoteReader<OffsetsReached, FilterPut, RequestsTaken, CurrentOffsets, FilterRemoved, FilterCost,
-                                 ReplayStarted, SessionOpened, Started, ReadSince, Refused, Ended, Erased, LoadAttempts,
-                                 CrashReported, StoppedAtGap, FilterRun, LeavesWanted, Widened>;
+                                 ReplayStarted, SessionOpened, Started, Settled, ReadSince, Refused, Ended, Erased,
+                                 LoadAttempts, CrashReported, StoppedAtGap, FilterRun, LeavesWanted, Widened>;
 
   /// Writes the notes that rebuild all of a session except its filters.
   static void restate(Buffer& out, const Session& session);
@@ -293,6 +303,7 @@ class SessionTable : public StateMachine {
   Session* find_number(Number number) const;
   void apply(const SessionOpened& note);
   void apply(const Started& note) { history_.note(note.start); }
+  void apply(const Settled& note) { settled_[note.start] = offset_vector_at(note.through); }
   void apply(const CurrentOffsets& note) { at_ = offset_vector_at(note.offset_vector); }
   template <class AboutOne>
   void apply(const AboutOne& note);
@@ -336,6 +347,7 @@ class SessionTable : public StateMachine {
   std::map<std::string_view, Session*> by_name_;
   boost::unordered_flat_map<Number, Session*> by_number_;  ///< Every note looks here, and a tree is too slow.
   OffsetVector at_;
+  std::map<std::uint64_t, OffsetVector> settled_;  ///< The last Settled note after each start.
   std::uint64_t turnover_ = 0;
   Number highest_number_ = 0;
   Session* last_found_ = nullptr;  ///< Most notes are about the same session as the one before.

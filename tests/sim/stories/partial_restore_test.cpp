@@ -1,0 +1,54 @@
+// Restores in which the disks and etcd do not all go back to the same moment.
+
+#include "tests/sim/stories/restore_story.h"
+
+namespace weir::sim {
+namespace {
+
+using testing::ElementsAre;
+
+class PartialRestore : public Restore {};
+
+TEST_F(PartialRestore, TellsASessionBeforeItGetsEventsUnderAnOldFilter) {
+  begin();
+  absent_reader().life().over = true;  // It keeps the events from being trimmed.
+  Subscriber& sub = reader("desk", topic_is("red"));
+  pass(6s);
+  back_up_all();
+  acknowledged(sub.modify(1, topic_is("blue")));
+  sub.app().kill();
+  publish_once({"red"});
+  pass(6s);
+  // Only the two holders of its group keep their earlier snapshots.
+  for (const char* name : {"a1", "a2", "a3", "a4", "b2", "b3", "b4"}) broker(name).drive().back_up();
+  restore_all();
+  until_replicated();
+  Subscriber& back = successor(sub);
+  EXPECT_EQ(ending_of(back), Code::data_lost);
+  EXPECT_THAT(back.received(), testing::IsEmpty());
+  sub.life().incarnations.front().changes.pop_back();  // The restore has undone it.
+}
+
+TEST_F(PartialRestore, GivesASessionTheEventsOfItsOwnBackupFirstAndTheRestOnceItAccepts) {
+  begin();
+  Subscriber& absent = absent_reader();
+  const Publication& earlier = publish_once();
+  pass(6s);
+  back_up_all();
+  const Publication& later = publish_once();
+  reader("other").app().kill();
+  cluster->history().sessions.back().over = true;
+  pass(6s);
+  for (const char* name : {"a1", "a2", "a3", "a4", "b2", "b3", "b4"}) broker(name).drive().back_up();
+  restore_all();
+  until_replicated();
+  pass(6s);
+  restart_all();
+  Subscriber& back = successor(absent);
+  EXPECT_EQ(ending_of(back), Code::data_lost);
+  EXPECT_THAT(back.received(), ElementsAre(earlier.serial));
+  until_received(accept_gap(absent), later);
+}
+
+}  // namespace
+}  // namespace weir::sim
