@@ -71,29 +71,5 @@ TEST_F(RestoreFaults, ABrokerThatJoinsJustBeforeEtcdIsEmptiedDoesNotYetFoundItsG
   until_replicated();
 }
 
-TEST_F(RestoreFaults, AGroupDoesNotYetHeedMarksOfALaterStartIfEtcdIsEmptiedToo) {
-  begin();
-  Subscriber& earlier = subscriber("desk", "a3");
-  earlier.life().may_end_with = Code::data_lost;
-  acknowledged(earlier.subscribe(1, everything()));
-  earlier.app().kill();
-  back_up_all();
-  restart_all();
-  Subscriber& sub = app_near("a3").subscriber(earlier.life());
-  acknowledged(sub.modify(1, topic_is("red")));
-  sub.app().kill();
-  pass(12s);
-  restart_all([this] {
-    for (const char* name : {"a3", "a4"}) broker(name).drive().damage(Damage::rolled_back);
-    cluster->etcd().lose_data();
-  });
-  pass(10s);
-  recover_stuck_logs(/*empty=*/true);
-  Subscriber& back = successor(sub);
-  pass(10s);
-  EXPECTED_TO_FAIL(EXPECT_EQ(back.ending(), Code::data_lost));
-  sub.life().incarnations.at(1).changes.clear();  // The restore has undone it.
-}
-
 }  // namespace
 }  // namespace weir::sim

@@ -86,7 +86,15 @@ void CopyComparison::compare_with(Link from, const CopyReport& theirs) {
   if (placement_.recovery.is_pending) return recovery_.record(placement_.recovery.cancelled());
   if (std::max(local_log_.last_remains(), theirs.spoiled) > local_log_.head())
     state_.notice("unfinished_entry_dropped", "neither holder has it intact, and its write was probably interrupted");
-  state_.enter<TakingOver>(Cause::best_copy).partner_restarted = true;
+  TakingOver& taking_over = state_.enter<TakingOver>(Cause::best_copy);
+  taking_over.partner_restarted = true;
+  // Whoever had the later copies would have put their placement back, so there is nothing to wait for.
+  if (copy_.was_left_behind()) {
+    state_.notice("saved_entries_missing", "the log had gone on from both copies, and its clients are told");
+    taking_over.loss = LogStart::Loss::since_backup;
+    taking_over.has_lost_names = !context_.cluster.membership.is_stream(storage_.id()) &&
+                                 context_.listing.emptied_in > generation_of(placement_.revision);
+  }
   state_.are_names_in_doubt = context_.names_listed_in > 0;
   state_.notice("recovered_from_disk");
 }

@@ -36,7 +36,7 @@ bool MarkKeepers::refresh(std::uint64_t partners_incarnation) {
 }
 
 void MarkKeepers::on(Link from, const replication::KeptMark& reply) {
-  // A later epoch shows that the placement is out of date, which RecoveryRecord::may_be_stale deals with.
+  latest_ = std::max(latest_, reply.saved);
   if (reply.saved.start == placement_.start.id && epoch_of(reply.saved.offset) <= placement_.epoch)
     highest_ = {reply.saved.start, std::max(mark(), reply.saved.offset)};
   if (reply.answer == question_) unanswered_.erase(from.peer);

@@ -25,6 +25,8 @@ class MarkKeepers {
   void on(Link from, const replication::KeptMark& reply);
   /// The highest mark of the log's present history that any has reported.
   Offset mark() const { return highest_.start == placement_.start.id ? highest_.offset : 0; }
+  /// The same of any history. It may be of a later start or epoch than the placement, if etcd has lost that.
+  LogPosition latest() const { return latest_; }
 
  private:
   Context& context_;
@@ -33,7 +35,7 @@ class MarkKeepers {
   const Placement& placement_;
   HolderSelector& selector_;
 
-  LogPosition highest_;
+  LogPosition highest_, latest_;
   std::pair<Epoch, std::uint64_t> asked_under_;
   std::uint64_t question_ = 0;
   Instant deadline_;

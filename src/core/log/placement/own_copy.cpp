@@ -78,6 +78,13 @@ Offset OwnCopy::last_needed() const {
                    local_log_.spoiled(), kFirstEntry});
 }
 
+bool OwnCopy::was_left_behind() const {
+  const LogPosition latest = keepers_.latest();
+  const std::uint64_t start = std::max(placement_.start.id, storage_.state_machine().history().latest_id());
+  return latest.start > start ||
+         (latest.start == start && epoch_of(latest.offset) > placement_.epoch && latest.offset > local_log_.head());
+}
+
 bool OwnCopy::is_whole_as_of_a_restore() {
   const NameListing& listing = context_.listing;
   const RecoveryRecord& recovery = placement_.recovery;

@@ -203,7 +203,8 @@ void PlacementChange::propose(BrokerId primary, const Replicator& partner) {
   Placement next = placement_;
   next.recovery = {.order = placement_.recovery.order, .epoch = placement_.recovery.epoch};
   next.epoch = std::max({placement_.epoch, placement_.recovery.epoch, epoch_of(local_log_.furthest())}) + 1;
-  if (state_.forced_reset_count()) next.epoch += kEpochsSkippedByForce;
+  const bool has_lost_names = state_.is<TakingOver>() && state_.get_if<TakingOver>()->has_lost_names;
+  if (state_.forced_reset_count() || has_lost_names) next.epoch += kEpochsSkippedByForce;
   next.primary = primary;
   next.backup = primary == self ? other : self;
   next.replication_id = partner.proposal_token();
@@ -213,7 +214,7 @@ void PlacementChange::propose(BrokerId primary, const Replicator& partner) {
     next.epoch_ends = epoch_ends_of(local_log_, placement_.epoch_ends);
   next.proposed_by_primary = state_.is_leading() ? self : kNoBroker;
   // The state may have been started afresh by an order that the directory has lost, or never recorded.
-  const bool was_reset = epoch_of(local_log_.head()) >= placement_.epoch + kEpochsSkippedByForce;
+  const bool was_reset = epoch_of(local_log_.head()) >= placement_.epoch + kEpochsSkippedByForce || has_lost_names;
   next.reset_count = std::max(state_.forced_reset_count().value_or(0), placement_.reset_count + was_reset);
   if (next.reset_count > placement_.reset_count) {
     next.reset_at = context_.read_time_of_day() / 1ns;

@@ -190,7 +190,7 @@ Error Recovery::carry_out(UnrecordedOrder& waiting) {
   const std::string sessions = keeps_sessions ? snapshot_across_holes(storage_) : "";
   copy_.withdraw_abandoned_recovery();
   TakingOver& taking_over = state_.enter<TakingOver>(Cause::forced);
-  if (is_of_a_restore) taking_over.loss = LogStart::Loss::since_backup;
+  if (is_of_a_restore || (!is_state_lost && copy_.was_left_behind())) taking_over.loss = LogStart::Loss::since_backup;
   if (keeps_sessions) taking_over.loss = LogStart::Loss::holes;
   taking_over.forced_reset_count = placement_.reset_count + (is_state_lost || placement_.recovery.may_be_stale);
   state_.are_names_in_doubt = context_.names_listed_in > 0;

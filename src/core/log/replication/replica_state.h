@@ -46,7 +46,8 @@ struct TakingOver {
   bool partner_restarted = false;  ///< The partner has said so, and will therefore not invite us.
   /// Set if we are trusted only on an operator's order. It is the `reset_count` of the placement that we will propose.
   std::optional<std::uint32_t> forced_reset_count;
-  LogStart::Loss loss = LogStart::Loss::none;  ///< What that order goes on without, though it keeps the state.
+  LogStart::Loss loss = LogStart::Loss::none;  ///< What the log goes on without, though it keeps the state.
+  bool has_lost_names = false;  ///< That may include sessions of which the directory has no record either.
 };
 
 /// A source replicates to us, as its backup or as its learner.
