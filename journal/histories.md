@@ -59,7 +59,7 @@ Delivering a returning site's events would put them behind later ones of the sam
 ## What it costs
 
 - One AES-SIV of 16 bytes for each log entry that is answered, and a frame of about 40 bytes with each batch of answers. It has not been measured.
-- Positions are twice as large, and a quiet connection gets one with a delivery at most every five seconds. An edge that has not yet heard from a stream does not use that stream's position.
+- Positions are twice as large, and [one comes with each checkpoint](bugs/quiet-subscriber-has-no-evidence-of-its-last-events.md). An edge that has not yet heard from a stream does not use that stream's position.
 - A site that is cut off from etcd and all other sites stops acknowledging within 40 s, until it reaches etcd again.
 - A start from disks waits up to `heartbeat_timeout` for a keeper of marks that is down. Each busy log adds a small record to two other journals every five seconds.
 - Folder format 6 and peer protocol 4, so no rolling upgrade from 0.2.0.

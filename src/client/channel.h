@@ -69,8 +69,8 @@ class Channel {
   /// Whether the application is still given the channel's events and answers.
   bool listening() const { return intent_ <= Intent::close; }
   /// Null unless it is taking the deliveries of that link.
-  std::string* position_on(const Link& link) {
-    return search.current.link == &link && listening() ? &search.position : nullptr;
+  KeptPosition* position_on(const Link& link) {
+    return search.current.link == &link && listening() ? &search.kept : nullptr;
   }
   std::uint64_t serial() const { return identity_.serial; }
   const Outbox& outbox() const { return outbox_; }

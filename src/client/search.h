@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "client/link_position.h"
 #include "protocol/client_messages.h"
 
 namespace weir::client {
@@ -41,7 +42,7 @@ struct Search {
   std::uint64_t answered_at_last_check = 0;  ///< How far an open channel had got when `due` was set.
   /// The broker that a Redirect last named, or that last sent an Opened. Failing those, the first that answered.
   std::string likely_address;
-  std::string position;  ///< For a session's next Open. See LinkPosition.
+  KeptPosition kept;
 
   bool open() const { return current.link != nullptr; }
   bool idle() const { return !open() && pending.empty() && due == kNever; }

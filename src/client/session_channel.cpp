@@ -248,7 +248,8 @@ wire::Open SessionChannel::open_message() const {
   open.takes_leaves = on_left_ != nullptr;
   open.wants_caught_up = on_caught_up_ && !has_caught_up_;
   open.takes_existed = open.takes_positions = true;
-  if (!is_stopped_) open.position = search.position;
+  if (!is_stopped_) open.position = search.kept.position;
+  if (search.kept.evidence != open.position) open.evidence = search.kept.evidence;
   open.conflate_ms = conflate_.count();
   if (interval_ends_at_ > inbox_.now())
     open.conflate_left_ms = std::chrono::ceil<std::chrono::milliseconds>(interval_ends_at_ - inbox_.now()).count();

@@ -187,6 +187,7 @@ struct Open {
   bool has_had_no_events = false;  ///< It is resuming, but has nothing beyond the offsets that its session has stored.
   Bytes id_name;  ///< A publisher's, from its last Opened or StandingBy. It is refused if that has changed.
   std::uint32_t conflate_left_ms = 0;  ///< What is left of the interval that began when it was last sent events.
+  Bytes evidence;  ///< The token of the last Position on the session's connection, unless that is `position`.
 
   bool is_first_of_a_session() const { return role == Role::subscriber && !resuming && !erase; }
   bool must_be_new() const { return is_first_of_a_session() && mode == OpenMode::create; }
@@ -466,6 +467,7 @@ struct Position {
   static constexpr std::size_t kRequiredFields = 2;
   Bytes token;
   std::vector<Channel> behind;
+  bool is_only_evidence = false;  ///< It holds for no session, and only shows how far the streams were saved.
 };
 
 /// Answers the SaveBookmark that has the same number. With any code but `ok`, the bookmark was not saved.

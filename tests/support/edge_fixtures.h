@@ -261,7 +261,8 @@ class DeliveryFixture : public SessionsFixture, private BatchSink {
   Dispatcher dispatcher{context, clients, upstream.summary()};
   LiveOffsets offsets{upstream, 1};
   Backlogs backlogs{context.settings, context.clock, clients, sessions};
-  Checkpoints checkpoints{context.settings, context.clock, clients, sessions, dispatcher, offsets};
+  Checkpoints checkpoints{context.settings, context.clock,           clients, sessions, dispatcher,
+                          offsets,          [](ClientConnection&) {}};
 
  private:
   void consume(const flow::Batch& batch) override {

@@ -45,6 +45,24 @@ TEST_F(Restore, AQuietSubscribersPositionHasAnAbsentSessionOfAnotherGroupTold) {
   EXPECT_EQ(ending_of(successor(absent)), Code::data_lost);
 }
 
+/// The parameter says whether the running session conflates, so that no position holds for it.
+class RestoreAfterASecondEvent : public Restore, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, RestoreAfterASecondEvent, testing::Bool());
+
+TEST_P(RestoreAfterASecondEvent, IsShownByTheQuietSubscriberThatGotIt) {
+  begin();
+  Subscriber& absent = absent_reader();
+  SessionLife& life = cluster->new_session("running");
+  life.may_end_with = Code::data_lost;
+  Subscriber& running = app_near("a4").subscriber(life, SessionOptions{.conflate = GetParam() ? 10ms : 0ms});
+  acknowledged(running.subscribe(1, everything()));
+  until_received(running, publish_once());
+  back_up_all();
+  until_received(running, publish_once());
+  restore_all();
+  EXPECT_EQ(ending_of(successor(absent)), Code::data_lost);
+}
+
 TEST_F(Restore, APositionIsEvidenceForVeryManyStreamsToo) {
   plan.shape.streams = 70;
   cluster.emplace(world, plan);

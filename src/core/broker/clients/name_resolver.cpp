@@ -23,13 +23,16 @@ wire::Open NameResolver::Request::open() const {
   whole.key = key_attributes;
   whole.from_publisher = from_publisher;
   whole.position = position;
+  whole.evidence = evidence;
   whole.receipt = receipt;
   whole.id_name = {};  // It has been checked.
   return whole;
 }
 
 /// The estimate allows for the copies that the directory makes.
-std::size_t NameResolver::Request::bytes() const { return 1024 + 2 * advertisement.size() + position.size(); }
+std::size_t NameResolver::Request::bytes() const {
+  return 1024 + 2 * advertisement.size() + position.size() + evidence.size();
+}
 
 NameResolver::NameResolver(Context& context, Network& network, Placements& placements, DirectoryLimiter& directory,
                            ConnectionTable& connections, NameLimits& limits, Logs& logs)

@@ -96,6 +96,7 @@ class NameResolver {
     std::string sequence = std::string(fields.sequence);
     std::string key_attributes = std::string(fields.key), from_publisher = std::string(fields.from_publisher);
     std::string position = std::string(fields.position.substr(0, wire::kMaxPositionBytes));
+    std::string evidence = std::string(fields.evidence.substr(0, wire::kMaxPositionBytes));
     std::string receipt = std::string(fields.receipt.substr(0, wire::kMaxReceiptBytes));
     wire::Rank rank = fields.rank;    ///< A deletion that came without one is given one.
     Error over_limit;                 ///< Why no new binding was offered for it, if a limit prevented that.

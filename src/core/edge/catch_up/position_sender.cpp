@@ -7,9 +7,10 @@ namespace weir {
 void PositionSender::after_round(std::span<ClientConnection* const> written) {
   // It is so many times as frequent as checkpoints are, by time and by bytes.
   constexpr int kFactorByTime = 8, kFactorByBytes = 32;
-  constexpr Duration kIntervalWhenQuiet = 5s;
-  if (context_.clock.now < next_ || written.empty()) return;
-  next_ = context_.clock.now + context_.settings[setting::checkpoint] / kFactorByTime;
+  if (written.empty()) return;
+  const Duration interval = context_.settings[setting::checkpoint];
+  const bool are_busy_ones_due = context_.clock.now >= next_;
+  if (are_busy_ones_due) next_ = context_.clock.now + interval / kFactorByTime;
   const std::size_t spacing = checkpoints_.spacing_bytes() / kFactorByBytes;
   std::string token;
   wire::Position position;
@@ -17,8 +18,9 @@ void PositionSender::after_round(std::span<ClientConnection* const> written) {
     const std::uint32_t bytes = connection->output().bytes_since_routine;
     // If a routine checkpoint has reset the count since the last position, it is zero or the difference is large.
     const bool is_quiet = bytes > 0 && bytes - connection->bytes_at_position() < spacing;
-    if (!connection->takes_positions || (is_quiet && context_.clock.now < connection->next_position())) continue;
-    connection->next_position.edit() = context_.clock.now + kIntervalWhenQuiet;
+    const bool is_due = (are_busy_ones_due && !is_quiet) || context_.clock.now >= connection->next_position();
+    if (!connection->takes_positions || !is_due) continue;
+    connection->next_position.edit() = context_.clock.now + interval;
     connection->bytes_at_position.edit() = bytes;
     if (token.empty()) position.token = token = tokens_.make();
     if (token.empty()) return;
@@ -30,6 +32,12 @@ void PositionSender::after_round(std::span<ClientConnection* const> written) {
         position.behind.push_back(channel);
     wire::write(network_.output(connection->id), position);
   }
+}
+
+void PositionSender::send_evidence(ClientConnection& connection) {
+  if (!connection.takes_positions || !connection.takes_long_positions) return;
+  if (const std::string token = tokens_.make(); !token.empty())
+    wire::write(network_.output(connection.id), wire::Position{token, {}, /*is_only_evidence=*/true});
 }
 
 }  // namespace weir

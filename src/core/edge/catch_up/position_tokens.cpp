@@ -13,16 +13,18 @@ std::optional<std::uint64_t> PositionTokens::present_start(flow::Stream stream) 
   return placement.start.id;
 }
 
-std::string PositionTokens::make() const {
+std::string PositionTokens::make() {
   const Offsets& offsets = *offsets_.current();
   std::vector<std::uint64_t> numbers;
   for (flow::Stream stream = 0; stream < offsets.size(); ++stream) {
     const std::optional<std::uint64_t> start = present_start(stream);
     numbers.insert(numbers.end(), {start.value_or(0), start ? offsets[stream] : 0});
   }
-  std::string token = cipher_.encrypt(numbers);
-  if (token.size() > wire::kMaxPositionBytes) token.clear();
-  return token;
+  if (numbers == last_numbers_) return last_made_;
+  last_made_ = cipher_.encrypt(numbers);
+  last_numbers_ = std::move(numbers);
+  if (last_made_.size() > wire::kMaxPositionBytes) last_made_.clear();
+  return last_made_;
 }
 
 OffsetVector PositionTokens::read(const std::string& token) {

@@ -16,7 +16,7 @@ class PositionTokens {
   PositionTokens(FlowTable& flows, LiveOffsets& offsets) : flows_(flows), offsets_(offsets) {}
 
   /// Stands for the edge's present offsets. It is empty if none can be made, as for a very large number of streams.
-  std::string make() const;
+  std::string make();
   /// Returns the offsets that may be used, which are zero for the other streams. Returns null unless a broker of this
   /// cluster made the token.
   OffsetVector read(const std::string& token);
@@ -32,6 +32,8 @@ class PositionTokens {
   FlowTable& flows_;
   LiveOffsets& offsets_;
   const TokenCipher cipher_{flows_.context, "positions"};
+  std::vector<std::uint64_t> last_numbers_;
+  std::string last_made_;
   /// The sessions of a takeover bring only a few different tokens.
   std::map<std::string, std::vector<std::uint64_t>> recent_;
   std::map<std::pair<flow::Stream, std::uint64_t>, Offset> unseen_;  ///< The highest for each stream and start.

@@ -49,13 +49,14 @@ void sweep(ClientConnection::CheckpointQueue& queue) {
 }  // namespace
 
 Checkpoints::Checkpoints(const Settings& settings, const TurnClock& clock, Network& network, SessionRegistry& sessions,
-                         Dispatcher& dispatcher, LiveOffsets& offsets)
+                         Dispatcher& dispatcher, LiveOffsets& offsets, BeforeCheckpoint before_checkpoint)
     : settings_(settings),
       clock_(clock),
       network_(network),
       sessions_(sessions),
       writer_(dispatcher.writer()),
-      offsets_(offsets) {}
+      offsets_(offsets),
+      before_checkpoint_(std::move(before_checkpoint)) {}
 
 void Checkpoints::add(Session& session, Kind kind, OffsetVector offsets) {
   if (session.is_diverted() && kind != Kind::routine) writer_.flush(session);
@@ -134,7 +135,10 @@ void Checkpoints::write(ClientConnection& connection) {
   ClientConnection::CheckpointQueue& queue = connection.checkpoints.edit();
   queue.must_send = false;
   ++queue.last_number;
-  if (writer_.take_unconfirmed(connection)) queue.last_after_events = queue.last_number;
+  if (writer_.take_unconfirmed(connection)) {
+    queue.last_after_events = queue.last_number;
+    before_checkpoint_(connection);
+  }
   if (queue.next.capacity() > std::max(kFewItems, 2 * queue.next.size())) queue.next.shrink_to_fit();
   queue.unconfirmed.push_back({queue.last_number, std::exchange(queue.next, {}), clock_.now});
   wire::write(network_.output(connection.id), wire::Checkpoint{queue.last_number});

@@ -22,8 +22,11 @@ class Checkpoints {
     virtual void on_batch_confirmed(Session& session, const OffsetVector& offsets) = 0;
   };
 
+  /// It is called just before each checkpoint that follows events.
+  using BeforeCheckpoint = std::function<void(ClientConnection&)>;
+
   Checkpoints(const Settings& settings, const TurnClock& clock, Network& network, SessionRegistry& sessions,
-              Dispatcher& dispatcher, LiveOffsets& offsets);
+              Dispatcher& dispatcher, LiveOffsets& offsets, BeforeCheckpoint before_checkpoint);
 
   /// Adds an item to the connection's next checkpoint. The session has been sent all that it is owed up to `offsets`.
   void add(Session& session, CheckpointItem::Kind kind, OffsetVector offsets);
@@ -72,6 +75,7 @@ class Checkpoints {
   SessionRegistry& sessions_;
   DeliveryWriter& writer_;
   LiveOffsets& offsets_;
+  const BeforeCheckpoint before_checkpoint_;
   std::vector<Confirmation> confirmations_;
   std::vector<CheckpointItem> confirmed_;  ///< Empty between calls.
   std::vector<ConnectionId> to_send_;      ///< The connections that have new items.
