@@ -209,6 +209,18 @@ TEST_P(RestoreAndTakeovers, DoNotHideALostChange) {
   EXPECT_EQ(ending_of(successor(earlier)), Code::data_lost);
 }
 
+TEST_F(Restore, AForgottenProcessLeavesItsSessionWhatTheBackupHeld) {
+  begin();
+  Subscriber& earlier = absent_reader();
+  const Publication& kept = publish_once();
+  back_up_all();
+  Subscriber& forgotten = successor(earlier);
+  restore_all();
+  EXPECT_EQ(ending_of(forgotten), Code::data_lost);
+  EXPECT_EQ(ending_of(successor(earlier)), Code::data_lost);
+  until_received(accept_gap(earlier), kept);
+}
+
 TEST_F(Restore, AForgottenProcessThatDeletesItsSessionIsToldOfTheLoss) {
   begin();
   Subscriber& earlier = absent_reader();

@@ -277,7 +277,7 @@ void SessionTable::restate(Buffer& out, const Session& session) {
   wire::write(out, FilterCost{number, session.cost});
   if (!session.unfinished_loads.empty()) wire::write(out, LoadAttempts{number, session.unfinished_loads});
   if (session.reported_by) wire::write(out, CrashReported{number, true, *session.reported_by});
-  if (session.is_stopped_at_gap) wire::write(out, StoppedAtGap{number});
+  if (session.is_stopped_at_gap) wire::write(out, StoppedAtGap{number, session.lacks_changes});
   for (const auto& [version, until] : session.widening_points) wire::write(out, Widened{number, version, until});
   if (session.exact_start) wire::write(out, ReplayStarted::of(number, *session.exact_start));
   if (session.ended != Code::ok) wire::write(out, Ended{number, session.ended});

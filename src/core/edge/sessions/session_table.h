@@ -46,6 +46,7 @@ class SessionTable : public StateMachine {
     std::uint64_t entitlement = 0;   ///< The version of its tenant's entitlement under which it was made.
     Code ended = Code::ok;           ///< If not ok, this is a tombstone, kept so that its client is told of the loss.
     bool is_stopped_at_gap = false;  ///< `cursor` is beyond lost events, which its next process must accept.
+    bool lacks_changes = false;      ///< See StoppedAtGap.
     /// The brokers that have begun to load it since that last succeeded, and are not known to have survived.
     std::vector<Incarnation> unfinished_loads;
     std::optional<Incarnation> reported_by;  ///< The broker that has crashed or hung in one of its filters.
@@ -229,8 +230,9 @@ class SessionTable : public StateMachine {
   /// It holds until the session is next opened.
   struct StoppedAtGap {
     static constexpr auto kType = Note::stopped_at_gap;
-    static constexpr int kFieldNumbers[] = {1};
+    static constexpr int kFieldNumbers[] = {1, 2};
     Number session;
+    bool lacks_changes = false;  ///< A process has shown that the record is out of date.
   };
   /// See WideningPoint. It is dropped if the session is opened under that version again.
   struct Widened {
@@ -332,7 +334,10 @@ class SessionTable : public StateMachine {
   void apply(Session& session, const CrashReported& note) {
     session.reported_by = note.is_reported ? std::optional(note.by) : std::nullopt;
   }
-  void apply(Session& session, const StoppedAtGap&) { session.is_stopped_at_gap = true; }
+  void apply(Session& session, const StoppedAtGap& note) {
+    session.is_stopped_at_gap = true;
+    session.lacks_changes = note.lacks_changes;
+  }
   static void apply(Session& session, const ReadSince& note);
   void apply(Session& session, const Widened& note);
   void apply(Session& session, const Ended& note);
