@@ -19,7 +19,7 @@ Between quotes, whatever can be seen is data. Joiners, variation selectors and d
 A number is refused if it is whole and beyond 64 bits, or has more digits than its double gives back. Whatever a program prints for a double passes, with any number of digits.
 
 A 20-digit STOMP header still reads as a rounded number as well as a string. Making it only a string was considered, but a stored `card = 89990000000000000001` would then miss its own card, and
-`card > 0` would miss them all, in silence. So `=`, `<>` and `IN` refuse a number between 2<sup>63</sup> and 2<sup>128</sup> however it is written. A range still compares such a header as a double.
+`card > 0` would miss them all, in silence. So `=`, `<>` and `IN` refuse a number between 2<sup>63</sup> and 2<sup>128</sup> however it is written. A range [compares its digits](bugs/range-rounds-a-long-header.md).
 
 **What was stored.** A filter keeps its meaning, since its owner may rely on it. Locking a tenant out for its entitlement would stop a working program at an upgrade, and leaving it as it was would keep the
 leak. So such an entitlement admits what it admits both as written and as it looks, without its invisible characters, and `weir tenant list` says why it should be replaced. One with a lookalike letter or a

@@ -11,7 +11,6 @@ too much only by being absent, so it now counts as absent only if the plain name
 
 **Cost.** A native double that is only the nearest to such a number is no longer admitted.
 
-**What is left.** A range still compares a header of 20 digits as a double (`ARange.StillRoundsAHeaderOfTwentyDigits` is expected to fail). That double is stored in the event and is the
-key of every index, and taking it away would make `card > 0` miss such events. Lookalikes other than Cyrillic, Greek and wide letters and curly quotes have no plain name. `weir tenant list` reports them all.
+**What is left.** Lookalikes other than Cyrillic, Greek and wide letters and curly quotes have no plain name. `weir tenant list` reports them all.
 
 **Found by** a review of the documents and the journal.

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/same_bytes.h"
+#include "matching/filter/misleading.h"
 #include "matching/filter/number.h"
 
 namespace weir {
@@ -132,6 +133,12 @@ class Evaluator {
     if (opcode != Opcode::order && opcode != Opcode::equality) return apply(opcode, left, right);
     const ValuePlaces a = of_left.places, b = of_right.places;
     for_each(left, [&](std::size_t i) -> Number {
+      if (left[i].bits == right[i].bits && is_beyond_integers(left[i].real()) && !right[i].is_integer && a.numbers &&
+          b.numbers && a.texts[i] != kNoValuePlace && b.texts[i] != kNoValuePlace) {
+        const Bytes one = events_[i].text(a.texts[i] / 4), other = events_[i].text(b.texts[i] / 4);
+        if (is_written_whole(one) && is_written_whole(other))
+          return comparison_result(opcode, compare_close_decimals(one, other, left[i].real()));
+      }
       if (left[i].is_known() && right[i].is_known()) return compare_numbers(opcode, left[i], right[i]);
       if (!a.numbers || !b.numbers) return {};
       const EventView& event = events_[i];

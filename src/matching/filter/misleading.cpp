@@ -158,6 +158,23 @@ bool loses_digits(Bytes written, double nearest) {
   return digits != significant_digits({rounded, printed.ptr});
 }
 
+std::strong_ordering compare_close_decimals(Bytes one, Bytes other, double nearest) {
+  const std::string left = significant_digits(one), right = significant_digits(other);
+  const bool is_across_a_power_of_ten = std::abs(left.front() - right.front()) == '9' - '1';
+  return is_across_a_power_of_ten != (nearest < 0) ? right <=> left : left <=> right;
+}
+
+int place_beside(Bytes written, double nearest) {
+  char shortest[32], exact[320];
+  const auto of_shortest = std::to_chars(shortest, std::end(shortest), nearest, std::chars_format::scientific);
+  const auto of_exact = std::to_chars(exact, std::end(exact), nearest, std::chars_format::fixed, 0);
+  int place = 0;
+  for (const Bytes form : {Bytes(shortest, of_shortest.ptr), Bytes(exact, of_exact.ptr)})
+    if (const std::strong_ordering order = compare_close_decimals(written, form, nearest); order != 0)
+      place += order > 0 ? 1 : -1;
+  return place;
+}
+
 bool loses_whole_digits(Bytes written, double nearest) {
   if (std::abs(nearest) < kFirstSparse) return false;
   // A number that is written out down to its units means just those, although a double's shortest form may look alike.

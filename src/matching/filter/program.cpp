@@ -6,6 +6,7 @@
 #include "base/same_bytes.h"
 #include "matching/filter/expression.h"
 #include "matching/filter/like.h"
+#include "matching/filter/misleading.h"
 
 namespace weir {
 namespace {
@@ -37,15 +38,28 @@ Literal read_table(const char* table, Facet type, std::size_t index) {
   return {type, load<double>(slot), small};
 }
 
-bool holds(const Step& step, const Literal& value) {
+/// A whole number that came as text is compared by its digits, and any other as a double.
+[[gnu::noinline]] bool has_large_number(Step test, double number, const EventView& event) {
+  Range range = Range::read(test);
+  const bool is_tied = number == range.low.nearest || number == range.high.nearest;
+  if (const auto text = is_tied ? event.find_text(test.attribute) : std::nullopt; text && is_written_whole(*text))
+    return range.contains({Facet::number, number, place_beside(*text, number)});
+  range.low = range.low.without_place();
+  range.high = range.high.without_place();
+  return range.contains({Facet::number, number});
+}
+
+bool holds(const Step& step, const Literal& value, const EventView& event) {
   if (step.op == Op::member) return Members(step).contains(value);
+  if (is_beyond_integers(value.nearest)) [[unlikely]]
+    return has_large_number(step, value.nearest, event);
   return step.op == Op::range ? Range::read(step).contains(value) : like(value.text, step.operand);
 }
 
 [[gnu::noinline]] bool expression_passes(Step step, const EventView& event) {
   const std::optional<Value> value = evaluate_expression(step.attribute, event);
   if (step.op == Op::present) return value.has_value() != step.negated;
-  return value && holds(step, Literal::of(*value)) != step.negated;
+  return value && holds(step, Literal::of(*value), event) != step.negated;
 }
 
 bool passes_test(const Step& step, const EventView& event) {
@@ -57,7 +71,7 @@ bool passes_test(const Step& step, const EventView& event) {
     const Literal value =
         at.type() == Type::string ? Literal{.text = event.text(at.index())} : Literal::of((*at).value);
     // A second value may have the right type.
-    if (value.type == step.type) return holds(step, value) != step.negated;
+    if (value.type == step.type) return holds(step, value, event) != step.negated;
   }
   return step.op == Op::present && step.negated;
 }
@@ -90,6 +104,8 @@ Literal Literal::of(const Value& value) {
 std::int64_t Literal::integer() const {
   return nearest < 0x1p63 ? static_cast<std::int64_t>(nearest) + residual : INT64_MAX + (residual + 1);
 }
+
+Literal Literal::without_place() const { return {type, nearest, is_beyond_integers(nearest) ? 0 : residual, text}; }
 
 Key Literal::key() const {
   return type == Facet::text ? text_key(text) : type == Facet::number ? number_key(nearest) : nearest != 0;

@@ -86,12 +86,14 @@ inline void Step::close(Buffer& out, std::size_t opened) {
 struct Literal {
   Facet type = Facet::text;
   double nearest = 0;         ///< A number's nearest double, or 0 or 1 for a boolean.
-  std::int32_t residual = 0;  ///< An integer minus its nearest double.
+  std::int32_t residual = 0;  ///< An integer minus its nearest double. For a larger decimal, its place_beside().
   Bytes text;
 
   static Literal of(const Value& value);
   /// The value of one that was made from an integer.
   std::int64_t integer() const;
+  /// The same, unless it is beyond the integers. Then it is its nearest double.
+  Literal without_place() const;
   Key key() const;
   /// Whether no other value has the same key.
   bool has_own_key() const;

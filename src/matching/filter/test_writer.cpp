@@ -73,7 +73,7 @@ void TestWriter::compare(const Operand& left, Token comparison, const Operand& r
   } else if (left.kind == OperandKind::condition || right.kind == OperandKind::condition) {
     compare_conditions(left, right, negated != (comparison == Token::unequal));
   } else if (left.kind == OperandKind::constant) {
-    result(compare_constants(left.value, comparison, right.value), negated);
+    result(compare_constants(left.value.without_place(), comparison, right.value.without_place()), negated);
   } else {
     const Opcode opcode = is_equality(comparison) ? Opcode::equality : Opcode::order;
     const Operand zero{OperandKind::constant, right.place, {Facet::number}};
@@ -203,6 +203,7 @@ void TestWriter::members(Bytes attribute, std::span<Literal> list, std::size_t p
     lexer_.fail(place,
                 "a number beyond a 64-bit integer would equal its neighbours too: write an identifier in single "
                 "quotes, as a string");
+  for (Literal& member : list) member = member.without_place();
   if (lexer_.origin() == SelectorOrigin::meant && std::ranges::any_of(list, is_rounded))
     return members_with_rounded_numbers(attribute, list, place, negated);
   Step{Op::member, negated, list.front().type, attribute}.write(out_, [&] { Members::write(out_, list); });

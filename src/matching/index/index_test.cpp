@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "matching/filter/restriction.h"
+#include "matching/filter/untyped.h"
 #include "matching/index/kernels.h"
 #include "tests/support/filter_families.h"
 #include "tests/support/random_selectors.h"
@@ -25,6 +26,42 @@ Tags matches(Index& index, Bytes event) {
 Tags sorted(Tags tags) {
   std::ranges::sort(tags);
   return tags;
+}
+
+bool accepts_headers(const std::string& selector, Bytes x, Bytes y = "") {
+  Event event;
+  set_untyped(event, "x", x);
+  set_untyped(event, "y", y);
+  const Filter filter = *Filter::parse(selector, SelectorOrigin::stored);
+  Index index;
+  index.add(filter, 1);
+  EXPECT_EQ(matches(index, event.bytes()).size(), filter.accepts(event.view())) << selector;
+  return filter.accepts(event.view());
+}
+
+TEST(LongWholeHeaders, AreComparedWithABoundByAllTheirDigits) {
+  const std::vector<std::pair<std::string, std::vector<Bytes>>> around_bounds{
+      {"1e19", {"9999999999999999999", "10000000000000000000", "10000000000000000001"}},
+      {"1e23", {"99999999999999999999999", "100000000000000000000000", "100000000000000000000001"}},
+      {"-8.999e19", {"-89990000000000000001", "-089990000000000000000", "-89989999999999999999"}},
+      {"18446744073709551616.0", {"18446744073709551615", "+18446744073709551616", "18446744073709551617"}}};
+  for (const auto& [bound, headers] : around_bounds) {
+    for (int side = -1; side <= 1; ++side) {
+      const Bytes header = headers[side + 1];
+      EXPECT_EQ(accepts_headers("x < " + bound, header), side < 0) << header;
+      EXPECT_EQ(accepts_headers("NOT (x <= " + bound + ")", header), side > 0) << header;
+      EXPECT_EQ(accepts_headers("x BETWEEN " + bound + " AND " + bound, header), side == 0) << header;
+      EXPECT_EQ(accepts_headers("x = y", header, headers[1]), side == 0) << header;
+      EXPECT_EQ(accepts_headers("x <> y", header, headers[1]), side != 0) << header;
+      EXPECT_EQ(accepts_headers("x > y", header, headers[1]), side > 0) << header;
+    }
+  }
+}
+
+TEST(LongWholeHeaders, LeavePrintedDoublesAndStoredBoundsAsTheyWere) {
+  EXPECT_TRUE(accepts_headers("x BETWEEN 1e23 AND 1e23", "9.9999999999999992e+22"));
+  EXPECT_TRUE(accepts_headers("x = 1e40 AND 1e23 = 9.9999999999999992e22", "1e+40"));
+  EXPECT_TRUE(accepts_headers("x BETWEEN 89990000000000000001 AND 89990000000000000001", "89990000000000000001"));
 }
 
 /// Puts an index for each instruction set, and a linear scan, through the same changes.
