@@ -75,6 +75,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "A session on {{ $labels.instance }} is over two minutes behind"}
 
+      - alert: WeirTenantHoldsEvents
+        expr: topk(1, max by (tenant) (weir_tenant_lag_seconds) > 0) and on () max(weir_sessions_at_risk) > 0
+        labels: {severity: warning}
+        annotations: {summary: "The disks are filling, and the session that is furthest behind belongs to {{ $labels.tenant }}; weir status names it"}
+
       - alert: WeirMemoryNearLimit
         expr: weir_memory_used_bytes / weir_memory_limit_bytes > 0.75
         for: 2m

@@ -88,7 +88,15 @@ tests:
       - {series: 'weir_retention_used_ratio{instance="a1"}', values: 0.3 0.4 0.5 0.6 0.7 0.8}
       - {series: 'weir_retention_used_ratio{instance="b1"}', values: 0.1x5}
       - {series: 'weir_sessions_at_risk{instance="b1"}', values: 0 0 1 1 1 1}
+      - {series: 'weir_tenant_lag_seconds{instance="b1", tenant="acme"}', values: 60+60x5}
+      - {series: 'weir_tenant_lag_seconds{instance="a1", tenant="rival"}', values: 1x5}
     alert_rule_test:
+      - {eval_time: 1m, alertname: WeirTenantHoldsEvents, exp_alerts: []}
+      - eval_time: 2m
+        alertname: WeirTenantHoldsEvents
+        exp_alerts:
+          - exp_labels: {severity: warning, tenant: acme}
+            exp_annotations: {summary: "The disks are filling, and the session that is furthest behind belongs to acme; weir status names it"}
       - {eval_time: 1m, alertname: WeirRetentionFilling, exp_alerts: []}
       - eval_time: 3m
         alertname: WeirRetentionFilling

@@ -74,6 +74,7 @@ class Administration(SecureTest):
         pages = "".join(self.https(broker["http"], "/metrics", f"Bearer {monitor}")[1] for broker in self.brokers.values())
         for metric, total in ("deliveries_total", 6), ("sessions", 2), ("subscriptions", 2):
             self.assertEqual(sum(map(float, re.findall(rf'^weir_tenant_{metric}{{tenant="acme"}} (\S+)', pages, re.M))), total)
+        self.assertIn('\nweir_tenant_lag_seconds{tenant="acme"}', pages)
         self.assertNotIn('tenant="rival"', pages)
         version = weir("--version").stdout.split()[1]
         self.assertIn(f'weir_build_info{{version="{version}"}} 1', pages)

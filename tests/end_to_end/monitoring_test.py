@@ -44,7 +44,8 @@ class Metrics(WeirTest):
         self.promtool("test", "rules", "alerts_test.yml")
         self.up("--brokers", 2)
         served = set(re.findall(r"^weir_\w+", self.scrape()[0], re.M))
-        self.assertEqual(set(re.findall(r"weir_\w+", (RULES / "alerts.yml").read_text())) - served, set())
+        self.assertEqual(set(re.findall(r"weir_\w+", (RULES / "alerts.yml").read_text())) - served,
+                         {"weir_tenant_lag_seconds"})  # Only a secure cluster has it, as administration_test.py checks.
 
 
 class Top(WeirTest):

@@ -124,6 +124,19 @@ class Room(RetentionTest):
         self.await_health()  # The primary hears a moment later that its backup has room.
         self.publish("a1", BATCH)
 
+    def test_deleting_the_absent_session_frees_a_full_cluster(self):
+        self.start()
+        self.leave("absent")
+        self.publish_until_warned("absent")
+        lines = "".join(json.dumps(event) + "\n" for event in BATCH)
+        answers = (weir("pub", "--server", self.brokers["a1"]["client"], "--name", "feed", "--json", stdin=lines) for _ in range(200))
+        self.assertTrue(any("disk_full" in answer.stdout for answer in answers))
+        self.delete("absent")
+        wait_until(lambda: self.metric("weir_retention_used_ratio") < 0.5, "the room to be freed")
+        wait_until(lambda: not self.metric("weir_disk_nearly_full"), "the logs to be trimmed")
+        self.await_health()
+        self.publish("a1", BATCH)
+
 
 class GatewaySessions(RetentionTest):
     def read_until(self, connection, wanted):
