@@ -2,10 +2,15 @@
 
 **How it showed.** A tenant that was deleted and made again began with its predecessor's names counted toward `--max-publishers`.
 
-**Cause.** Streams keep every name for ever, and count them by the tenant's name.
+**Cause.** Streams keep every name for ever, and counted them by the tenant's name.
 
-**Fix.** None yet. A name holds the record that keeps its event IDs from being used again.
+**Fix.** A name's record has its tenant's count of deletions too. Names, and the refusals that are kept for them, are counted by both.
 
-**Test.** `TenantTerms.ADeletedTenantsPublishersStillCountAgainstItsSuccessor` is expected to fail.
+**Test.** `TenantTerms.ADeletedTenantsPublishersDoNotCountAgainstItsSuccessor`.
+
+**Cost.** A new field in the record. A name in a snapshot of format 5 counts against the first tenant of its name only.
+
+**What is left.** No name is ever deleted, since its record keeps its event IDs from being used again. A deleted tenant's pseudonyms could go, with their bindings in etcd, once their events are trimmed.
+That is not built. `APublishersName.StillTakesItsStreamsRoomAfterItsTenantIsDeleted` is expected to fail.
 
 **Found by** a review of the documents and the journal.

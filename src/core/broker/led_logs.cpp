@@ -76,7 +76,7 @@ std::size_t LedLogs::publishers_in(LogId stream) const {
 std::size_t LedLogs::publishers_of(const Account& account) const {
   std::size_t publishers = 0;
   for (const auto& [log, stream] : streams_)
-    publishers += stream.stream_writer.publisher_table().usage_of(account.name).names;
+    publishers += stream.stream_writer.publisher_table().usage_of(account.name, account.tenant.deletions).names;
   return publishers;
 }
 

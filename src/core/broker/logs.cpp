@@ -63,7 +63,8 @@ void Logs::on_leading(LogId log, bool leading) {
     for (auto& [name, account] : accounts) {
       account.here.publishers = 0;
       for (const auto& [id, stream] : streams_)
-        account.here.publishers += stream.stream_writer.publisher_table().usage_of(name).names;
+        account.here.publishers +=
+            stream.stream_writer.publisher_table().usage_of(name, account.tenant.deletions).names;
     }
   };
   const Duration timeout = context.settings[setting::heartbeat_timeout];

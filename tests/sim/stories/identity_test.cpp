@@ -58,6 +58,17 @@ class Identity : public Story {
   std::map<std::string, std::map<std::string, int>> said;  ///< By broker, then by kind.
 };
 
+TEST_F(Identity, AMachineThatIsReplacedAtItsOwnAddressIsNotYetListedForRevocations) {
+  begin();
+  Machine& old = primary();
+  old.process().pause();
+  const std::string membership = cluster->ask(replace_primary(/*keeps_address=*/true), R"({"op":"membership"})");
+  ASSERT_NE(membership.find(R"("former_machines":[)"), membership.npos);
+  EXPECTED_TO_FAIL(EXPECT_EQ(membership.find(R"("former_machines":[])"), membership.npos));
+  old.process().resume();
+  until([&] { return !old.up(); }, "the old one to exit");
+}
+
 TEST_F(Identity, ANewClusterTakesNothingFromAnOldOneThatIsSlowToStop) {
   begin();
   kill_for_good(primary());  // So that the old cluster's epochs are ahead of any in the new one.

@@ -4,6 +4,7 @@
 
 #include <boost/json.hpp>
 
+#include "core/broker/clients/settings.h"
 #include "core/cluster/settings.h"
 #include "core/tenant/widenings.h"
 #include "tests/sim/stories/secure_cluster.h"
@@ -113,14 +114,29 @@ TEST_F(TenantTerms, AQuotasRoomCanStillBeTakenOnceAtEachBroker) {
   EXPECTED_TO_FAIL(EXPECT_LE(listed_terms().at("used").at("subscriptions").as_int64(), 10));
 }
 
-TEST_F(TenantTerms, ADeletedTenantsPublishersStillCountAgainstItsSuccessor) {
+TEST_F(TenantTerms, ADeletedTenantsPublishersDoNotCountAgainstItsSuccessor) {
   secure.add_tenant("acme");
   open("acme", Role::publisher, "feed");
   for (const char* action : {"revoke", "delete"})
     ASSERT_EQ(ask("a1", {{"op", "tenant"}, {"action", action}, {"name", "acme"}}), boost::json::object());
-  secure.add_tenant("acme");
+  secure.add_tenant("acme", R"(,"publishers":1)");
   world.run_for(30s);
-  EXPECTED_TO_FAIL(EXPECT_EQ(listed_terms().at("used").at("publishers"), 0));
+  EXPECT_EQ(listed_terms().at("used").at("publishers"), 0);
+  open("acme", Role::publisher, "news");
+  world.run_for(5s);
+  EXPECT_EQ(listed_terms().at("used").at("publishers"), 1);
+}
+
+TEST(APublishersName, StillTakesItsStreamsRoomAfterItsTenantIsDeleted) {
+  SecureCluster secure(Settings().with(setting::max_publishers, 1));
+  for (const char* tenant : {"acme", "rival"}) secure.add_tenant(tenant);
+  secure.open("acme", secure.connect("acme"), Role::publisher, "feed");
+  for (const char* action : {"revoke", "delete"}) {
+    const std::string order = fmt::format(R"({{"op":"tenant","action":"{}","name":"acme"}})", action);
+    ASSERT_EQ(secure.cluster().ask(secure.cluster().machine("a1"), order), "{}");
+  }
+  secure.world().run_for(30s);
+  EXPECTED_TO_FAIL(EXPECT_NO_THROW(secure.open("rival", secure.connect("rival"), Role::publisher, "feed")));
 }
 
 TEST(ASessionBeyondTheMemoryLimit, StillCannotBeOpenedToUnsubscribe) {

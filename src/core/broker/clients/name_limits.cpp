@@ -57,7 +57,9 @@ bool NameLimits::allow_advertising(const Account* account, const wire::Open& ope
 
 void NameLimits::recount_if_changed() {
   Accounts& accounts = context_.tenants.accounts;
-  const std::uint64_t fingerprint = counts_.fingerprint(accounts.size());
+  std::uint64_t tenants_ever = 0;
+  for (const auto& [name, account] : accounts) tenants_ever += 1 + account.tenant.deletions;
+  const std::uint64_t fingerprint = counts_.fingerprint(tenants_ever);
   if (fingerprint == fingerprint_at_count_) return;
   fingerprint_at_count_ = fingerprint;
   counts_.recount_sessions();

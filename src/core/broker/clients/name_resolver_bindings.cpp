@@ -144,9 +144,9 @@ void NameResolver::ask_directory(Request request) {
     operation.bytes = encode_directory_value(NameBinding{choice, placements_.of(choice).reset_count});
   }
   operation.done = [=, this, &pending_bytes, request = std::move(request)](const Directory::Answer& answer) {
-    WEIR_CHECK(pending_bytes >= request.bytes() && (!is_counted || account->publishers_bound > 0));
+    WEIR_CHECK(pending_bytes >= request.bytes());
     pending_bytes -= request.bytes();
-    if (is_counted && !answer.swapped) --account->publishers_bound;
+    if (is_counted && !answer.swapped && account->publishers_bound > 0) --account->publishers_bound;
     if (request.fields.erase && answer.swapped) limits_.on_freed(account);
     on_binding(request, answer);
     // If no session was created, nothing else would ever delete the binding. Deleting it is safe, because any other

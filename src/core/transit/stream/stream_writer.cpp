@@ -81,7 +81,8 @@ Error StreamWriter::check_sequence(PublisherChannel& channel, Bytes event) const
 /// are in every snapshot of the stream and outlive their publisher, so a tenant is allowed far fewer bytes of them than
 /// of requests.
 bool StreamWriter::keeps_too_many_refusals(const PublisherChannel& channel) const {
-  const PublisherTable::TenantUsage usage = publisher_table_.usage_of(publisher_table_.find(channel.name)->tenant);
+  const PublisherTable::Publisher& publisher = *publisher_table_.find(channel.name);
+  const PublisherTable::TenantUsage usage = publisher_table_.usage_of(publisher.tenant, publisher.tenant_deletions);
   return usage.refusal_bytes > context_.most_pending_bytes() / 8;
 }
 
