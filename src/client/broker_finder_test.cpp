@@ -76,6 +76,26 @@ TEST_F(Finding, GivesUpOnASilentBrokerAtTheTimeItNamed) {
   EXPECT_EQ(harness.heard("b"), Lines{"open 1 s resuming"});
 }
 
+TEST_F(Finding, WaitsTwiceAsLongEachTimeThatABrokerWasOnlySlowAndForgetsThatLater) {
+  session();
+  open_at_a();
+  const auto silence_borne = [&] {
+    const Instant since = harness.now;
+    while (harness.connected("a")) harness.pass(10ms);
+    const Duration borne = harness.now - since;
+    harness.say("b", welcome("b"), wire::Redirect{1, kLog, "a"});
+    harness.say("a", welcome("a"), wire::Opened{1, kLog});
+    harness.hang_up("b");
+    return borne / 1ms;
+  };
+  for (const int ms : {700, 1400, 2800, 5600, 5600}) EXPECT_NEAR(silence_borne(), ms, 20);
+  for (const Instant calm_until = harness.now + 2min; harness.now < calm_until;) {
+    harness.pass(300ms);
+    harness.say("a", wire::Heartbeat{});
+  }
+  for (const int ms : {700, 1400}) EXPECT_NEAR(silence_borne(), ms, 20);
+}
+
 TEST_F(Finding, DoesNotBlameTheBrokerForItsOwnPause) {
   session();
   open_at_a();

@@ -236,7 +236,8 @@ void Links::on_welcome(Link& link, const wire::Welcome& welcome, Instant now) {
   const Duration after_traffic = welcome.silence_after_traffic_ms
                                      ? std::max<Duration>(welcome.silence_after_traffic_ms * 1ms, kLeastSilence)
                                      : silence;
-  link.liveness_timer.restart(now, allowed_silence(silence, path), allowed_silence(after_traffic, path));
+  link.liveness_timer.restart(now, allowed_silence(silence, path), allowed_silence(after_traffic, path),
+                              patience_[link.address]);
   book_.note_success(link.address);
   book_.note_broker(link.address, welcome.broker);
   for (const Bytes neighbour : welcome.neighbours) book_.learn(neighbour);
@@ -274,7 +275,9 @@ Link* Links::find_silent(Instant now) {
     const std::size_t partial_bytes = network_.partial_bytes(link->connection);
     if (partial_bytes != 0 && partial_bytes != link->partial_bytes) link->liveness_timer.heard(now);
     link->partial_bytes = partial_bytes;
-    if (link->liveness_timer.expired(now)) return link.get();
+    if (!link->liveness_timer.expired(now)) continue;
+    if (link->welcomed) patience_[link->address].on_silence(now);
+    return link.get();
   }
   return nullptr;
 }

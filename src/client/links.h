@@ -2,14 +2,15 @@
 
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 #include <memory>
 #include <set>
 #include <vector>
 
 #include "base/linger.h"
-#include "base/steady_traffic.h"
 #include "client/address_book.h"
 #include "client/link_position.h"
+#include "client/liveness_timer.h"
 #include "client/proxy_policy.h"
 #include "client/routes.h"
 #include "ports/network.h"
@@ -19,42 +20,6 @@
 namespace weir::client {
 
 class Channel;
-
-/// Decides when a broker has been silent for too long. The timer must expire several times in a row, each timed from
-/// the one before, so a pause of this process, however long, counts against the broker only once.
-class LivenessTimer {
- public:
-  /// The last argument is zero if the limit is always the same.
-  void restart(Instant now, Duration limit, Duration after_steady_traffic = {}) {
-    limit_ = limit;
-    after_steady_traffic_ = after_steady_traffic > 0s ? std::min(after_steady_traffic, limit) : limit;
-    traffic_ = {};
-    heard(now);
-  }
-  void heard(Instant now) {
-    traffic_.on_heard(now, limit_);
-    checks_ = 0;
-    due_ = now + present_limit() / 2;
-  }
-  Instant due() const { return due_; }
-  Duration limit() const { return limit_; }
-
-  bool expired(Instant now) {
-    if (now < due_) return false;
-    due_ = now + present_limit() / (2 * kLaterChecks);
-    return ++checks_ > kLaterChecks;
-  }
-
- private:
-  static constexpr int kLaterChecks = 3;
-
-  Duration present_limit() const { return traffic_.was_steady() ? after_steady_traffic_ : limit_; }
-
-  Duration limit_{}, after_steady_traffic_{};
-  SteadyTraffic traffic_;
-  Instant due_;
-  int checks_ = 0;
-};
 
 /// The connection to one broker, and what the client keeps for it. Links owns it.
 struct Link {
@@ -195,7 +160,8 @@ class Links {
   bool paused_ = false;
   bool may_have_trials_ = false;  ///< False if every link is direct and in use, which lets a turn skip review_trials().
   std::string credential_;
-  std::set<std::string> ever_stalled_;  ///< The addresses of the links that find_stalled() has returned.
+  std::set<std::string> ever_stalled_;        ///< The addresses of the links that find_stalled() has returned.
+  std::map<std::string, Patience> patience_;  ///< By address.
   ProxyPolicy proxy_policy_;
 };
 

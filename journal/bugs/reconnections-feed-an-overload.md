@@ -1,0 +1,14 @@
+# After one pause, a cluster never carried its load again
+
+**How it showed.** Three brokers on two cores carried 3,000 TLS connections and 50,000 events a second with one core. After all three had been paused for 6 s, they fell behind by another second in each second, for as long as the load ran. That repeated in four runs of four.
+
+**Cause.** All clients came back at once. The handshakes and replays made the brokers' output up to 2 s late, although no turn took 200 ms. So clients took their brokers for silent, 20,000 times in 30 s.
+Each such client cost further handshakes, a reload of its filters and another replay, from further back each time. The brokers replayed eight events for each live one.
+
+**Fix.** A client doubles its patience with a broker each time that it gives that one up for silence, up to eightfold. That lasts for 20 to 80 s. The same run then had 4,167 such departures, of which 3,000 were during the pause, and was level 6 s after it. [The study](../self-feeding-overload.md) has the other loads.
+
+**Test.** `Finding.WaitsTwiceAsLongEachTimeThatABrokerWasOnlySlowAndForgetsThatLater`, which fails without it.
+
+**Cost.** If a broker freezes within 20 s of an earlier silence, its clients notice after 1.4 s and not 0.7. After several silences that is up to 5.6 s. A crash is noticed at once, as before. Clients of earlier releases behave as they did.
+
+**Found by** a test of the limits, and then a run made to reproduce it.

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/steady_traffic.h"
+
+namespace weir::client {
+
+/// How much longer than usual a client waits for a broker that it has lately given up for silence. If that broker is
+/// only short of time, each client that leaves and returns costs it a handshake and a replay, which makes others leave.
+struct Patience {
+  int factor = 1;
+  Instant until;
+
+  void on_silence(Instant now) {
+    constexpr int kMostFactor = 8;
+    constexpr Duration kLastsFor = 10s;
+    factor = now < until + kLastsFor ? std::min(2 * factor, kMostFactor) : 2;
+    until = now + factor * kLastsFor;
+  }
+  int factor_at(Instant now) const { return now < until ? factor : 1; }
+};
+
+/// Decides when a broker has been silent for too long. The timer must expire several times in a row, each timed from
+/// the one before, so a pause of this process, however long, counts against the broker only once.
+class LivenessTimer {
+ public:
+  /// `after_steady_traffic` is zero if the limit is always the same.
+  void restart(Instant now, Duration limit, Duration after_steady_traffic = {}, Patience patience = {}) {
+    patience_ = patience;
+    limit_ = limit;
+    after_steady_traffic_ = after_steady_traffic > 0s ? std::min(after_steady_traffic, limit) : limit;
+    traffic_ = {};
+    heard(now);
+  }
+  void heard(Instant now) {
+    traffic_.on_heard(now, limit_);
+    checks_ = 0;
+    due_ = now + present_limit(now) / 2;
+  }
+  Instant due() const { return due_; }
+  Duration limit() const { return limit_; }
+
+  bool expired(Instant now) {
+    if (now < due_) return false;
+    due_ = now + present_limit(now) / (2 * kLaterChecks);
+    return ++checks_ > kLaterChecks;
+  }
+
+ private:
+  static constexpr int kLaterChecks = 3;
+
+  Duration present_limit(Instant now) const {
+    return (traffic_.was_steady() ? after_steady_traffic_ : limit_) * patience_.factor_at(now);
+  }
+
+  Duration limit_{}, after_steady_traffic_{};
+  SteadyTraffic traffic_;
+  Patience patience_;
+  Instant due_;
+  int checks_ = 0;
+};
+
+}  // namespace weir::client
