@@ -7,7 +7,9 @@
 #include "core/cluster/former_peers_call.h"
 #include "core/cluster/metrics.h"
 #include "core/cluster/settings.h"
+#include "core/edge/sessions/settings.h"
 #include "core/log/journal/scrubber.h"
+#include "core/transit/relay/settings.h"
 #include "protocol/directory_value.h"
 
 namespace weir {
@@ -15,11 +17,21 @@ namespace {
 
 const Error kNotEnrolled{Code::unavailable, "this broker has not reached etcd yet"};
 
+/// A tenant is shed only once the memory has been used, so the buffers that one burst can fill must fit beforehand.
+Settings with_buffers_within_memory(Settings settings) {
+  const std::uint64_t share = settings[setting::memory_limit] / 8;
+  if (share == 0) return settings;
+  for (const auto* buffer :
+       {&setting::edge_backlog_bytes, &setting::catch_up_buffer_bytes, &setting::replay_cache_bytes})
+    settings[*buffer] = std::min(settings[*buffer], share);
+  return settings;
+}
+
 }  // namespace
 
 struct Broker::Parts {
   Parts(BrokerOptions options, Network& network, Disk& disk, Store& store, Instant now)
-      : context{.settings = options.settings,
+      : context{.settings = with_buffers_within_memory(options.settings),
                 .clock = {.started = now, .now = now},
                 .tenants = {.operator_hash = std::move(options.operator_hash),
                             .failback_delay = options.settings[setting::failback_delay],

@@ -23,7 +23,8 @@ inline const Time temporary_session_limit("temporary_session_limit", 5min, {2ms,
 
 inline const Size catch_up_buffer_bytes(
     "catch_up_buffer_bytes", 128 * kMiB, {kKiB, kMaxMemory},
-    "Memory for an edge's latest events while a session is behind. With too little it reads the logs more than once.");
+    "Memory for an edge's latest events while a session is behind. With too little it reads the logs more than once. "
+    "It is lowered to an eighth of `memory_limit`.");
 
 inline const Time matching_per_turn("matching_per_turn", 80ms, {1ms, 10s},
                                     "The most estimated work of matching by one thread in one turn. If events need "
