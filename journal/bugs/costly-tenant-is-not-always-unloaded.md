@@ -8,19 +8,25 @@ A replay runs as fast as it can, so it is not counted against a tenant. The cost
 
 So the test assumed that no link would fail, and did nothing to ensure it. Its neighbour had met the same, and has a longer `heartbeat_timeout` for that reason.
 
-**Fix.** With that setting it passed 30 times of 30 on the same five cores. An independent reader judged that alone a loosening, so the test now runs twice, with the same load and limits.
-With the setting it demands all that it did. Without it, it demands the same unless a broker has logged that it took the other for dead, and then still that nothing is lost.
+Behind that was a bug in the product. A costly tenant that was already behind was held to no share at all. Its replay took an eighth of `matching_per_turn` in each turn, and twice what the live events took,
+for as long as it was behind. So it could triple a busy edge's turns, which may be what [left the others seconds behind](../costly-tenants.md).
 
-**What is left in the product.** By the code, a costly tenant that is already behind when its events come is never unloaded. Its replay takes an eighth of `matching_per_turn` in each turn,
-and twice what the live events took. That delays the others for as long as it is behind, and may be what [left them seconds behind](../costly-tenants.md) on a busy machine. It is a known issue, and `AHeavyTenant.IsUnloadedEvenIfItIsBehindWhenItsEventsCome` is expected to fail.
+**Fix.** A replay whose tenants each take over 10 µs for an event gets a quarter of the time since its last slice, if another tenant has filters at that edge. All such replays together get half. It always gets 0.25 ms or one event,
+so it still uses whatever time the edge has to spare. Beside a replay of 3 ms for each event, another tenant's change took a median of 76 and 71 ms before, and 37 and 40 ms after. Without the replay it takes 2 to 4.
+
+**Test.** `AHeavyTenant.IsReplayedInShortSlices...` count the turns, and failed before. The end-to-end test runs twice, with the same load and limits. With the longer timeout it demands all that it did, and passed
+30 times of 30 on those five cores. Without it, the tenant must be unloaded, or else a broker must have taken the other for dead and have shortened that tenant's replay, and no other's.
+
+**Cost.** Such a tenant catches up more slowly at an edge that has no time to spare. That was not measured.
+
+It is not unloaded, because every rule for that blames the innocent, or keeps the tenant from its events:
 
 | Option | Why not |
 |---|---|
 | Judge replays as live rounds are judged | A tenant that can afford the live rate would be unloaded a second into every backlog, and might never catch up |
-| Shorten its slices, and do not unload it | On a busy edge those never add up to its share, with the same result |
+| Shorten its slices to a fixed length | On a busy edge those never add up to its share, with the same result |
+| Unload it once, and let it catch up when it returns | Every large tenant that returns to a backlog would have its live sessions disconnected too, and the others would gain only the pause |
 | Unload it if its work for a replayed event, times the live rate, is beyond its share | A replay carries only the events that its own summary wants, so this overestimates, and would unload innocent tenants |
-
-None was built. What it needs is a measure of whether a replay gains on its stream.
 
 **Wrong guess.** That placement by load had put the honest session on the other broker. That takes a difference of 1,024 sessions, and all 5,002 filters were on one edge.
 

@@ -67,16 +67,17 @@ class Shedding(LoadTest):
         honest = self.listen(self.tenant("add", "honest"), "s")
         events = [{"n": n, "s": "b" * 254 + "aa"} for n in range(1000)]
 
-        def came_in_replays():
-            """They may, once a slow broker has been taken for dead. Only live events count against a tenant."""
-            return links_may_fail and self.notices("peer_down")
+        def was_held_to_its_share_of_replays():
+            """Once a slow broker has been taken for dead, the events reach the tenant only in replays."""
+            return links_may_fail and self.notices("peer_down") and set(self.notices("replay_shortened")) == {"sly"}
 
         # The finding lasts only for the tenant's pause, which may end before the honest session has its last event.
         finding = self.enterContext(ThreadPoolExecutor()).submit(
-            wait_until, lambda: came_in_replays() or "disconnected the sessions of the tenant sly" in self.status().stdout, "a finding")
+            wait_until, lambda: was_held_to_its_share_of_replays()
+            or "disconnected the sessions of the tenant sly" in self.status().stdout, "a finding")
         self.publish("a1", events)
         self.assertEqual(honest.events(len(events)), events)
-        wait_until(lambda: came_in_replays() or self.notices("tenant_unloaded"), "the tenant to be unloaded")
+        wait_until(lambda: was_held_to_its_share_of_replays() or self.notices("tenant_unloaded"), "the tenant to be unloaded")
         self.assertLessEqual({detail.split(":")[0] for detail in self.notices("tenant_unloaded")}, {"sly"})
         finding.result()
 

@@ -32,6 +32,29 @@ class AHeavyTenant : public testing::Test {
     RawChannel sub = open(tenant, Role::subscriber, "desk");
     for (int n = 0; n < count; ++n) sub.subscribe(fmt::format("n > -{} AND s NOT LIKE '%a%'", n));
     secure.until([&] { return sub.is_answered(); }, "the answers");
+    desks.push_back(sub);
+  }
+
+  /// Their sessions are away while 4,000 events come, and then catch up beside a rival's. Returns the turns that took.
+  std::uint64_t return_to_a_backlog(const std::vector<std::string>& tenants) {
+    open("rival", Role::subscriber, "desk").subscribe("n = 0");
+    for (const RawChannel& desk : desks) desk.connection->kill();
+    publish_many("rival");
+    const auto turns = [&] {
+      std::uint64_t sum = 0;
+      for (Machine* machine : secure.cluster().machines()) sum += machine->process().turns();
+      return sum;
+    };
+    const std::uint64_t turns_before = turns();
+    for (const std::string& tenant : tenants) open(tenant, Role::subscriber, "desk");
+    secure.until([&] { return notices["caught_up"] > 0; }, "the replay");
+    return turns() - turns_before;
+  }
+
+  void expect_short_slices_for(const std::vector<std::string>& tenants) {
+    EXPECT_GT(return_to_a_backlog(tenants), 2000u) << "a slice has time for only one of these events";
+    EXPECT_GT(notices["replay_shortened"], 0);
+    EXPECT_EQ(notices["tenant_unloaded"], 0) << "it would never catch up";
   }
 
   /// Publishes 40 events at once, in which that attribute is 60,000 bytes long.
@@ -63,6 +86,7 @@ class AHeavyTenant : public testing::Test {
 
   std::map<std::string, int> notices;
   SecureCluster secure;
+  std::vector<RawChannel> desks;
 };
 
 TEST_F(AHeavyTenant, IsUnloadedIfItsFiltersHoldAnotherUp) {
@@ -71,19 +95,22 @@ TEST_F(AHeavyTenant, IsUnloadedIfItsFiltersHoldAnotherUp) {
   EXPECT_GT(notices["tenant_unloaded"], 0);
 }
 
-TEST_F(AHeavyTenant, IsUnloadedEvenIfItIsBehindWhenItsEventsCome) {
+/// Other tenants' events move between turns, so the number of turns shows how long they would have waited.
+TEST_F(AHeavyTenant, IsReplayedInShortSlicesIfItIsBehindWhenItsEventsCome) {
   subscribe_to_patterns(2000);
-  run_out_of_memory();  // This keeps its session away while the first events come.
-  publish_many("rival");
-  secure.world().run_for(60s);
-  notices.clear();
-  RawChannel pub = open("rival", Role::publisher, "steady");
-  open("acme", Role::subscriber, "desk");
-  const Event event = Event().set("n", std::int64_t{1}).set("s", std::string(kAssumedStringBytes, 'a'));
-  pub.publish(std::vector(4000, event));
-  secure.world().run_for(5s);
-  ASSERT_GT(notices["catch_up_started"], 0);
-  EXPECTED_TO_FAIL(EXPECT_GT(notices["tenant_unloaded"], 0));
+  expect_short_slices_for({"acme"});
+}
+
+TEST_F(AHeavyTenant, IsReplayedInShortSlicesBesideAnotherLikeIt) {
+  secure.add_tenant("third");
+  for (const char* tenant : {"acme", "third"}) subscribe_to_patterns(2000, tenant);
+  expect_short_slices_for({"acme", "third"});
+}
+
+TEST_F(AHeavyTenant, DoesNotShortenTheReplayOfOneWithCheapFilters) {
+  subscribe_to_patterns(1);
+  return_to_a_backlog({"acme"});
+  EXPECT_EQ(notices["replay_shortened"], 0);
 }
 
 /// The first burst leaves the tenant behind but is within its share, so nobody is blamed. The second begins to arrive
@@ -118,6 +145,16 @@ TEST_F(AHeavyTenant, FallsBehindAloneAndCatchesUpIfABurstIsWithinItsShare) {
   EXPECT_EQ(notices["output_overflowed"], 1);
   EXPECT_EQ(notices["caught_up"], 1);
   EXPECT_EQ(notices["matching_budget_exceeded"] + notices["tenant_unloaded"], 0);
+}
+
+TEST_F(AHeavyTenant, FallsBehindAloneEvenIfItsWorkIsAllInMatches) {
+  RawChannel sub = open("acme", Role::subscriber, "desk");
+  for (int n = 0; n < 4000; ++n) sub.subscribe("n = 1");
+  secure.until([&] { return sub.is_answered(); }, "the answers");
+  open("rival", Role::subscriber, "desk").subscribe("n > 0");
+  publish("rival", "s", 1, 2000);
+  ASSERT_GT(notices["catch_up_started"], 0);
+  EXPECTED_TO_FAIL(EXPECT_EQ(notices["matching_budget_exceeded"], 0));
 }
 
 TEST_F(AHeavyTenant, IsToldToTryAgainIfItAsksForANewSessionWhileItIsUnloaded) {
@@ -249,6 +286,38 @@ TEST_F(AHeavyTenant, LosesTheConnectionsThatABrokerShortOfMemoryForwardsForIt) {
   EXPECT_TRUE(was_cut(&heavy));
   ASSERT_EQ(rival.received<wire::Welcome>().size(), 1u);
   EXPECT_FALSE(was_cut(&rival));
+}
+
+TEST(ABurstToManySessions, IsBufferedOnlyWithinTheMemoryLimit) {
+  constexpr std::uint64_t kLimit = 32 << 20;
+  SecureCluster secure(Settings().with(setting::memory_limit, kLimit));
+  secure.add_tenant("acme");
+  std::vector<RawChannel> desks;
+  for (int n = 0; n < 20; ++n) {
+    desks.push_back(secure.open("acme", secure.connect("acme"), Role::subscriber, std::to_string(n)));
+    desks.back().subscribe("n >= 0");
+  }
+  RawChannel pub = secure.open("acme", secure.connect("acme"), Role::publisher, "feed");
+  secure.world().run_for(2s);
+  int left_to_catch_up = 0;
+  secure.cluster().on_notice = [&](Machine&, std::string_view what) {
+    left_to_catch_up += what == "session_fell_behind" || what == "output_overflowed";
+  };
+
+  // Each reader is owed far less than one connection may have unread, and all together more than the limit.
+  for (const RawChannel& desk : desks) desk.connection->pause();
+  for (std::int64_t n = 0; n < 200; ++n) pub.publish({Event().set("n", n).set("s", std::string(10'000, 'a'))});
+  secure.until([&] { return pub.is_answered(); }, "the events to be acknowledged");
+  secure.world().run_for(1s);
+  EXPECT_GE(left_to_catch_up, 20);
+
+  for (const RawChannel& desk : desks) desk.connection->resume();
+  const auto has_all = [](const RawChannel& desk) {
+    std::size_t bytes = 0;
+    for (const std::string& frame : desk.connection->frames()) bytes += frame.size();
+    return bytes > 200 * 10'000;
+  };
+  secure.until([&] { return std::ranges::all_of(desks, has_all); }, "every reader to catch up on its connection");
 }
 
 }  // namespace

@@ -101,6 +101,8 @@ class CatchUp {
   void skip_ahead(ReplayGroup& replay_group);
   /// Lets the members go that the cursor is still far from reaching, so that they start a group of their own.
   void release_waiting_members(ReplayGroup& replay_group);
+  /// Whether all its tenants' filters are costly, and others would wait for them.
+  bool is_costly(const ReplayGroup& replay_group) const;
   /// Drops the tenants that hold up the rest. `before` is the work of replays before the group's part of this turn.
   void drop_costly_tenants(ReplayGroup& replay_group, const MatchingWork& before);
   void schedule_review(ReplayGroup& replay_group) const;
@@ -141,7 +143,7 @@ class CatchUp {
   ReplayAdmission admission_{flows_.context.clock, backlogs_};
   PositionTokens position_tokens_{flows_, offsets_};
   std::list<ReplayGroup> replay_groups_;
-  Instant next_start_;
+  Instant next_start_, worked_at_;
   CatchUpBuffer catch_up_buffer_;
   std::size_t newly_buffered_bytes_ = 0;
 };

@@ -271,15 +271,24 @@ void CatchUp::release_waiting_members(ReplayGroup& replay_group) {
       drop_from_replay(*member);
 }
 
+bool CatchUp::is_costly(const ReplayGroup& replay_group) const {
+  return replay_group.costs.are_all_costly() && dispatcher_.has_limited_tenants();
+}
+
 void CatchUp::drop_costly_tenants(ReplayGroup& replay_group, const MatchingWork& before) {
   const MatchingWork& after = dispatcher_.work_of_replays();
   if (after.total() == before.total()) return;
   ReplayScheduler::Tenants tenants;
-  for (const SessionRef& member : replay_group.members)
-    if (replay_group.has(member) && tenants.insert(member->account).second)
-      replay_group.costs.add_work(member->account, after.part_of(member->account) - before.part_of(member->account));
+  const Account* first = nullptr;
+  for (const SessionRef& member : replay_group.members) {
+    if (!replay_group.has(member) || !tenants.insert(member->account).second) continue;
+    replay_group.costs.add_work(member->account, after.part_of(member->account) - before.part_of(member->account));
+    if (!first) first = member->account;
+  }
   const Work enough = flows_.context.settings[setting::matching_per_turn] / 1ns / 8;
   const std::vector<const Account*> costly = replay_group.costs.take_costly_tenants(enough);
+  if (is_costly(replay_group) && !std::exchange(replay_group.was_shortened, true))
+    flows_.context.telemetry.notice("replay_shortened", tenant_of(first));
   // The tenants are in the order of their addresses, which must not decide who replays first: seeds would not repeat.
   for (const SessionRef& member : replay_group.members) {
     if (!replay_group.has(member) || std::ranges::find(costly, member->account) == costly.end()) continue;
@@ -347,15 +356,25 @@ void CatchUp::trim_catch_up_buffer() {
 void CatchUp::work() {
   const std::size_t sharing =
       std::max<std::size_t>(std::ranges::count(replay_groups_, false, &ReplayGroup::is_paused), 1);
+  // Each costly replay has a quarter of the edge's time, and all of them together half.
+  const auto costly = std::ranges::count_if(replay_groups_, std::bind_front(&CatchUp::is_costly, this));
+  const Instant now = flows_.context.clock.now;
+  const Duration share = (now - std::exchange(worked_at_, now)) / std::max<std::ptrdiff_t>(2 * costly, 4);
   replay_groups_.remove_if([&](ReplayGroup& replay_group) {
     const bool is_shared = replay_group.has_several_tenants();
     dispatcher_.begin_replay(sharing, is_shared, replay_group.sources());
-    const auto is_costly = [&](const SessionRef& member) {
+    const auto was_left_behind = [&](const SessionRef& member) {
       return replay_group.has(member) && dispatcher_.was_left_behind(member->account);
     };
-    const auto costly = is_shared ? replay_group.members.end() : std::ranges::find_if(replay_group.members, is_costly);
-    if (costly != replay_group.members.end()) dispatcher_.shorten_replay(*(*costly)->account);
-    if (!is_shared) return advance(replay_group);
+    const auto left =
+        is_shared ? replay_group.members.end() : std::ranges::find_if(replay_group.members, was_left_behind);
+    if (left != replay_group.members.end()) {
+      dispatcher_.unload_if_long_behind(*(*left)->account);
+      dispatcher_.shorten_replay({});
+    } else if (is_costly(replay_group)) {
+      dispatcher_.shorten_replay(share);
+    }
+    if (!is_shared && !dispatcher_.has_limited_tenants()) return advance(replay_group);
     const MatchingWork before = dispatcher_.work_of_replays();
     if (advance(replay_group)) return true;
     drop_costly_tenants(replay_group, before);

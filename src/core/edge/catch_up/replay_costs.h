@@ -7,7 +7,8 @@
 
 namespace weir {
 
-/// Finds the tenants whose filters hold up the others in a replay that they share. Each replay group owns one.
+/// Finds the tenants whose filters hold up the others in a replay that they share, and whether the whole replay holds
+/// up the sessions outside it. Each replay group owns one.
 ///
 /// Tenants whose filters cost about the same stay together, since a replay for each would take longer in all. So the
 /// cheapest always stays, and the replay always makes progress.
@@ -31,14 +32,18 @@ class ReplayCosts {
     for (const auto& [tenant, work] : parts_)
       if (work > most) costly.push_back(tenant);
     *this = {};
+    are_all_costly_ = least > std::max(ordinary, MatchingWork::kLeastEvidence);
     return costly;
   }
+  /// By the work that was last judged.
+  bool are_all_costly() const { return are_all_costly_; }
 
  private:
   static constexpr Work kTimesAsCostly = 4;
 
   std::map<const Account*, Work> parts_;
   std::size_t events_ = 0;
+  bool are_all_costly_ = false;
 };
 
 }  // namespace weir

@@ -23,6 +23,7 @@ struct ReplayGroup : ReplayMembers {
   Instant next_review = kNever;
   Offsets reviewed;
   ReplayCosts costs;
+  bool was_shortened = false;
   /// How many bytes of events it matches between two chances of a checkpoint. Many are quicker to match together.
   std::size_t step_bytes = 0;
 

@@ -184,13 +184,17 @@ void Dispatcher::begin_replay(std::size_t replay_groups, bool is_shared, Borrowe
                     .sources = sources};
 }
 
-/// Another tenant's event waits for several turns on its way, and a turn may come here several times.
-/// On a busy edge such short slices never add up to the tenant's share, so it is unloaded if it stays behind.
-void Dispatcher::shorten_replay(const Account& account) {
+/// On a busy edge its short slices never add up to its share, so it is unloaded if it stays behind.
+void Dispatcher::unload_if_long_behind(const Account& account) {
   constexpr Duration kPatience = 1s;
   const Instant left_at = account.pays_for_replays_until - MatchingWork::kReplaysChargedFor;
   if (context_.clock.now - left_at > kPatience) charges_.unload(*context_.tenants.accounts.named(account.name));
-  const Work work = context_.settings[setting::matching_per_turn] / 1ns / kPartsOfATurn / 10;
+}
+
+/// Another tenant's event waits for several turns on its way, and a turn may come here several times.
+void Dispatcher::shorten_replay(Duration share) {
+  const Work work =
+      std::max<Work>(context_.settings[setting::matching_per_turn] / 1ns / kPartsOfATurn / 10, share / 1ns);
   replay_limits_.work = std::min(replay_limits_.work, work_of_replays().total() + work);
 }
 

@@ -65,8 +65,12 @@ class Dispatcher {
                     BorrowedIndexes::Sources sources = BorrowedIndexes::kAll);
   /// Whether a live round has lately stopped running the tenant's filters for their cost.
   bool was_left_behind(const Account* account) const { return charges_.left_behind().contains(account); }
-  /// Call it after begin_replay() for a group that has only such a tenant.
-  void shorten_replay(const Account& account);
+  /// Call it for each turn of a replay that has only such a tenant.
+  void unload_if_long_behind(const Account& account);
+  /// Whether some tenant has a quota on its time, and shares this edge with another.
+  bool has_limited_tenants() const { return !charges_.limited_tenants().empty(); }
+  /// Call it after begin_replay(). The group gets only that much time, or a slice that nobody would notice.
+  void shorten_replay(Duration share);
   /// Sends one stream's events, from the one with the index `first`, to the sessions whose `replayed` is `cursor`.
   /// It stops before the index `end`. Returns the index of the first that is left for a later call. The workers help
   /// if there are many.

@@ -70,7 +70,7 @@ TEST_F(DispatcherTest, ATenantThatStaysLeftBehindIsUnloadedThoughItsReplayIsWith
   MatchingWork::charge_for_coming_replays(account, context.clock.now);
   for (const bool is_unloaded : {false, true}) {
     context.clock.now += 600ms;
-    dispatcher.shorten_replay(account);
+    dispatcher.unload_if_long_behind(account);
     EXPECT_EQ(context.tenants.shedder.is_unloaded("costly"), is_unloaded);
   }
 }
