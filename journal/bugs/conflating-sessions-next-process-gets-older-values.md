@@ -12,8 +12,13 @@ conflating sessions.
 
 **Cost.** A conflating process that resumes gets its first events only when it has caught up, or when its queue is full.
 
-**What is still open.** If the last process left more than 32 MiB unconfirmed, the next one's queue overflows first, and may let an older value through (`conflation_overflowed`). The check excuses
-only that process. `Conflating.AQueueThatOverflowsStillLetsAnOlderValueThrough` shows it. A queue without a limit would let one session take a broker's memory, and a second pass over the backlog for each
-32 MiB would take quadratic time. A next process that does not conflate is owed every event since the last confirmation, and gets them.
+**A full queue.** If the last process left more than 32 MiB unconfirmed, the next one's queue overflowed, and still let an older value through. Its replay now looks ahead for what makes the queued
+updates obsolete, sends the rest, and goes back (`Conflating.AQueueThatOverflowsLetsNoOlderValueThrough`). That reads the range once for each 32 MiB of different keys. So the group logs how far a session
+had got when its process left, and only the range before that is read again (`.WhatWasPublishedDuringAnAbsenceIsReplayedOnce`). A process that left while far behind still costs its successor those passes.
+A pass takes at least 64 KiB. With a queue of three events and a stream a second away, the simulator's seed 185 made too little progress.
+A queue without a limit would let one session take a broker's memory. Sending nothing while 32 MiB are unconfirmed would stall programs that confirm rarely.
+
+**What cannot be fixed.** A next process that does not conflate is owed every event that no process has had. Nothing records what a dead process had beyond its last confirmation, so leaving out any event
+from there on could lose it. It gets them all, in order.
 
 **Found by** an independent test of keys and replay.

@@ -72,6 +72,7 @@ void for_each_message(Visit&& visit) {
   visit("weir.session_log.FilterPut", SessionTable::FilterPut{});
   visit("weir.session_log.FilterRemoved", SessionTable::FilterRemoved{});
   visit("weir.session_log.LeavesWanted", SessionTable::LeavesWanted{});
+  visit("weir.session_log.SentThrough", SessionTable::SentThrough{});
   visit("weir.session_log.ReplayStarted", SessionTable::ReplayStarted{});
   visit("weir.session_log.Widened", SessionTable::Widened{});
   visit("weir.session_log.Refused", SessionTable::Refused{});

@@ -122,8 +122,6 @@ struct History {
   std::set<std::string> lost_publishers;  ///< The test has destroyed their stream, so they may end with `data_lost`.
   /// For each time that a broker was short of memory: when that began, and when the broker had seen it end.
   std::vector<std::pair<LogicalTime, LogicalTime>> memory_shortages;
-  /// The sessions whose queues of conflated events overflowed while they resumed, and when.
-  std::set<std::pair<std::string, LogicalTime>> conflation_overflows;
   Duration least_fault_for_expiry{};  ///< No session with less `time_at_fault` may expire.
   /// Answers that came out of order, which are noticed as they arrive.
   std::vector<std::string> answers_out_of_turn;

@@ -38,7 +38,6 @@ Machine& Cluster::add_machine(const Member& member) {
   options.notice = [this, index = machines_.size()](std::string_view what, std::string_view detail) {
     world_.note(machines_[index].name(), "{} {}", what, detail);
     world_.count(fmt::format("broker.{}", what));
-    if (what == "conflation_overflowed") history_.conflation_overflows.emplace(detail, history_.latest);
     if (on_notice) on_notice(machines_[index], what);
   };
   Machine& machine = machines_.emplace_back(network_, etcd_, std::move(options), plan_.flush_time);

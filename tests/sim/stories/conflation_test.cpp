@@ -2,7 +2,6 @@
 
 #include "core/edge/sessions/settings.h"
 #include "tests/sim/stories/keyed_story.h"
-#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -60,7 +59,7 @@ TEST_F(Conflating, TheIntervalOutlastsAFailover) {
 }
 
 /// The first process leaves more unconfirmed than the second's queue can hold.
-TEST_F(Conflating, AQueueThatOverflowsStillLetsAnOlderValueThrough) {
+TEST_F(Conflating, AQueueThatOverflowsLetsNoOlderValueThrough) {
   plan.settings[setting::client_backlog_bytes] = 64 << 10;
   begin();
   Publisher& feed = keyed();
@@ -76,7 +75,22 @@ TEST_F(Conflating, AQueueThatOverflowsStillLetsAnOlderValueThrough) {
   first.drop();
   Subscriber& second = successor(first);
   pass(5s);
-  EXPECTED_TO_FAIL(EXPECT_TRUE(std::ranges::includes(first.received(), second.received())));
+  EXPECT_TRUE(std::ranges::includes(first.received(), second.received()));
+  EXPECT_EQ(second.received().size(), 401u);
+}
+
+TEST_F(Conflating, WhatWasPublishedDuringAnAbsenceIsReplayedOnce) {
+  plan.settings[setting::client_backlog_bytes] = 64 << 10;
+  begin();
+  Subscriber& first = screen(200ms);
+  acknowledged(first.subscribe(1, everything()));
+  pass(5s);
+  first.drop();
+  pass(5s);
+  const std::vector<std::uint64_t> serials = publish_keys(keyed(), 1000, 1000);
+  cluster->on_notice = [](Machine&, std::string_view what) { EXPECT_NE(what, "conflation_looks_ahead"); };
+  Subscriber& second = successor(first);
+  until([&] { return second.received() == serials; });
 }
 
 }  // namespace

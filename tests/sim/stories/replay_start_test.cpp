@@ -75,6 +75,19 @@ TEST_F(Replaying, AStreamIsTrimmedThoughReplaysKeepBeginning) {
   EXPECT_GE(cluster->report().find(kStream, "primary")->trimmed, old);
 }
 
+TEST_F(Replaying, AnIdInABurstIsTheExactStart) {
+  plan.settings[setting::keep] = 1h;
+  begin();
+  const std::vector<std::uint64_t> serials = publish_keys(publisher(), 1000, 1000);
+  for (std::ptrdiff_t first = 100; first < 1000; first += 100) {
+    Subscriber& subscriber =
+        screen({}, ReplayStart{.publisher = "feed", .number = cluster->history().events[serials[first]].number});
+    acknowledged(subscriber.subscribe(1, everything()));
+    until_received(subscriber, cluster->history().events[serials.back()]);
+    EXPECT_EQ(subscriber.received().front(), serials[first]);
+  }
+}
+
 TEST_F(Replaying, ALaterProcessGetsNothingFromBeforeTheStart) {
   plan.settings[setting::keep] = 1h;
   begin();

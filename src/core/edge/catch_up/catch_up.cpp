@@ -111,6 +111,7 @@ void CatchUp::make_live(Session& session) {
   Session::Progress& progress = session.progress.edit();
   WEIR_CHECK(session.state == State::joining || session.state == State::catching_up);
   WEIR_CHECK(!progress.has_gap && !progress.replayed);
+  if (session.is_looking_ahead()) return end_look_ahead(session);
   session.set_state(State::live);
   session.group->load_causes().on_caught_up(session.number());
   if (session.is_diverted()) session.diversion()->end_waiting();
@@ -201,6 +202,11 @@ void CatchUp::fall_behind_partly_sent(Session& session, OffsetVector sent) {
   note_ahead_of_sent(session.progress.edit());
 }
 
+void CatchUp::end_look_ahead(Session& session) {
+  dispatcher_.writer().flush(session, session.diversion()->looking_from());
+  fall_behind_partly_sent(session, session.diversion()->end_looking());
+}
+
 /// The session missed some events of the last live delivery. If it was holding events, those are discarded too.
 void CatchUp::fall_behind_live(Session& session) {
   fall_behind_partly_sent(session, session.is_holding() ? session.progress().sent : delivered_);
@@ -235,7 +241,7 @@ OffsetVector CatchUp::check_barrier(Session& session, flow::FenceNumber fence) {
   Session::Barrier& barrier = progress.barrier;
   fence = std::max(fence, session.join_fence());
   if (!barrier.offsets || barrier.fence < fence) barrier = {offsets_.passed(), offsets_.current()};
-  if (barrier.fence < fence || !awaits_barrier(session)) return nullptr;
+  if (barrier.fence < fence || !awaits_barrier(session) || session.is_looking_ahead()) return nullptr;
   OffsetVector reached = offsets_.reached(session);
   if (is_short_of(*reached, *barrier.offsets) || may_gap_grow(progress, *barrier.offsets)) return nullptr;
   if (progress.is_ahead_of_sent) flows_.context.telemetry.notice("barrier_reached", session.record().name);

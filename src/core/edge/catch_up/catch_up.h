@@ -52,6 +52,8 @@ class CatchUp {
   void after_live_delivery(bool is_complete);
   /// The connection has too much unread. Its sessions fall behind, unless their replay group can wait for it.
   void on_connection_full(const ClientConnection& connection);
+  /// Sends what is left in the session's Diversion, and takes its replay back to where that became full.
+  void end_look_ahead(Session& session);
   /// The session has everything up to `sent`, and is sent nothing more until it is in a replay group. Its stored
   /// filters must have been through a fence.
   void fall_behind(Session& session, OffsetVector sent);

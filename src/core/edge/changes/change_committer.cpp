@@ -121,7 +121,7 @@ void ChangeCommitter::start(Session& session, std::uint64_t client_has) {
   if (session.options.conflate > 0s) {
     Diversion& diversion = writer_.divert(session);
     diversion.resume_interval(context_.clock.now + session.options.conflate_left);
-    if (session.logged()) diversion.begin_waiting(session.logged());
+    if (session.logged()) diversion.begin_waiting(session.logged(), session.record().sent_through);
   }
   if (session.options.takes_leaves) resume_leaves(session);
 }
@@ -304,7 +304,8 @@ void ChangeCommitter::retire(Session& session, Version version) {
 
 void ChangeCommitter::close_if_finished(Session& session) {
   if (!session.is_active() || !session.changes().wants_to_close || !session.changes().pending.empty()) return;
-  if (session.progress().is_ahead_of_sent) return;  // No offsets yet describe all that the client has been sent.
+  // No offsets yet describe all that the client has been sent.
+  if (session.progress().is_ahead_of_sent || session.is_looking_ahead()) return;
   OffsetVector last = offsets_.reached(session);
   if (session.is_diverted()) {
     // Updates that are still waiting are left to the next process.

@@ -105,14 +105,34 @@ void DeliveryWriter::pass_on(Session& session, Bytes frames) {
     if (diversion.queued_bytes() > context_.settings[setting::client_backlog_bytes] ||
         context_.tenants.accounts.checkpoint_bytes_of(session.account) >
             context_.settings[setting::edge_backlog_bytes] / 2) {
-      if (diversion.is_waiting()) context_.telemetry.notice("conflation_overflowed", session.name);
-      flush(session);
+      on_queue_full(session);
     }
   }
   if (frames.empty()) return;
   count_singles(session, frames);
   note_written(*session.connection);
   network_.output(session.connection->id).append(frames);
+}
+
+void DeliveryWriter::on_queue_full(Session& session) {
+  Diversion& diversion = *session.diversion();
+  if (diversion.looking_from()) return;
+  if (!diversion.is_waiting()) return flush(session);
+  Offsets reached = *session.progress().sent;
+  if (session.progress().replayed) raise(reached, *session.progress().replayed);
+  if (!diversion.may_be_outdated_at(reached)) return flush(session);
+  // Each pass takes a round trip to the streams, so it must bring more than a few events.
+  constexpr std::size_t kLeastBytesOfAPass = 64 << 10;
+  if (diversion.queued_bytes() < kLeastBytesOfAPass) return;
+  context_.telemetry.notice("conflation_looks_ahead", session.name);
+  diversion.look_ahead(offset_vector_at(std::move(reached)));
+  poll_soon(session);
+}
+
+void DeliveryWriter::poll_soon(Session& session) {
+  to_flush_.erase(Flush::of(session));
+  session.diversion()->poll_soon(context_.clock.now);
+  to_flush_.insert(Flush::of(session));
 }
 
 Diversion& DeliveryWriter::divert(Session& session) {
@@ -139,21 +159,37 @@ void DeliveryWriter::flush_ready(Session& session, LiveOffsets& offsets) {
   Diversion& diversion = *session.diversion();
   const OffsetVector reached = offsets.reached(session);
   if (!diversion.is_waiting() || diversion.queued_bytes() == 0) return flush(session, reached, {});
-  const Session::Barrier& barrier = session.progress().barrier;
-  for (flow::Stream stream = 0; stream < reached->size(); ++stream) {
-    if (offsets.passed(stream) >= session.join_fence()) diversion.note_opened_by(stream, offsets.cursor(stream));
-    if (barrier.fence >= session.join_fence()) diversion.note_opened_by(stream, (*barrier.offsets)[stream]);
-  }
+  note_where_opened(session, offsets);
   flush(session, reached, diversion.streams_waiting_at(*reached));
 }
 
-void DeliveryWriter::flush_due(LiveOffsets& offsets) {
+void DeliveryWriter::note_where_opened(Session& session, LiveOffsets& offsets) {
+  Diversion& diversion = *session.diversion();
+  const Session::Barrier& barrier = session.progress().barrier;
+  for (flow::Stream stream = 0; stream < offsets.current()->size(); ++stream) {
+    if (offsets.passed(stream) >= session.join_fence()) diversion.note_opened_by(stream, offsets.cursor(stream));
+    if (barrier.fence >= session.join_fence()) diversion.note_opened_by(stream, (*barrier.offsets)[stream]);
+  }
+}
+
+std::vector<SessionRef> DeliveryWriter::flush_due(LiveOffsets& offsets) {
   // A session that has gone would otherwise keep its queue for the rest of its interval.
   if (context_.clock.housekeeping) std::erase_if(to_flush_, [](const Flush& due) { return !due.session->is_active(); });
+  std::vector<SessionRef> going_back;
   while (next_flush() <= context_.clock.now) {
     const SessionRef session = to_flush_.extract(to_flush_.begin()).value().session;
-    if (session->is_active()) flush_ready(*session, offsets);
+    if (!session->is_active()) continue;
+    if (!session->is_looking_ahead()) {
+      flush_ready(*session, offsets);
+      continue;
+    }
+    note_where_opened(*session, offsets);
+    if (session->diversion()->may_be_outdated_at(*offsets.reached(*session)))
+      poll_soon(*session);
+    else
+      going_back.push_back(session);
   }
+  return going_back;
 }
 
 void DeliveryWriter::discard_held(Session& session) {

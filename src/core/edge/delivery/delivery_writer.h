@@ -31,12 +31,12 @@ class DeliveryWriter {
   Diversion& divert(Session& session);
   /// Says which stream the next rounds of a replay are of.
   void note_replayed_stream(flow::Stream stream) { replayed_stream_ = stream; }
-  /// Sends all that a conflating session has queued.
-  void flush(Session& session) { flush(session, nullptr, {}); }
+  /// Sends all that a conflating session has queued. A checkpoint may then name `reached`.
+  void flush(Session& session, OffsetVector reached = nullptr) { flush(session, std::move(reached), {}); }
   /// Sends all of that which is not waiting for its replay. Call it between rounds.
   void flush_ready(Session& session, LiveOffsets& offsets);
-  /// Does so for those whose time has come.
-  void flush_due(LiveOffsets& offsets);
+  /// Does so for those whose time has come. Returns those that have looked far enough ahead, and must now go back.
+  std::vector<SessionRef> flush_due(LiveOffsets& offsets);
   Instant next_flush() const { return to_flush_.empty() ? kNever : to_flush_.begin()->at; }
 
   // ---- Connections ----
@@ -66,6 +66,9 @@ class DeliveryWriter {
   };
 
   void flush(Session& session, OffsetVector reached, const std::vector<bool>& waiting);
+  void on_queue_full(Session& session);
+  void note_where_opened(Session& session, LiveOffsets& offsets);
+  void poll_soon(Session& session);
   void hold(Session& session, Bytes frames);
   void pass_on(Session& session, Bytes frames);
   void count(Account* account, std::uint64_t deliveries, std::size_t bytes);

@@ -41,6 +41,16 @@ void log_as_settled(SessionGroup& group, Offsets through) {
   if (!logged || is_short_of(*logged, through)) group.write(SessionTable::Settled{start, std::move(through)});
 }
 
+/// Limits how far a later process of a conflating session has to look ahead. A fence must have passed since we began to
+/// lead the group, so that no deposed edge has got further.
+void note_sent_through(SessionGroup& group, const SessionTable::Session& record, const Offsets& edge) {
+  const Session* session = group.attached(record.number);
+  const bool is_news = session ? session->is_diverted() && session->options.conflate > 0s && !record.sent_through
+                               : record.sent_through && !record.has_holder_left;
+  if (is_news && !group.log().is_disk_exhausted())
+    group.write(SessionTable::SentThrough{record.number, edge, /*has_holder_left=*/!session});
+}
+
 }  // namespace
 
 Retention::Retention(Context& context, Peers& peers, const Network& network, Placements& placements, Upstream& upstream,
@@ -248,6 +258,7 @@ void Retention::charge(SessionGroup& group, GroupState& state, const SessionTabl
                                         is_waiting_for_its_share(*session, ended.began, session_state));
     round.was_at_fault = is_waiting || (was_absent && !was_turned_away && has_had_time);
     session_state.has_returned |= session != nullptr;
+    note_sent_through(group, record, edge);
   }
   round.unconfirmed = entries_between(needed, edge);
   round.unsent = is_served ? entries_between(offsets_.reached(*session), edge) : round.unconfirmed;

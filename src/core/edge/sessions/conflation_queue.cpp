@@ -41,19 +41,32 @@ void ConflationQueue::push(Update update) {
   const auto latest = updates_.insert(updates_.end(), std::move(update));
   bytes_ += bytes_of_update(*latest);
   streams_.insert(latest->stream);
-  const wire::Source source(latest->source);
-  if (source.kind() == wire::Source::Kind::unkeyed) return;
-  wire::write_key(key_, Bytes(latest->event), source.key_positions());
+  if (!read_key(*latest)) return;
+  Places& of_key = by_key_[stem_and_name_];
+  drop_obsolete(*latest, of_key);
+  of_key.push_back(latest);
+}
+
+void ConflationQueue::drop_obsolete(const Update& later) {
+  if (!read_key(later)) return;
+  if (const auto found = by_key_.find(stem_and_name_); found != by_key_.end()) drop_obsolete(later, found->second);
+}
+
+bool ConflationQueue::read_key(const Update& update) {
+  const wire::Source source(update.source);
+  if (source.kind() == wire::Source::Kind::unkeyed) return false;
+  wire::write_key(key_, Bytes(update.event), source.key_positions());
   stem_and_name_.assign(wire::stem_of(key_)).append(source.name()) += static_cast<char>(source.name().size());
-  auto& of_key = by_key_[stem_and_name_];
+  return true;
+}
+
+void ConflationQueue::drop_obsolete(const Update& later, Places& of_key) {
   std::erase_if(of_key, [&](std::list<Update>::iterator earlier) {
-    if (!has_key(*earlier, key_) || is_end_of_another_key(*earlier, *latest) || !supersede(*earlier, *latest))
-      return false;
+    if (!has_key(*earlier, key_) || is_end_of_another_key(*earlier, later) || !supersede(*earlier, later)) return false;
     bytes_ -= bytes_of_update(*earlier);
     updates_.erase(earlier);
     return true;
   });
-  of_key.push_back(latest);
 }
 
 std::list<Update> ConflationQueue::take_all_but(const std::vector<bool>& waiting) {

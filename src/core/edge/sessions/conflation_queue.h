@@ -25,16 +25,25 @@ class ConflationQueue {
  public:
   bool empty() const { return updates_.empty(); }
   std::size_t bytes() const { return bytes_; }
+  bool has_keys() const { return !by_key_.empty(); }
   void push(Update update);
+  /// Drops what that update makes obsolete, without queueing it.
+  void drop_obsolete(const Update& later);
   /// The streams of which it has updates.
   const std::set<std::uint32_t>& streams() const { return streams_; }
   /// Leaves the updates of the streams that are marked in `waiting`, which may be empty.
   std::list<Update> take_all_but(const std::vector<bool>& waiting);
 
  private:
+  using Places = std::vector<std::list<Update>::iterator>;
+
+  /// Sets `key_` and `stem_and_name_`. Returns false if it has no key.
+  bool read_key(const Update& update);
+  void drop_obsolete(const Update& later, Places& of_key);
+
   std::list<Update> updates_;
   /// By publisher and the key's stem. Each key has at most one event, and at most one leave for each subscription.
-  boost::unordered_flat_map<std::string, std::vector<std::list<Update>::iterator>, KeyedHash> by_key_;
+  boost::unordered_flat_map<std::string, Places, KeyedHash> by_key_;
   std::set<std::uint32_t> streams_;
   std::size_t bytes_ = 0;
   std::string key_, stem_and_name_;

@@ -6,6 +6,8 @@
 
 namespace weir {
 
+constexpr Duration kPollWhileWaiting = 10ms;
+
 Bytes KeyOfLeave::of(const wire::SplitPublication& replaced) {
   const Bytes positions = wire::Source(replaced.publisher).key_positions();
   if (positions != positions_ || !event_.starts_with(replaced.shape) ||
@@ -93,7 +95,9 @@ void Diversion::take(const wire::DeltaDecoder& event, Ids& ids, Bytes frames, Bu
   update.event.reserve(event.shape.size() + event.values.size());
   update.event.append(event.shape).append(event.values);
   if (conflate_ == 0s) return write(update, out);
-  if (!is_repeat(update)) queue_.push(std::move(update));
+  if (is_repeat(update)) return;
+  if (looking_from_) return queue_.drop_obsolete(update);
+  queue_.push(std::move(update));
 }
 
 /// A session that falls behind is replayed some events that it has had. Those must not replace later ones.
@@ -101,7 +105,7 @@ bool Diversion::is_repeat(const Update& update) {
   auto& last = last_queued_[{std::string(wire::Source(update.source).name()), wire::series_of(update.number)}];
   const std::pair position(update.number, update.is_leave);
   if (position <= last) return true;
-  last = position;
+  if (!looking_from_) last = position;
   return false;
 }
 
@@ -119,7 +123,6 @@ void Diversion::write(const Update& update, Buffer& out) const {
 }
 
 void Diversion::flush(Buffer& out, Instant now, OffsetVector reached, const std::vector<bool>& waiting) {
-  constexpr Duration kPollWhileWaiting = 10ms;
   const std::list<Update> updates = queue_.take_all_but(waiting);
   for (const Update& update : updates) write(update, out);
   if (!updates.empty())
@@ -140,7 +143,8 @@ void Diversion::discard_queue() {
   reservation_ = {};
 }
 
-void Diversion::begin_waiting(const OffsetVector& confirmed) {
+void Diversion::begin_waiting(const OffsetVector& confirmed, OffsetVector sent_through) {
+  sent_through_ = std::move(sent_through);
   before_queue_ = confirmed;
   opened_at_.assign(confirmed->size(), std::numeric_limits<Offset>::max());
 }
@@ -152,9 +156,20 @@ std::vector<bool> Diversion::streams_waiting_at(const Offsets& reached) const {
   return waiting;
 }
 
+bool Diversion::may_be_outdated_at(const Offsets& reached) const {
+  return is_waiting() && queue_.has_keys() && std::ranges::any_of(queue_.streams(), [&](std::uint32_t stream) {
+           return reached[stream] < opened_at_[stream] &&
+                  (!sent_through_ || reached[stream] < (*sent_through_)[stream]);
+         });
+}
+
+void Diversion::look_ahead(OffsetVector reached) { looking_from_ = std::move(reached); }
+
+void Diversion::poll_soon(Instant now) { next_flush_ = now + kPollWhileWaiting; }
+
 OffsetVector Diversion::take_confirmable(OffsetVector reached) {
   OffsetVector flushed = std::exchange(flushed_, nullptr);
-  OffsetVector confirmable = queue_.empty() ? std::move(reached) : std::move(flushed);
+  OffsetVector confirmable = queue_.empty() && !looking_from_ ? std::move(reached) : std::move(flushed);
   if (confirmable && is_waiting()) before_queue_ = confirmable;
   return confirmable;
 }

@@ -34,6 +34,8 @@ class KeyOfLeave {
 ///
 /// An earlier process may have had later values than its session's offsets show. So a stream's updates *wait* until the
 /// replay of that stream has reached the point at which this process opened the session. Only the latest is then left.
+/// If the queue fills up before that, the replay only *looks ahead* for what makes the queued updates obsolete. The
+/// rest of those are then sent, and the replay goes back to where the queue became full.
 class Diversion {
  public:
   /// `conflate` is zero if the session does not. What is queued is added to `tenants_bytes`.
@@ -62,13 +64,22 @@ class Diversion {
   void flush(Buffer& out, Instant now, OffsetVector reached, const std::vector<bool>& waiting = {});
   void discard_queue();
 
-  /// Call it when a session is opened that has been confirmed up to those offsets.
-  void begin_waiting(const OffsetVector& confirmed);
+  /// Call it when a session is opened that has been confirmed up to those offsets. No earlier process was sent anything
+  /// beyond `sent_through`, unless that is null.
+  void begin_waiting(const OffsetVector& confirmed, OffsetVector sent_through);
   bool is_waiting() const { return !opened_at_.empty(); }
   /// Says that no earlier process has had an event of the stream beyond that offset.
   void note_opened_by(std::size_t stream, Offset offset) { opened_at_[stream] = std::min(opened_at_[stream], offset); }
   std::vector<bool> streams_waiting_at(const Offsets& reached) const;
   void end_waiting() { opened_at_ = {}; }
+
+  /// Whether an earlier process may have had a later value than one that is queued.
+  bool may_be_outdated_at(const Offsets& reached) const;
+  void look_ahead(OffsetVector reached);
+  /// Where the replay must go back to. Null unless it is looking ahead.
+  const OffsetVector& looking_from() const { return looking_from_; }
+  OffsetVector end_looking() { return std::exchange(looking_from_, nullptr); }
+  void poll_soon(Instant now);
 
   /// The offsets for a routine checkpoint, which must not pass a queued event. Null if there are no new ones.
   OffsetVector take_confirmable(OffsetVector reached);
@@ -98,7 +109,7 @@ class Diversion {
   /// For each publisher and series, the number of the last update that was queued, and whether that was a leave.
   std::map<std::pair<std::string, std::uint16_t>, std::pair<std::uint64_t, bool>> last_queued_;
   Instant next_flush_;
-  OffsetVector flushed_;
+  OffsetVector flushed_, sent_through_, looking_from_;
   Offsets opened_at_;          ///< Empty unless it is waiting.
   OffsetVector before_queue_;  ///< While it is waiting, every queued update lies beyond this.
 };

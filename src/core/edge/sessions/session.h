@@ -186,6 +186,8 @@ struct alignas(64) Session {
 
   bool is_active() const { return state != State::ending && state != State::gone; }
   bool is_behind() const { return state == State::behind || state == State::catching_up; }
+  /// Its offsets then say nothing of what it has been sent. See Diversion.
+  bool is_looking_ahead() const { return is_diverted() && diversion()->looking_from(); }
   bool is_borrowing() const { return borrows_from() != 0; }
   bool is_loaded() const { return join_fence() != 0 && !is_borrowing(); }
   /// False if it has had no filter since it was opened, in which case it cannot miss an event.

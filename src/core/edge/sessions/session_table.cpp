@@ -50,6 +50,8 @@ void SessionTable::apply(const SessionOpened& note) {
   session.sure_since = note.sure_since;
   session.opened_in = note.opened_in;
   session.was_meant_new = note.was_meant_new;
+  if (!std::exchange(session.has_holder_left, false) && session.instance != note.instance)
+    session.sent_through = nullptr;
   // A new process numbers its changes from one again.
   if (std::exchange(session.instance, note.instance) != note.instance) session.outcomes = {};
 }
@@ -91,6 +93,11 @@ void SessionTable::apply(Session& session, const ReadSince& note) {
 void SessionTable::apply(Session& session, const ReplayStarted& note) {
   session.exact_start = std::make_shared<const ExactStart>(
       ExactStart{note.time, std::string(note.publisher), note.number, note.early_through});
+}
+
+void SessionTable::apply(Session& session, const SentThrough& note) {
+  session.sent_through = offset_vector_at(note.offsets);
+  session.has_holder_left = note.has_holder_left;
 }
 
 void SessionTable::apply(Session& session, const FilterRun& note) {
@@ -280,6 +287,7 @@ void SessionTable::restate(Buffer& out, const Session& session) {
   if (session.is_stopped_at_gap) wire::write(out, StoppedAtGap{number, session.lacks_changes});
   for (const auto& [version, until] : session.widening_points) wire::write(out, Widened{number, version, until});
   if (session.exact_start) wire::write(out, ReplayStarted::of(number, *session.exact_start));
+  if (session.sent_through) wire::write(out, SentThrough{number, *session.sent_through, session.has_holder_left});
   if (session.ended != Code::ok) wire::write(out, Ended{number, session.ended});
   if (!session.cursor) return;
   wire::write(out, CurrentOffsets{*session.cursor});

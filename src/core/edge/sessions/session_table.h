@@ -63,6 +63,9 @@ class SessionTable : public StateMachine {
     std::string bookmark;
     std::shared_ptr<const ExactStart> exact_start;  ///< Null unless it began with a replay.
     std::map<wire::SubscriptionId, Snapshot> wanting_leaves;
+    /// No earlier process of a conflating session was sent anything beyond this. It is null if that is not known.
+    OffsetVector sent_through;
+    bool has_holder_left = false;                ///< Nor was the process that opened it last.
     std::vector<WideningPoint> widening_points;  ///< Oldest first.
 
     /// The memory that the record takes, at the group's primary and again at its backup.
@@ -83,6 +86,7 @@ class SessionTable : public StateMachine {
     leaves_wanted = 40,
     widened,
     replay_started,
+    sent_through,
     started = 50,
     read_since,
     settled,
@@ -156,6 +160,14 @@ class SessionTable : public StateMachine {
     Number session;
     wire::SubscriptionId id;
     Snapshot snapshot = Snapshot::none;
+  };
+  /// See Session::sent_through.
+  struct SentThrough {
+    static constexpr auto kType = Note::sent_through;
+    static constexpr int kFieldNumbers[] = {1, 2, 3};
+    Number session;
+    Offsets offsets;
+    bool has_holder_left;
   };
   /// See ExactStart. It is written in the same entry as the replay's filters.
   struct ReplayStarted {
@@ -292,8 +304,8 @@ class SessionTable : public StateMachine {
 
  private:
   using Notes = wire::NoteReader<OffsetsReached, FilterPut, RequestsTaken, CurrentOffsets, FilterRemoved, FilterCost,
-                                 ReplayStarted, SessionOpened, Started, Settled, ReadSince, Refused, Ended, Erased,
-                                 LoadAttempts, CrashReported, StoppedAtGap, FilterRun, LeavesWanted, Widened>;
+                                 ReplayStarted, SentThrough, SessionOpened, Started, Settled, ReadSince, Refused, Ended,
+                                 Erased, LoadAttempts, CrashReported, StoppedAtGap, FilterRun, LeavesWanted, Widened>;
 
   /// Writes the notes that rebuild all of a session except its filters.
   static void restate(Buffer& out, const Session& session);
@@ -326,6 +338,7 @@ class SessionTable : public StateMachine {
     if (has_had_leaves_) session.wanting_leaves.erase(id);
   }
   void apply(Session& session, const ReplayStarted& note);
+  void apply(Session& session, const SentThrough& note);
   void apply(Session& session, const FilterRun& note);
   void apply(Session& session, const Refused& note) { session.outcomes.refusals.push_back(note.refusal); }
   void apply(Session& session, const RequestsTaken& note);
