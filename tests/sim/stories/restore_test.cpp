@@ -164,6 +164,27 @@ TEST_F(Restore, SnapshotsAndReplaysHeedTheBreak) {
   EXPECT_EQ(ending_of(replay), Code::data_lost);
 }
 
+TEST_F(Restore, AReplayThatBeganBeforeTheLossWasKnownIsToldToo) {
+  plan.settings[setting::keep] = 1h;
+  begin();
+  Publisher& pub = feed();
+  acknowledged(pub.publish({"red"}));
+  back_up_all();
+  const Time start(1'800'000'000s + world.now());
+  const Publication& lost = acknowledged(pub.publish({"red"}));
+  pub.app().pause();
+  restore_all();
+  SessionLife& life = cluster->new_session("replay");
+  life.may_end_with = Code::data_lost;
+  Subscriber& replay = app_near("b5").subscriber(life, SessionOptions{.from = ReplayStart{start}});
+  acknowledged(replay.subscribe(1, everything()));
+  pass(2s);
+  pub.app().resume();
+  EXPECT_EQ(ending_of(pub), Code::data_lost);
+  EXPECT_EQ(ending_of(replay), Code::data_lost);
+  excuse(lost);
+}
+
 TEST_F(Restore, ASessionThatWasMadeSinceIsLostForItsNextProcessToo) {
   begin();
   back_up_all();

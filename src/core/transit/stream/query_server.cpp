@@ -154,7 +154,7 @@ QueryServer::Outcome QueryServer::advance_search(Query& query, std::int64_t& bud
   if (progress == LogSearch::Progress::out_of_budget) return Outcome::has_more;
   flow::QueryAnswer answer{.flow = query.flow, .is_last = true, .rows = query.rows.view(), .time = query.time};
   if (query.start_search) {
-    answer.start = query.start_search->start();
+    answer.start = query.start_search->start_of_replay(log);
     answer.early_through = query.start_search->early_through(log);
     answer.is_too_old = answer.start < log.trimmed() || query.start_search->is_among_untimed_events();
   } else {

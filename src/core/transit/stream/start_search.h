@@ -31,6 +31,14 @@ class StartSearch {
   Offset start() const {
     return previous_time_ < time_ && !has_break_in_between() ? search_.before_the_rest() : search_.last_before();
   }
+  /// Where a replay begins. A later start of the log may yet prove to be a break, and only those who have read across
+  /// it are then told.
+  Offset start_of_replay(const LocalLog& log) const {
+    Offset offset = start();
+    for (const LogStart& each : history_.starts())
+      if (std::cmp_greater_equal(each.id, time_)) offset = std::min(offset, std::max(each.previous, log.trimmed()));
+    return offset;
+  }
   /// Whether some events of that time may be among those that have none. Version 0.2.0 did not record when they ended.
   bool is_among_untimed_events() const { return follows_untimed_ && (previous_time_ == 0 || previous_time_ >= time_); }
   /// The last entry that may have events from before that time, as well as later ones.
