@@ -98,6 +98,22 @@ TEST_F(EdgeTest, ABookmarkClosesASessionWithoutConfirmingAndIsKeptUntilItsNextCh
   EXPECT_EQ(copy.find("s")->bookmark, "");
 }
 
+TEST_F(EdgeTest, AChangeKeepsABookmarkThatWasSavedWhileItWaited) {
+  const ChannelKey key{kClient, 1};
+  publish(1);
+  edge.change(key, {.channel = 1, .number = 2, .id = 8, .selector = "x > 1"});
+  run();
+  publish(1);
+  edge.save_bookmark(key, {1, 1, "both events"});
+  run();
+  ASSERT_EQ(log->table.find("s")->selectors.size(), 1u);
+  edge.confirm(kClient, 1);
+  run();
+  ASSERT_EQ(log->table.find("s")->selectors.size(), 2u);
+  ASSERT_THAT(*log->table.find("s")->cursor, ElementsAre(101));
+  EXPECT_EQ(log->table.find("s")->bookmark, "both events");
+}
+
 TEST_F(EdgeTest, AnySessionMaySaveABookmarkAndIsAnsweredOnceTheLogHasIt) {
   const ChannelKey key{kClient, 1};
   clients.read(kClient);

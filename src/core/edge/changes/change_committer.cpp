@@ -359,7 +359,7 @@ void ChangeCommitter::log_batch(Session& session, const OffsetVector& offsets) {
   }
   group.write_cost(session, cost);
   const std::uint64_t heard = must_prove_refusals_heard(session) ? changes.answered : changes.client_has;
-  group.write(SessionTable::RequestsTaken{number, request, heard});
+  group.write(SessionTable::RequestsTaken{number, request, heard, session.has_written_bookmark});
   group.report_when_saved(session);
   group.limit_entry(context_.settings[setting::chunk_bytes]);
 }

@@ -117,8 +117,9 @@ struct alignas(64) Session {
 
   // The first cache line holds all that a delivery touches. Workers read it, so a change does not write to it.
   State state = State::opening;  ///< Change it with set_state().
-  bool is_saving_bookmark = false;
-  bool wants_sources = false;  ///< See wire::Open. It is the same for all the sessions of a connection.
+  bool is_saving_bookmark : 1 = false;
+  bool has_written_bookmark : 1 = false;  ///< Since it was opened here.
+  bool wants_sources = false;             ///< See wire::Open. It is the same for all the sessions of a connection.
   /// It has a `diversion`. A round treats it as if it were holding its events.
   OwnedBy<DeliveryWriter, bool> is_diverted;
   wire::Channel channel = 0;

@@ -106,7 +106,8 @@ void SessionTable::apply(Session& session, const FilterRun& note) {
 
 void SessionTable::apply(Session& session, const RequestsTaken& note) {
   // Only a new change comes with offsets that are beyond the bookmark.
-  if (has_had_bookmarks_ && note.through > session.outcomes.taken) std::string().swap(session.bookmark);
+  if (has_had_bookmarks_ && !note.keeps_bookmark && note.through > session.outcomes.taken)
+    std::string().swap(session.bookmark);
   session.outcomes.take(note.through, note.answered);
 }
 

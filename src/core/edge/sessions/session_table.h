@@ -59,7 +59,7 @@ class SessionTable : public StateMachine {
     /// For each stream, where it began to be owed events, or the end of the last gap that it was told of. Only the
     /// epochs count.
     OffsetVector read_since;
-    /// See wire::Close. A change drops it, since the offsets then cover all that earlier processes were sent.
+    /// See wire::Close. A change drops an earlier process's, since the offsets then cover all that it was sent.
     std::string bookmark;
     std::shared_ptr<const ExactStart> exact_start;  ///< Null unless it began with a replay.
     std::map<wire::SubscriptionId, Snapshot> wanting_leaves;
@@ -204,9 +204,11 @@ class SessionTable : public StateMachine {
   };
   struct RequestsTaken {
     static constexpr auto kType = Note::requests_taken;
-    static constexpr int kFieldNumbers[] = {1, 2, 3};
+    static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
     Number session;
     std::uint64_t through, answered;
+    /// The bookmark may have been saved while these changes waited, and so be beyond their offsets.
+    bool keeps_bookmark = false;
   };
   struct Ended {
     static constexpr auto kType = Note::ended;
