@@ -52,9 +52,17 @@ class Explaining(SecureTest):
                           stdin=subprocess.PIPE)
         print('{"k": 1, "s": 1}', file=self.enterContext(feed.stdin), flush=True)
         desk.events(1)
-        for event in '{"k": 1}', '{"s": 2}':
-            self.assertIn("would be refused", weir("explain", "--server", self.server, "--session", "acme/desk", "--publisher", "acme/feed", event).stdout)
+
+        def explain(event):
+            return weir("explain", "--server", self.server, "--session", "acme/desk", "--publisher", "acme/feed", event).stdout
+
+        self.assertIn("would be delivered", explain('{"k": 1, "s": 2}'))
+        for event in '{"k": 1}', '{"s": 2}', '{"k": 1, "s": 1}':
+            with self.subTest(event):
+                self.assertIn("would be refused", explain(event))
         self.assert_refused(weir("explain", "--server", self.server, "--credential", acme, "--session", "desk", "--publisher", "feed", "{}"), "administer")
+        self.tenant("set", "acme", "--rights", "subscribe")
+        self.assertIn("the tenant may not publish", explain('{"k": 1, "s": 2}'))
 
 
 class RecoveringAll(WeirTest):

@@ -101,6 +101,11 @@ std::string known_name(Accounts& accounts, std::string_view publisher) {
   return name ? *name : "";
 }
 
+std::string refusal_for(const Account& account, EventView event) {
+  if (account.tenant.is_deleted || !account.tenant.rights.publish) return "the tenant may not publish";
+  return account.entitlement.accepts(event) ? "" : "the event is outside the tenant's entitlement";
+}
+
 const Child* find_child(Downstream& downstream, BrokerId broker, flow::Id flow) {
   for (const auto& child : downstream.children())
     if (child && child->link.peer == broker && child->flow == flow) return child.get();
@@ -113,14 +118,14 @@ json::object locate(Roles& roles, EventView event, std::string_view session, std
   const std::string known_as = known_name(roles.services.context.tenants.accounts, publisher);
   // The stream knows the tenant only of a publisher that is open.
   const Account* named = roles.services.context.tenants.accounts.owner_of(publisher);
-  const bool is_entitled = !named || named->entitlement.accepts(event);
+  const std::string refusal = named ? refusal_for(*named, event) : "";
   json::array streams;
   for (auto& [log, stream] : roles.logs.streams()) {
-    streams.push_back({{"stream", raw(log)},
-                       {"refusal", is_entitled ? stream.stream_writer.check_event_of(known_as, event.bytes()).message
-                                               : "the event is outside the tenant's entitlement"},
-                       {"advertises", advertises(publisher_table_of(roles, log), event)},
-                       {"has_publisher", stream.stream_writer.knows(known_as)}});
+    streams.push_back(
+        {{"stream", raw(log)},
+         {"refusal", refusal.empty() ? stream.stream_writer.check_event_of(known_as, event.bytes()).message : refusal},
+         {"advertises", advertises(publisher_table_of(roles, log), event)},
+         {"has_publisher", stream.stream_writer.knows(known_as)}});
   }
   return {{"has_session", find_session(roles.edge, session).record != nullptr}, {"streams", std::move(streams)}};
 }

@@ -64,7 +64,8 @@ Error StreamWriter::check_event_of(std::string_view name, Bytes event) {
     error = wire::find_key(event, channel.key.attributes, positions);
   if (error.code != Code::ok || channel.sequence.empty()) return error;
   const Result<std::int64_t> sequence = wire::sequence_of(event, channel.sequence);
-  return sequence ? Error{} : sequence.error();
+  if (!sequence) return sequence.error();
+  return channel.last_taken.covers(*sequence) ? Error{Code::duplicate, "its sequence number has been used"} : Error{};
 }
 
 /// Counts the event's number as taken, unless it returns an error. A duplicate is logged and answered as a refusal is,
