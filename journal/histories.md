@@ -54,7 +54,7 @@ Such a group's sessions may have old filters. Refusing them at once would withho
 
 ## Giving up a site
 
-Delivering a returning site's events would put them behind later ones of the same publishers. So a stream needs [a lease](site-lease.md), and a recovery from another site waits for that to run out.
+Delivering a returning site's events would put them behind later ones of the same publishers. So a stream needs [a lease](site-lease.md), and a recovery waits for that to run out.
 
 ## What it costs
 

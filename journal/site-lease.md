@@ -13,11 +13,13 @@ A lease stops that only if the recovery must ask somebody who knows of each rene
 | Anybody who has not seen a notice that the recovery writes first | Not built. The notice of an abandoned order would have to be withdrawn |
 | **Most of the first seven brokers of each other site, or else a write of the placement** | Chosen |
 
-A recovery needs half of those brokers of one site to say that they have not heard from the primary for 45 s, and a placement that is as old. So the lease has run out, and then only a write can revive it.
+A recovery needs half of those brokers of one site to say that they have not heard from the primary for 45 s, and a placement that is as old. So the lease has run out, and then only a write can revive it, or the word of enough of those brokers that no recovery has asked them since.
 That write and the recovery's record are swaps of one revision, and only one succeeds.
 
 *Wrong guess:* that a refused connection shows a stopped broker. Firewalls refuse connections too. Now that every such recovery waits, the lease is 40 s where it was 60.
 The wait counts from the silence and not from the order, so an operator who comes later does not wait, unless etcd has just been rebuilt or the brokers restarted.
+
+*Wrong guess:* that only a whole site is cut off. [A rack can be too](bugs/recover-in-the-holders-site-does-not-wait-for-their-lease.md). So every recovery waits, and in a cluster of one site the holders' neighbours grant the lease.
 
 **Cost.** Every 10 s a primary calls up to four brokers of each other site. While a site is down, each stream writes to etcd every 13 s, and stops if etcd is away too.
 
@@ -26,4 +28,3 @@ The wait counts from the silence and not from the order, so an operator who come
 - *A clock that stands still.* Holders that hear nothing cannot tell a second from an hour without one, and the recovery cannot tell them from dead ones. So either each acknowledgement waits for another site,
   which is `copies=two-sites`, or no site can be given up, or a clock is trusted.
 - *Most of every other site is cut off with the holders, and is retired while it runs.* Whatever set of brokers may renew the lease during an outage of etcd can be given up as a whole.
-- *A recovery within the holders' own site* does not wait. A cluster of one site has no lease at all.

@@ -20,6 +20,7 @@ class Primary {
   void append(Bytes body, std::function<void()> saved = {});
   void lead();
   const SiteLease& lease() const { return lease_; }
+  SiteLease& lease() { return lease_; }
   /// False also while a change is under way.
   bool has_two_complete_copies() const;
   void note_spare_copy(Link from, std::uint64_t question);

@@ -190,8 +190,13 @@ void Replica::on(Link from, const Unpair& unpair) {
 
 void Replica::on(Link from, const PlacementUpdate& update) {
   recovery_.note_answer(from, update);
-  if (update.question != 0)
-    return peers_.send(from, PlacementUpdate{id(), placement_, 0, update.question, copy_.copy_state()});
+  primary_.lease().note_answer(from, update);
+  if (update.question != 0) {
+    Instant& consulted_at = storage_.services().consulted_by_recovery_at;
+    if (from.peer != update.placement.primary) consulted_at = context_.clock.now;
+    const std::uint64_t quiet_ms = (context_.clock.now - consulted_at) / 1ms;
+    return peers_.send(from, PlacementUpdate{id(), placement_, 0, update.question, copy_.copy_state(), quiet_ms});
+  }
   if (update.placement.revision < placement_.revision) peers_.send(from, PlacementUpdate{id(), placement_});
 }
 
@@ -306,7 +311,8 @@ bool Replica::has_reached(const Goal& goal) const {
 
 std::string Replica::obstacle_to(const Goal& goal) const {
   if (state_.is_leading() && state_.leading().handover) return "a handover to the backup";
-  if (primary_.lease().has_run_out()) return "a word from etcd, since this site may have been given up";
+  if (primary_.lease().has_run_out())
+    return "a word from etcd or more brokers, since this stream may have been given up";
   if (storage_.flushed() < goal.head) return "its own disk";
   if (!state_.backup()) return "a backup to replace " + context_.cluster.name_of(placement_.backup);
   for (const Replicator* follower :

@@ -64,6 +64,41 @@ TEST_F(GivenUpSite, StopsIfPartOfAnotherSiteIsCutOffWithIt) {
   EXPECT_FALSE(acknowledges_afterwards({&broker("b1").host()}));
 }
 
+TEST_F(GivenUpSite, APrimaryThatWasOnlyPausedGoesOnWithoutEtcd) {
+  begin();
+  Publisher& pub = feed();
+  acknowledged(pub.publish({"red"}));
+  cluster->etcd().set_down(true);
+  primary().process().pause();
+  pass(70s);
+  primary().process().resume();
+  acknowledged(pub.publish({"red"}));
+  cluster->etcd().set_down(false);
+}
+
+/// The parameter is the number of brokers in each site.
+class GivenUpHolders : public Story, public testing::WithParamInterface<std::vector<std::uint32_t>> {};
+
+TEST_P(GivenUpHolders, StopBeforeABrokerOfTheirOwnSiteTakesTheirStream) {
+  plan.brokers_in_site = GetParam();
+  plan.shape = {.sites = std::uint32_t(GetParam().size()), .streams = 1, .lanes = 1, .groups_per_broker = 1};
+  begin();
+  Publisher& pub = publisher("feed", "a1");
+  acknowledged(pub.publish({"red"}));
+  const std::vector<Host*> rack{&primary().host(), &backup().host(), &pub.app().host()};
+  std::vector<Host*> others = cluster->hosts_other_than(*rack.front());
+  std::erase_if(others, [&](Host* host) { return std::ranges::count(rack, host) > 0; });
+  cluster->cut(rack, others);
+  pass(3s);
+  command(broker("a3"), R"({"op":"recover","log":"stream-0","empty":true})");
+  const Publication& late = pub.publish({"red"});
+  pass(10s);
+  pub.app().kill();
+  EXPECT_FALSE(late.acknowledged());
+}
+
+INSTANTIATE_TEST_SUITE_P(Clusters, GivenUpHolders, testing::Values(std::vector{5u}, std::vector{4u, 5u}));
+
 /// This shows a known issue. No lease can be timed by such a clock.
 TEST_F(GivenUpSite, DoesNotYetStopIfItsClockIsFarTooSlow) {
   begin();

@@ -790,7 +790,7 @@ class ARecordedRecovery : public OnlyFormerHolders {
       if (record.log == LogId{0} && record.is_entry() && count_of(record.offset) == 6)
         spoil(leader.drive(), record, world.random());
     leader.start();
-    pass(3s);
+    pass(50s);  // The holders' lease runs out.
     leader.process().ask(kStartAfresh, [](const std::string&) {});
     // The backup has the whole history before the recovery is recorded.
     bool has_learner = false;
@@ -887,7 +887,7 @@ TEST_F(StaleCopy, SuppliesARecoveryThatIsInterruptedTwice) {
 TEST_F(OnlyFormerHolders, KeepTheEventsIfTwoRecoveriesInviteEachOther) {
   Machine &one = backup(), &other = replacement();
   for (Machine* machine : {&one, &other}) machine->start();
-  pass(3s);
+  pass(50s);  // The holders' lease runs out.
   // Each has fetched all the events before its disk lets it invite the other, and the invitations cross.
   for (Machine* machine : {&one, &other}) {
     machine->drive().set_slow(30ms);

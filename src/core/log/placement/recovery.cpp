@@ -81,6 +81,7 @@ std::map<BrokerId, CopyState> Recovery::all_copies(const CopyInquiry& inquiry) c
 
 Error Recovery::objection_to(UnrecordedOrder& waiting) {
   const bool empty = waiting.order.empty;
+  storage_.services().consulted_by_recovery_at = context_.clock.now;
   if (is_stranded_learner()) waiting.copies.note_fetching_in_vain(state_.follower()->link().peer);
   if (waiting.order.is_of_a_restore) {
     const bool is_all_that_is_left = state_.is<Waiting>() && copy_.is_whole_as_of_a_restore() &&

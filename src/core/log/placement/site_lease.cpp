@@ -17,11 +17,14 @@ bool has_a_holder(const Membership& membership, const Placement& placement, std:
 std::map<std::uint32_t, std::vector<BrokerId>> grantors_by_site(const Membership& membership,
                                                                 const Placement& placement) {
   std::map<std::uint32_t, std::vector<BrokerId>> grantors;
+  std::vector<BrokerId> neighbours;
   for (std::uint32_t id = 0; id < membership.members.size(); ++id) {
     const Member& member = membership.members[id];
-    if (member.retired || has_a_holder(membership, placement, member.site)) continue;
-    if (grantors[member.site].size() < kMostGrantorsInASite) grantors[member.site].push_back(BrokerId{id});
+    if (member.retired || placement.names(BrokerId{id})) continue;
+    auto& few = has_a_holder(membership, placement, member.site) ? neighbours : grantors[member.site];
+    if (few.size() < kMostGrantorsInASite) few.push_back(BrokerId{id});
   }
+  if (grantors.empty() && !neighbours.empty()) grantors[membership[neighbours.front()].site] = neighbours;
   return grantors;
 }
 
@@ -36,7 +39,11 @@ Instant earliest_live_renewal(const Context& context) {
 bool SiteLease::check(const Placement& placement) {
   const TurnClock& clock = services_.context.clock;
   if (age() < kSiteLease / 4 || !(clock.housekeeping || has_run_out())) return true;
-  calling_since_ = has_run_out() ? clock.now : std::min(calling_since_, clock.now);
+  if (has_run_out() && (!revival_ || clock.now - calling_since_ > kSiteLease / 4)) {
+    revival_ = Revival{services_.context.random() | 1};
+    calling_since_ = clock.now;
+  }
+  calling_since_ = std::min(calling_since_, clock.now);
   if (call_grantors(placement)) renew_from(calling_since_);
   renew_from(services_.placements.written_at(log_));
   if (age() > kSiteLease / 3)
@@ -49,6 +56,12 @@ void SiteLease::renew_from(Instant start) {
   if (start <= renewed_at_) return;
   renewed_at_ = start;
   calling_since_ = kNever;
+  revival_.reset();
+}
+
+void SiteLease::note_answer(Link from, const replication::PlacementUpdate& update) {
+  if (revival_ && update.answer == revival_->question && std::chrono::milliseconds(update.ms_without_recovery) > age())
+    revival_->agreed.insert(from.peer);
 }
 
 /// Returns whether enough have been heard since the calling began. The lease then counts from that beginning, because
@@ -59,18 +72,24 @@ bool SiteLease::call_grantors(const Placement& placement) {
   for (const auto& [site, grantors] : grantors_by_site(services_.context.cluster.membership, placement)) {
     std::size_t called = 0, heard = 0;
     for (const BrokerId broker : grantors) {
+      if (revival_) {
+        if (const Link link = peers.reach(broker); link && revival_->asked.insert(broker).second)
+          peers.send(link, replication::PlacementUpdate{log_, placement, revival_->question});
+        heard += revival_->agreed.contains(broker);
+        continue;
+      }
       if (2 * called <= grantors.size()) called += peers.reach(broker) || !peers.detector().is_down(broker);
       heard += peers.has_heard_from(broker, calling_since_);
     }
-    // Once it has run out, the stream may have been given up. Only the directory can say that it has not.
-    is_granted &= 2 * heard > grantors.size() && !has_run_out();
+    is_granted &= 2 * heard > grantors.size();
   }
   return is_granted;
 }
 
 bool is_primary_long_silent(const LogServices& services, const Placement& placement) {
   const Instant since = earliest_live_renewal(services.context);
-  return services.context.clock.started < since && !services.peers.has_heard_from(placement.primary, since);
+  if (services.context.clock.started >= since) return false;
+  return placement.primary == services.context.cluster.self || !services.peers.has_heard_from(placement.primary, since);
 }
 
 bool may_hold_site_lease(const ReplicaStorage& storage, const Placement& placement,
@@ -78,16 +97,20 @@ bool may_hold_site_lease(const ReplicaStorage& storage, const Placement& placeme
   const LogServices& services = storage.services();
   const Membership& membership = services.context.cluster.membership;
   if (!membership.is_stream(storage.id()) || !placement.has_holders()) return false;
-  if (has_a_holder(membership, placement, membership[services.context.cluster.self].site)) return false;
-  // Neither commits without the other, and an order is refused if one that answers is working.
-  if (answers.contains(placement.primary) || answers.contains(placement.backup)) return false;
-  for (const BrokerId holder : {placement.primary, placement.backup})
-    if (membership.has(holder) && membership[holder].is_stopped) return false;
+  // Neither commits without the other, and an order is refused if one that answers is working. But a new machine cannot
+  // answer for the one that it has replaced.
+  for (const BrokerId holder : {placement.primary, placement.backup}) {
+    if (!membership.has(holder)) continue;
+    const bool has_answered =
+        answers.contains(holder) && (membership[holder].tenure == 0 || answers.at(holder).head != 0);
+    if (has_answered || membership[holder].is_stopped) return false;
+  }
 
   if (services.placements.learnt_at(storage.id()) >= earliest_live_renewal(services.context)) return true;
   const auto has_granted_nothing = [&](BrokerId broker) {
     return answers.contains(broker) && answers.at(broker).is_primary_long_silent;
   };
+  if (has_granted_nothing(placement.primary)) return false;
   return std::ranges::none_of(grantors_by_site(membership, placement), [&](const auto& site) {
     return 2 * std::ranges::count_if(site.second, has_granted_nothing) >= std::ssize(site.second);
   });

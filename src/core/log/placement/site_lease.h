@@ -1,11 +1,12 @@
-// The two holders of a stream need nobody else to acknowledge events. If their site is cut off, an operator may give it
-// up, and all that they acknowledged afterwards would be thrown away. So they need a lease, and a recovery from another
-// site waits until that has run out. This alone relies on clocks, for their rates.
+// The two holders of a stream need nobody else to acknowledge events. If they or their site are cut off, an operator
+// may give them up, and all that they acknowledged afterwards would be thrown away. So they need a lease, and a
+// recovery waits until that has run out. This alone relies on clocks, for their rates.
 //
 // The primary renews the lease in either of two ways, and a recovery notices both:
 //
 // - It hears from most of the *grantors* of every other site, which are that site's first few brokers. A recovery needs
-//   half of some site's grantors to say that they have not heard from it.
+//   half of some site's grantors to say that they have not heard from it. If there is no other site, the grantors are
+//   the first few brokers that are not holders.
 // - It writes its placement again. A recovery replaces only a placement that is older than a lease.
 
 #pragma once
@@ -26,6 +27,7 @@ class SiteLease {
   void renew() { renew_from(services_.context.clock.now); }
   /// Tries to renew it, if that is due. Returns whether entries may be committed.
   bool check(const Placement& placement);
+  void note_answer(Link from, const replication::PlacementUpdate& update);
   bool has_run_out() const { return age() > kSiteLease; }
 
  private:
@@ -37,9 +39,17 @@ class SiteLease {
   const LogId log_;
   Instant renewed_at_;
   Instant calling_since_ = kNever;
+
+  /// A lease that has run out is renewed only by grantors which say that no recovery has asked them meanwhile.
+  struct Revival {
+    std::uint64_t question = 0;
+    std::set<BrokerId> asked = {}, agreed = {};
+  };
+  std::optional<Revival> revival_;
 };
 
-/// Whether this broker is sure that no lease which it helped to grant to that primary is still running.
+/// Whether this broker is sure that no lease which it helped to grant to that primary is still running. If this broker
+/// has the primary's name, it is whether any predecessor has long been shut out.
 bool is_primary_long_silent(const LogServices& services, const Placement& placement);
 
 /// The recovery's half. Returns whether the holders may still be acknowledging events, given what the brokers in reach

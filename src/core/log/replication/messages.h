@@ -149,12 +149,14 @@ struct CopyState {
 /// Gives the latest placement that the sender knows of. A receiver that knows of a later one replies with that.
 struct PlacementUpdate {
   static constexpr auto kType = PeerType::placement_update;
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 12};
   LogId log;
   Placement placement;
   /// Unless `question` is zero, the receiver replies in any case, with that number as `answer` and with `copy` set.
   std::uint64_t question = 0, answer = 0;
   CopyState copy = {};
+  std::uint64_t ms_without_recovery =
+      0;  ///< In an answer, for how long no recovery of any log has consulted the sender.
 };
 
 /// Says what a broker that is not trusted has on its disk. A holder sends it to its partner, and a former holder to the

@@ -25,6 +25,7 @@ struct LogServices {
   Journal& journal;
   Directory& directory;
   SnapshotOrder snapshot_order = {};
+  Instant consulted_by_recovery_at = context.clock.started;  ///< An earlier process may have been until it ended.
 };
 
 /// This broker's copy of one log: the entries, and the state machine to which they have been applied. A Replica owns
