@@ -2,12 +2,13 @@
 
 **How it showed.** After a credential was rotated, clients that reconnected with the new one got `quota_exceeded`.
 
-**Cause.** By reading, the gateway deletes such a session with the credential that has just been revoked.
+**Cause.** The gateway deletes such a session with the credential that has just been revoked.
 
-**Fix.** None yet.
+**Fix.** The session's name has the credential's id. Retention deletes an absent session of a gateway once that id is revoked, or its tenant may no longer subscribe.
+Deleting it when its connection is closed would miss those whose gateway hears of the revocation before their edge.
 
-**Test.** None yet.
+**Test.** `test_a_revoked_credentials_plain_sessions_are_deleted`.
 
-**Cost.** None.
+**Cost.** Such a name is nine bytes longer, and shows the id to whoever may list it.
 
 **Found by** an independent test of the clients and tenants.

@@ -491,6 +491,8 @@ void Core::stop(SessionChannel& session) { parts_->confirmations.stop(session); 
 
 void Core::pause_reading(bool paused) { parts_->pause_wanted = paused; }
 
+bool Core::has_links() const { return !parts_->links.all().empty(); }
+
 std::size_t Core::split_frame_bytes() const {
   std::size_t bytes = 0;
   for (const auto& link : parts_->links.all()) bytes += link->parts.size();

@@ -63,6 +63,7 @@ class Core {
   /// See Session::stop().
   void stop(SessionChannel& session);
   void pause_reading(bool paused);
+  bool has_links() const;
   /// The memory that is used to drop duplicates, which grows with the number of publishers whose events have arrived.
   std::size_t dedup_table_bytes() const;
   /// How much has arrived of frames that come in parts.

@@ -205,12 +205,14 @@ std::optional<WebPolicy> web_policy_for(const Config& config) {
 }
 
 gateway::Options gateway_options(const Config& config, const net::TcpNetwork::Options& network, const Broker& broker,
-                                 gateway::Options::Authenticate authenticate, gateway::Options::IssueRank issue_rank) {
+                                 gateway::Options::Authenticate authenticate, gateway::Options::IssueRank issue_rank,
+                                 gateway::Options::ReportIdle report_idle) {
   return {.broker = config.broker.name,
           .cluster = as_own_client(config, network, broker),
           .tls = network.tls.for_clients,
           .authenticate = std::move(authenticate),
           .issue_rank = std::move(issue_rank),
+          .report_idle = std::move(report_idle),
           .most_descriptors = files_for_stomp(),
           .most_bytes = memory_for_stomp(config.tuning),
           .web_policy = web_policy_for(config)};
@@ -266,7 +268,8 @@ class BrokerProcess final : public loop::Protocol {
         web_policy_(web_policy_for(config)),
         http_(std::bind_front(&BrokerProcess::answer_http, this)),
         gateway_(gateway_options(config, network, broker_, std::bind_front(&BrokerProcess::authenticate, this),
-                                 std::bind_front(&BrokerProcess::issue_rank, this)),
+                                 std::bind_front(&BrokerProcess::issue_rank, this),
+                                 std::bind_front(&BrokerProcess::report_idle, this)),
                  stomp_metrics_),
         acceptor_(listeners(resources, network.tls), acceptor_options(config.tuning, loop_.network(), stomp_metrics_),
                   acceptor_metrics_) {
@@ -346,6 +349,11 @@ class BrokerProcess final : public loop::Protocol {
   /// Runs on the gateway's thread.
   void issue_rank(std::function<void(Result<std::uint64_t>)> done) {
     loop_.post([this, done = std::move(done)] { broker_.issue_rank(done); });
+  }
+
+  /// Runs on the gateway's thread.
+  void report_idle(const std::string& tenant, std::size_t connections) {
+    loop_.post([=, this] { broker_.count_idle_connections(tenant, connections); });
   }
 
   void check_gateway(OnGatewayProgress on_progress) {

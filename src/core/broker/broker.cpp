@@ -153,6 +153,7 @@ struct Broker::Parts {
   MarkWriter mark_writer{context, directory, placements, [this] { return roles->logs.saved_offsets_of_led(); },
                          [this](const MarkWriter::Offsets& marks) { roles->logs.give_to_keepers(marks); }};
   bool is_stopping = false;
+  bool has_last_entries = false;  ///< It has appended entries on stopping, which must be flushed.
   AddToReport add_to_report;
   InspectDirectory inspect_directory;
   CheckGateway check_gateway;
@@ -206,6 +207,7 @@ Instant Broker::end_turn() {
   Context& context = parts.context;
   if (parts.directory.lifetime().must_restart()) return kNever;
   if (parts.is_stopping) {
+    if (parts.has_last_entries) parts.journal.work();
     if (parts.roles) parts.mark_writer.work(parts.directory.generation());
     return context.clock.now + context.settings[setting::heartbeat];
   }
@@ -253,12 +255,25 @@ std::uint64_t Broker::filter_progress(std::size_t worker) const {
 
 void Broker::begin_stopping() {
   parts_->is_stopping = true;
+  parts_->has_last_entries = parts_->roles && parts_->roles->edge.end_all_loads();
   parts_->mark_writer.hurry();
 }
 
-bool Broker::is_ready_to_stop() const { return !parts_->roles || parts_->mark_writer.is_up_to_date(); }
+bool Broker::is_ready_to_stop() const {
+  if (parts_->has_last_entries && parts_->journal.unflushed_bytes() > 0) return false;
+  return !parts_->roles || parts_->mark_writer.is_up_to_date();
+}
 
 void Broker::announce_stop() { parts_->peers.announce_stop(); }
+
+void Broker::count_idle_connections(std::string_view tenant, std::size_t connections) {
+  Accounts& accounts = parts_->context.tenants.accounts;
+  Account* const account = accounts.named(tenant);
+  if (!account) return;
+  account->here.connections += connections;
+  account->here.connections -= std::exchange(account->idle_connections, connections);
+  accounts.has_unreported_usage = true;
+}
 
 std::uint64_t Broker::incarnation() const { return parts_->peers.incarnation(); }
 

@@ -83,6 +83,8 @@ class Broker {
   bool is_ready_to_stop() const;
   /// Call it after the last turn if the broker is stopping on request, so that no session is blamed for that.
   void announce_stop();
+  /// The tenant has so many STOMP connections here that have no native one.
+  void count_idle_connections(std::string_view tenant, std::size_t connections);
   /// Different for every start of a broker.
   std::uint64_t incarnation() const;
 

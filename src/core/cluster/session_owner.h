@@ -2,7 +2,8 @@
 
 // The STOMP gateway and the console run inside a broker, and nobody can resume their temporary sessions once its
 // process has ended. Such a session's name therefore ends with its owner, as in
-// "~sub-835c52b16ce6@c1.9f3e61d2a07b44c5".
+// "~sub-835c52b16ce6@c1.9f3e61d2a07b44c5". Nor can the gateway delete one once its client's credential is revoked, so
+// it puts that credential's id before the owner.
 
 #include <fmt/format.h>
 
@@ -11,6 +12,8 @@
 
 #include "core/cluster/incarnation.h"
 #include "core/cluster/membership.h"
+#include "core/tenant/credential.h"
+#include "core/tenant/tenant.h"
 
 namespace weir {
 
@@ -31,6 +34,14 @@ inline std::optional<Incarnation> owner_named_in(std::string_view session, const
   std::from_chars(digits.data(), digits.data() + digits.size(), owner.number, 16);
   if (owner.broker == kNoBroker || session.substr(at) != owner_suffix(broker, owner.number)) return std::nullopt;
   return owner;
+}
+
+/// Whether the owner of a temporary session can neither resume nor delete it any more.
+inline bool is_owner_locked_out(std::string_view session, const Tenant& tenant) {
+  if (!tenant.rights.subscribe) return true;
+  const std::string_view before_owner = session.substr(0, session.rfind('@'));
+  const auto is_named = [&](const std::string& id) { return before_owner.ends_with(credential_suffix(id)); };
+  return std::ranges::any_of(tenant.revoked_ids, is_named) && std::ranges::none_of(tenant.hashes, is_named);
 }
 
 }  // namespace weir

@@ -24,6 +24,7 @@ struct Account {
   Usage elsewhere;  ///< At all other brokers, a moment ago.
   /// While the counts are unsettled: what was elsewhere before, allowing for the logs that have come and gone here.
   Usage least_elsewhere;
+  std::uint64_t idle_connections = 0;  ///< The part of `here.connections` that the STOMP gateway has reported.
   RateLimiter changes, publishing;
   RateLimiter matching;  ///< Of this broker's time for matching its filters.
   /// Of this broker's time for compiling and indexing its filters, and for compiling its advertisements.

@@ -32,5 +32,7 @@ std::string pseudonym(std::string_view key, std::string_view name);
 /// Operators know a credential by the start of its hash.
 inline constexpr std::size_t kIdLetters = 8;
 inline std::string credential_id(std::string_view hash) { return std::string(hash.substr(0, kIdLetters)); }
+/// For the name of a session that cannot outlive the credential. See core/cluster/session_owner.h.
+inline std::string credential_suffix(std::string_view hash) { return '-' + credential_id(hash); }
 
 }  // namespace weir

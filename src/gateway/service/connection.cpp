@@ -287,7 +287,8 @@ void Connection::charge() {
   if (!tenant_) return;
   const std::size_t buffered = protocol_.buffered_bytes() + (tls_ ? tls_->outgoing().bytes_held() : 0);
   Usage now{.descriptors = 1 + native_clients_ * kDescriptorsPerClient,
-            .kept_bytes = (1 + native_clients_) * kIdleBytes + protocol_.kept_bytes()};
+            .kept_bytes = (1 + native_clients_) * kIdleBytes + protocol_.kept_bytes(),
+            .idle_connections = protocol_.is_idle()};
   // Buffers that survive shedding are freed when the connection ends. Until then they count as kept memory, which
   // limits the tenant's new connections but does not slow its existing ones.
   if (is_shed_) {
@@ -311,7 +312,10 @@ void Connection::shed(const Error& why) {
 Result<std::unique_ptr<stomp::NativeClient>> Connection::dial(ClientOptions wanted) {
   if (Error error = check_room(kDescriptorsPerClient, kIdleBytes); error.code != Code::ok) return error;
   ClientOptions options = shared_.options.cluster;
-  if (shared_.options.tls) options.credential = std::move(wanted.credential);
+  if (shared_.options.tls) {
+    options.credential = std::move(wanted.credential);
+    options.session_suffix.insert(0, credential_suffix(hash_of(options.credential)));
+  }
   options.on_checkpoint = std::move(wanted.on_checkpoint);
   std::shared_ptr<client::Driver> driver = client::Driver::make(shared_.reactor, std::move(options));
   driver->set_idle_buffer_limit(stomp::kSpareBytes);

@@ -71,6 +71,8 @@ class Gateway::Loop final : public client::Reactor::Actor {
       for (auto& [name, tenant] : shared_.tenants.all()) {
         tenant.time.begin_round(wake);
         has_waiters |= tenant.time.has_waiters();
+        const std::size_t idle = tenant.usage.idle_connections;
+        if (std::exchange(tenant.reported_idle_connections, idle) != idle) shared_.options.report_idle(name, idle);
       }
       shared_.reactor->poll(
           has_waiters ? 0s : std::min(due, now + (connections_.empty() ? 1h : kLongestPollWithClients)) - now);

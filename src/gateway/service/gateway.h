@@ -24,12 +24,15 @@ struct Options {
       std::function<void(std::string credential, std::function<void()> on_started, std::function<void(Error)> done)>;
   /// Asks the broker for a rank (see wire::Open). It too may call back on any thread.
   using IssueRank = std::function<void(std::function<void(Result<std::uint64_t>)> done)>;
+  /// Tells the broker how many of a tenant's STOMP connections have no native one, so that its quota counts them too.
+  using ReportIdle = std::function<void(const std::string& tenant, std::size_t connections)>;
 
   std::string broker;     ///< The name of the broker that it runs in.
   ClientOptions cluster;  ///< How to reach that broker as a native client.
   tls::Context tls;       ///< For STOMP clients, if the cluster is secure.
   Authenticate authenticate;
   IssueRank issue_rank;
+  ReportIdle report_idle = [](const std::string&, std::size_t) {};
   std::size_t most_descriptors = 0, most_bytes = 0;
   std::optional<WebPolicy> web_policy;  ///< If the cluster has no security.
 };

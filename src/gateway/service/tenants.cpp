@@ -48,6 +48,8 @@ void Tenants::charge(TenantState& tenant, ChargedConnection& connection, const U
   descriptors_.charge(tenant.usage.descriptors, connection.usage.descriptors, usage.descriptors);
   kept_.charge(tenant.usage.kept_bytes, connection.usage.kept_bytes, usage.kept_bytes);
   buffered_.charge(tenant.usage.buffered_bytes, connection.usage.buffered_bytes, usage.buffered_bytes);
+  tenant.usage.idle_connections += usage.idle_connections;
+  tenant.usage.idle_connections -= std::exchange(connection.usage.idle_connections, usage.idle_connections);
   if (buffered_.used() > 2 * buffered_.limit()) next_review_ = now;
   if (!has_buffers_to_spare(tenant, 0)) slow(tenant, now);
 }

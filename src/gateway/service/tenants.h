@@ -14,8 +14,9 @@ namespace weir::gateway {
 /// The gateway's resources that one connection uses, or all of a tenant's connections.
 struct Usage {
   std::size_t descriptors = 0;
-  std::size_t kept_bytes = 0;      ///< For connections and subscriptions, for as long as they last.
-  std::size_t buffered_bytes = 0;  ///< On their way to or from the cluster.
+  std::size_t kept_bytes = 0;        ///< For connections and subscriptions, for as long as they last.
+  std::size_t buffered_bytes = 0;    ///< On their way to or from the cluster.
+  std::size_t idle_connections = 0;  ///< See ProtocolHandler::is_idle().
 };
 
 /// The interface through which Tenants charges, slows and ends a connection.
@@ -34,6 +35,7 @@ class ChargedConnection {
 struct TenantState {
   std::string name;
   Usage usage;
+  std::size_t reported_idle_connections = 0;
   std::set<ChargedConnection*> connections;
   Instant full_since = kNever;  ///< Set while its buffers are full.
   TimeShare time;

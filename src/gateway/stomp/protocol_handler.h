@@ -36,6 +36,10 @@ class ProtocolHandler {
   bool wants_input() const;
   /// The memory that its subscriptions take.
   std::size_t kept_bytes() const { return client_.kept_bytes; }
+  /// Whether the client is admitted, but has no native connection that a broker could count.
+  bool is_idle() const {
+    return is_admitted_ && subscriptions_.are_over() && native_client_ && !native_client_->core().has_links();
+  }
   /// The memory that will be free again once the client has caught up and the cluster has answered.
   std::size_t buffered_bytes() const;
   /// Whether it waits for output to reach the client's machine, so that the owner must keep finding out how much has.

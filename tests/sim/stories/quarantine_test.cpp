@@ -108,6 +108,14 @@ TEST_F(InterruptedLoads, DoNotCountIfTheBrokerWasStoppedOnRequest) {
   expect_to_be_let_in();
 }
 
+TEST_F(InterruptedLoads, DoNotCountIfAllBrokersWereStoppedOnRequest) {
+  interrupt_two_loads([this](Machine&) { std::ranges::for_each(cluster->machines(), &Machine::stop); },
+                      [this](Machine&) {
+                        for (Machine* machine : cluster->machines()) machine->start();
+                      });
+  expect_to_be_let_in();
+}
+
 TEST_F(InterruptedLoads, PutTheSessionInQuarantineIfTheBrokerDied) {
   interrupt_two_loads([](Machine& loader) { loader.crash(); }, [](Machine& loader) { loader.start(); });
   first->life().may_end_with = Code::quota_exceeded;

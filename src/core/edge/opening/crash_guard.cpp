@@ -103,6 +103,18 @@ void CrashGuard::on_load_ended(Session& session, bool is_finished) {
   session.group->write(SessionTable::LoadAttempts{session.number(), std::move(*earlier)});
 }
 
+bool CrashGuard::end_all_loads() {
+  bool has_any = false;
+  for (auto& [id, connection] : sessions_.connections()) {
+    for (const auto& [channel, session] : connection.sessions()) {
+      has_any |= session->earlier_loads().has_value();
+      on_load_ended(*session, /*is_finished=*/false);
+    }
+  }
+  if (has_any) sessions_.flush_groups();
+  return has_any;
+}
+
 void CrashGuard::update_suspects() {
   const Membership& membership = context_.cluster.membership;
   for (const auto& [id, group] : sessions_.groups()) {

@@ -26,6 +26,9 @@ class CrashGuard {
   void on_load_begun(Session& session, const SessionTable::Session& record);
   /// The broker has survived the attempt. Unless the attempt was finished, the earlier failures still count.
   void on_load_ended(Session& session, bool is_finished);
+  /// The broker is stopping on request. Its peers may stop too, and forget that, so it appends the end of each attempt
+  /// to its own copy of the log. Returns whether there was any.
+  bool end_all_loads();
 
   /// Notes where each group's crash reports must go. Call it in each turn, before any filter is run.
   void update_suspects();

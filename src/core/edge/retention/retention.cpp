@@ -282,6 +282,8 @@ bool Retention::has_outlived_its_owner(const SessionTable::Session& record, Sess
   if (!sessions_.is_temporary(record.name)) return false;
   const std::optional<Incarnation> owner = owner_named_in(record.name, context_.cluster.membership);
   if (!owner) return false;
+  const Account* account = context_.tenants.accounts.owner_of(record.name);
+  if (account && is_owner_locked_out(record.name, account->tenant)) return true;
   if (std::exchange(session_state.owner, *owner) != *owner) session_state.owner_seen_at = context_.clock.now;
   return peers_.is_gone(*owner, session_state.owner_seen_at);
 }
