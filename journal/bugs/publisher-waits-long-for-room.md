@@ -6,13 +6,13 @@ were being refused with `disk_full` all that time. Neither seed reported a lost 
 **Cause.** To open a publisher takes a log entry, so it waits for room. In the first seed a client was hoarding filters, so the disk probably stayed full [for that reason](simulator-expects-room-that-filters-have-taken.md).
 In the second one broker was a second away, and why the disk stayed full has not been traced.
 
-**Fix.** None, and none has been tried.
+**Fix.** The stream says NoRoom, which needs no entry. A process that has never been open has sent no event, so its library can safely refuse them with `disk_full`. One that resumes, has a sequence or is a standby still waits.
 
-**Test.** `SmallDisks.DoNotYetAnswerAPublisherThatOpensWhileTheyAreExhausted`, which is expected to fail.
+**Test.** `SmallDisks.AnswerAPublisherThatOpensWhileTheyAreExhausted`.
 
-**Cost.** None.
+**Cost.** One more frame in the client protocol.
 
 **Found by** the simulator.
 
-**Later, part of it was fixed.** Such a publisher was released only when the disk was no longer *full*, though it had been held because the disk was *exhausted*. A snapshot can exhaust a disk for a few milliseconds.
+**An earlier, partial fix.** Such a publisher was released only when the disk was no longer *full*, though it had been held because the disk was *exhausted*. A snapshot can exhaust a disk for a few milliseconds.
 `SmallDisks.DoNotKeepWritingTheSameSnapshotsWhileTheyAreFull` met that moment once entries had grown by their times. A publisher without a sequence is now released as soon as there is room to refuse it.

@@ -10,4 +10,7 @@
 
 **Cost.** A snapshot still starts again if over 256 MiB of different keys' values are replaced while it is read.
 
+**Large tables.** A snapshot still started again once 256 MiB of its values had been replaced. The oldest reader now always keeps its values, and the others while all fit in 256 MiB more than the table's size
+(`LastValuesTest.AReaderOutlastsTheReplacementOfAWholeLargeTable`). A slow reader can therefore double a table's memory at its primary.
+
 **Found by** an independent test of keys and replay.

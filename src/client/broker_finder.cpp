@@ -144,6 +144,7 @@ void BrokerFinder::on_redirect(Channel& channel, Link& link, const wire::Redirec
   if (channel.intent() == Channel::Intent::release) return;
   if (redirect.log != kNoLog) search.log = redirect.log;
   search.is_lost |= redirect.is_lost;
+  search.lacks_room = false;
   if (!redirect.address.empty()) search.likely_address = redirect.address;
   if (search.likely_address.empty()) search.likely_address = link.address;
   if (was_open) {

@@ -60,6 +60,13 @@ struct Core::Parts {
       session->report_wait(heartbeat.waiting_for);
     return true;
   }
+  bool handle(Link& link, const wire::NoRoom& notice) {
+    if (Channel* channel = channel_at(link, notice.channel)) {
+      channel->search.lacks_room = true;
+      channel->mark_dirty();
+    }
+    return true;
+  }
   bool handle(Link& link, const wire::SnapshotRow& row) { return pass_to_session(link, row); }
   bool handle(Link& link, const wire::SnapshotIncomplete& notice) { return pass_to_session(link, notice); }
   bool handle(Link& link, const wire::Left& left) {
@@ -148,7 +155,7 @@ bool Core::Parts::on_frame(Link& link, Bytes frame) {
   wire::dispatch<wire::Answered, wire::Receipt, wire::Checkpoint, wire::Heartbeat, wire::Refused, wire::Welcome,
                  wire::Opened, wire::Redirect, wire::Ended, wire::Reply, wire::Part, wire::Pong, wire::StandingBy,
                  wire::SnapshotRow, wire::SnapshotIncomplete, wire::Left, wire::Existed, wire::Listed, wire::CaughtUp,
-                 wire::Position, wire::BookmarkSaved, wire::SnapshotOutdated>(
+                 wire::Position, wire::BookmarkSaved, wire::SnapshotOutdated, wire::NoRoom>(
       frame, [&](const auto& message) { is_valid = handle(link, message); });
   return is_valid;
 }

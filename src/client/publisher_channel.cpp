@@ -63,6 +63,11 @@ void PublisherChannel::complete_local_refusals() {
     give_answer(outbox_.withdraw(), 0, outcome.code, outcome.message);
     Channel::complete_local_refusals();
   }
+  while (is_refused_for_room() && listening() && outbox_.has_requests()) {
+    give_answer(outbox_.withdraw(), 0, Code::disk_full,
+                "a disk that holds this stream is full; `weir status` says what fills it");
+    Channel::complete_local_refusals();
+  }
 }
 
 void PublisherChannel::report(ConnectionStatus status) {

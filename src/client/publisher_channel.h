@@ -28,7 +28,8 @@ class PublisherChannel final : public Channel {
   wire::LastSequence last_sequence() const { return last_sequence_; }
   /// A standby's `resume_after` is saved only when it gets the name, unless the holder has got beyond it.
   bool is_open_answered() const override {
-    return search.ever_opened || !needs_open_answered_ || (has_stood_by_ && !resume_after_.value());
+    return is_refused_for_room() || search.ever_opened || !needs_open_answered_ ||
+           (has_stood_by_ && !resume_after_.value());
   }
   /// Whether a broker may say that this publisher is standing by.
   bool may_stand_by() const { return is_standby_; }
@@ -49,6 +50,9 @@ class PublisherChannel final : public Channel {
   void send_empty_publish(Buffer& out, wire::Channel number) const;
 
  private:
+  bool is_refused_for_room() const {
+    return search.lacks_room && !search.ever_opened && sequence_.empty() && !is_standby_;
+  }
   bool can_send_events() const {
     return outbox_.can_send(wire::kMaxUnansweredEvents) && outbox_.sent_bytes() < wire::kPublishWindowBytes;
   }

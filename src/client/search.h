@@ -29,6 +29,7 @@ struct Search {
   std::uint64_t log_start = 0;           ///< From the last Opened.
   std::string receipt;                   ///< From the last Opened, Receipt or StandingBy.
   bool is_lost = false;                  ///< A Redirect has said so.
+  bool lacks_room = false;               ///< See wire::NoRoom.
   bool ever_opened = false;
   bool erasing = false;           ///< Every pending Open asks for the session to be deleted.
   bool found_no_session = false;  ///< There turned out to be nothing to delete.

@@ -52,6 +52,7 @@ enum class ClientType : std::uint8_t {
   bookmark_saved,
   receipt = 60,
   snapshot_outdated,
+  no_room,
 };
 
 /// Chosen by the client, and not reused on a connection, not even when a channel is opened again after a Redirect.
@@ -181,7 +182,7 @@ struct Open {
   Bytes position;                ///< If it is resuming: the token of the last Position that held for this session.
   Bytes receipt;                 ///< The last that an Opened, Receipt or StandingBy has brought.
   bool is_lost = false;          ///< A Redirect has said so. The loss is recorded under the name, for its next process.
-  bool takes_receipts = false;   ///< The client understands Receipt and SnapshotOutdated.
+  bool takes_receipts = false;   ///< The client understands Receipt, SnapshotOutdated and NoRoom.
   /// With `create` and a replay: the application asked for `create`, so even a session without filters is refused.
   bool insists_on_new = false;
   bool has_had_no_events = false;  ///< It is resuming, but has nothing beyond the offsets that its session has stored.
@@ -336,6 +337,14 @@ struct StandingBy {
   bool has_entitlement = false;
   Bytes entitlement;
   Bytes id_name;  ///< As in Opened.
+};
+
+/// A publisher's Open waits, since its stream has no room to log it. A Redirect follows once there is. Until then, the
+/// client may itself refuse events with `disk_full`, if it has never sent any.
+struct NoRoom {
+  static constexpr auto kType = ClientType::no_room;
+  static constexpr std::size_t kRequiredFields = 1;
+  Channel channel = 0;
 };
 
 /// The channel is closed, at any point in its life, and should be opened again at `address`. If that is empty, the

@@ -89,12 +89,13 @@ struct ReadTimes {
 /// `as_of`.
 struct HoldStart {
   static constexpr auto kType = PeerType::hold_start;
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6};
   Id flow;
   Stream stream;
   Offset start;
   LogId group;
   Offset as_of;
+  std::uint64_t log_start = 0;  ///< As in LowWatermark.
 };
 
 /// From a relay whose children cannot keep up, to a primary: the log is a better place to wait than their links.
@@ -148,11 +149,12 @@ struct ReplayCredit {
 /// No session of the group is owed anything at or before the offset. It falls only for a new session that replays the
 /// past.
 struct LowWatermark {
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 5};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 5, 6};
   LogId group;
   Stream stream;
   Offset offset;
-  Offset as_of = 0;  ///< How far the group's own log was saved, which tells the later of two reports.
+  Offset as_of = 0;             ///< How far the group's own log was saved, which tells the later of two reports.
+  std::uint64_t log_start = 0;  ///< That makes `as_of` a LogPosition, which no restore takes back.
 };
 
 struct LowWatermarks {

@@ -474,8 +474,8 @@ TEST_F(SmallDisks, HaveRoomForTheProgressOfManySessionsThatKeepComingBack) {
   expect_recovery_once_the_subscriber_is_back();
 }
 
-/// This shows a known issue, so its check is expected to fail. Opening takes a log entry, for which there is no room.
-TEST_F(SmallDisks, DoNotYetAnswerAPublisherThatOpensWhileTheyAreExhausted) {
+/// Opening takes a log entry, for which there is no room.
+TEST_F(SmallDisks, AnswerAPublisherThatOpensWhileTheyAreExhausted) {
   begin_filled(110);
   for (int second = 0; cluster->report().totals["publishers_awaiting_room"] < pubs.size(); ++second) {
     ASSERT_LT(second, 60);
@@ -489,7 +489,7 @@ TEST_F(SmallDisks, DoNotYetAnswerAPublisherThatOpensWhileTheyAreExhausted) {
     const Publication& event = pubs[0]->publish({"red"});
     is_answered = world.run_until([&] { return event.answered != kNotYet; }, 30s, 10ms);
   }
-  EXPECTED_TO_FAIL(EXPECT_TRUE(is_answered));
+  EXPECT_TRUE(is_answered);
   expect_recovery_once_the_subscriber_is_back();
 }
 

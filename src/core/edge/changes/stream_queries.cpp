@@ -108,7 +108,8 @@ void StreamQueries::ask_every_stream(Task& task) {
     if (task.stage == Stage::seeking_id) return flow::FindStart{0, stream, at, 0, exact.publisher, exact.number};
     if (task.stage == Stage::seeking_start) return flow::FindStart{0, stream, at, exact.time};
     if (task.stage == Stage::holding_start)
-      return flow::HoldStart{0, stream, task.start[stream], group.id(), group.log().saved()};
+      return flow::HoldStart{
+          0, stream, task.start[stream], group.id(), group.log().saved(), group.session_table().history().latest_id()};
     return flow::ReadValues{0, stream, at, task.terms.view()};
   };
   task.queries.clear();

@@ -204,7 +204,8 @@ void Retention::finish_review(SessionGroup& group, GroupState& state) {
       context_.clock.now >= state.next_raise || saved.empty() || is_short_of(review->low_watermark, saved);
   if (std::exchange(state.reported, saved) != saved || is_due) {
     for (flow::Stream stream = 0; stream < saved.size(); ++stream)
-      upstream_.add_low_watermark({group.id(), stream, saved[stream], group.log().saved()});
+      upstream_.add_low_watermark(
+          {group.id(), stream, saved[stream], group.log().saved(), group.session_table().history().latest_id()});
   }
   if (!is_due) return;
   state.next_raise = context_.clock.now + routine_interval(context_.cluster.membership, {});

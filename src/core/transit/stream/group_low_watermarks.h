@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "core/cluster/history.h"
 #include "core/flow/messages.h"
 
 namespace weir {
@@ -23,7 +24,7 @@ class GroupLowWatermarks {
   }
 
   /// The group needs what follows `start`, which only its reports beyond `as_of` take into account.
-  void hold(LogId group, Offset as_of, Offset start) {
+  void hold(LogId group, LogPosition as_of, Offset start) {
     Offset& held = replays_[group].starts.try_emplace(as_of, start).first->second;
     held = std::min(held, start);
     if (flow::LowWatermark* known = find(group)) known->offset = std::min(known->offset, start);
@@ -32,14 +33,15 @@ class GroupLowWatermarks {
   void note(flow::LowWatermark report) {
     flow::LowWatermark* const known = find(report.group);
     if (!known) return;
+    const LogPosition position{report.log_start, report.as_of};
     if (const auto found = replays_.find(report.group); found != replays_.end()) {
       auto& [starts, first_valid] = found->second;
-      if (report.as_of < first_valid) return;
-      for (; !starts.empty() && starts.begin()->first < report.as_of; starts.erase(starts.begin()))
-        first_valid = std::max(first_valid, starts.begin()->first + 1);
+      if (position < first_valid) return;
+      for (; !starts.empty() && starts.begin()->first < position; starts.erase(starts.begin()))
+        first_valid = std::max(first_valid, {starts.begin()->first.start, starts.begin()->first.offset + 1});
       for (const auto& [as_of, start] : starts) report.offset = std::min(report.offset, start);
     }
-    if (report.as_of > known->as_of) *known = report;
+    if (position > LogPosition{known->log_start, known->as_of}) *known = report;
     known->offset = std::max(known->offset, report.offset);
   }
 
@@ -54,8 +56,8 @@ class GroupLowWatermarks {
 
  private:
   struct Replays {
-    std::map<Offset, Offset> starts;  ///< By `as_of`, those that no report has covered yet.
-    Offset first_valid = 0;           ///< Reports from this one on cover all the others.
+    std::map<LogPosition, Offset> starts;  ///< By `as_of`, those that no report has covered yet.
+    LogPosition first_valid;               ///< Reports from this one on cover all the others.
   };
 
   flow::LowWatermark* find(LogId group) {

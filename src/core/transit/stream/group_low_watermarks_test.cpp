@@ -37,8 +37,8 @@ TEST(GroupLowWatermarks, AReportFromBeforeAReplayNeverPassesItsStart) {
   GroupLowWatermarks low_watermarks;
   low_watermarks.set_groups(2, 3);
   low_watermarks.note({LogId{2}, 0, 50, 7});
-  low_watermarks.hold(LogId{2}, 8, 20);
-  low_watermarks.hold(LogId{2}, 9, 30);
+  low_watermarks.hold(LogId{2}, {0, 8}, 20);
+  low_watermarks.hold(LogId{2}, {0, 9}, 30);
   EXPECT_EQ(low_watermarks.lowest(), 20);
   low_watermarks.note({LogId{2}, 0, 60, 8});
   EXPECT_EQ(low_watermarks.lowest(), 20);
@@ -47,6 +47,14 @@ TEST(GroupLowWatermarks, AReportFromBeforeAReplayNeverPassesItsStart) {
   low_watermarks.note({LogId{2}, 0, 40, 10});
   low_watermarks.note({LogId{2}, 0, 60, 9});
   EXPECT_EQ(low_watermarks.lowest(), 40);
+}
+
+TEST(GroupLowWatermarks, ARestoredGroupIsHeardThoughItsOffsetsHaveGoneBack) {
+  GroupLowWatermarks low_watermarks;
+  low_watermarks.set_groups(2, 3);
+  low_watermarks.hold(LogId{2}, {100, offset_at(5, 0)}, 20);
+  low_watermarks.note({LogId{2}, 0, 60, offset_at(2, 0), /*log_start=*/200});
+  EXPECT_EQ(low_watermarks.lowest(), 60);
 }
 
 }  // namespace

@@ -191,7 +191,8 @@ void LastValues::advance_to(wire::EventTime time) {
     history_bytes_ -= 2 * bytes_of(deletions_.front().key, 1);
     deletions_.pop_front();
   }
-  if (kept_bytes_ > kMostKeptBytes && !has_lost_a_pin_) pin({});
+  // One reader needs at most the table as it was, so the oldest always gets to its end.
+  if (kept_bytes_ > kMostKeptBytes + bytes_ && !has_lost_a_pin_ && pinned_.size() > 1) pin({*pinned_.begin()});
   if (std::exchange(has_lost_a_pin_, false)) release_unpinned();
 }
 

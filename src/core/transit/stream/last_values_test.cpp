@@ -105,6 +105,15 @@ TEST_F(LastValuesTest, SlowReadersKeepOnlyTheValuesAtTheirOffsets) {
   expect_rows(second, {4, 5});
 }
 
+TEST_F(LastValuesTest, AReaderOutlastsTheReplacementOfAWholeLargeTable) {
+  for (std::int64_t key = 0; key < 300; ++key)
+    put("feed", Event().set("k", key).set_payload(std::string(1 << 20, 'x')));
+  const Offset at = offset;
+  values.pin({at});
+  for (std::int64_t key = 0; key < 330; ++key) put("feed", Event().set("k", key));
+  EXPECT_TRUE(values.can_read_at(at));
+}
+
 TEST_F(LastValuesTest, AFilterThatNamesItsKeyReadsNoOthers) {
   for (std::int64_t key = 0; key < 10'000; ++key) put("feed", Event().set("k", key));
   const Filter filter = *Filter::parse("k = 77");

@@ -27,7 +27,10 @@ Error lost_sequence(wire::LastSequence kept) {
 void PublisherOpener::open(ChannelKey key, const wire::Open& open, Account* account) {
   WEIR_CHECK(!open.name.empty() && !channels_.find(key));
   // Opening takes a log entry too. The publisher is redirected when there is room, and then asks again.
-  if (replica_.is_disk_exhausted()) return channels_.await_room(channels_.add(key), open.name);
+  if (replica_.is_disk_exhausted()) {
+    if (open.takes_receipts) channels_.send(key, wire::NoRoom{key.channel});
+    return channels_.await_room(channels_.add(key), open.name);
+  }
   PublisherChannel channel{std::string(open.name), account};
   channel.answered = open.answered;
   channel.is_ranked = open.rank != wire::kNoRank;

@@ -197,8 +197,8 @@ QueryServer::Outcome QueryServer::advance_hold(Query& query) {
         replica_.is_disk_exhausted())
       return refuse(query);
     if (!replica_.can_append()) return Outcome::waits;
-    low_watermarks_.hold(hold.group, hold.as_of, hold.start);
-    wire::write(entry_.notes(), PublisherTable::ReplayBegun{hold.group, hold.as_of});
+    low_watermarks_.hold(hold.group, {hold.log_start, hold.as_of}, hold.start);
+    wire::write(entry_.notes(), PublisherTable::ReplayBegun{hold.group, hold.as_of, hold.log_start});
     entry_.append();
     query.awaited = replica_.local_log().head();
     context_.clock.wake_at(context_.clock.now);
