@@ -24,7 +24,7 @@ the table that drops duplicates, so skipping costs nothing for each event. A cli
 - An event and its leave share a number, so leaves have lines of their own. Otherwise confirming the event would skip its leave.
 - A Confirm covers a whole connection. A stopped session drops its events, so no later checkpoint is confirmed there until it has left.
 - A confirmed checkpoint is no reason to forget a line, since the broker may leave a session out of one. So a bookmark is cut only at 1 MiB, oldest first. That is 25,000 generated names, and a position is
-  inexact only if more publishers than fit were heard since the broker last stored offsets. Events are then repeated, and never skipped.
+  inexact only if more publishers than fit were heard since the broker last stored offsets. Events are then repeated, and never skipped. [Stopping says so](bugs/stop-succeeds-but-repeats-confirmed-events-of-many-publishers.md).
 - A session without filters is not given its bookmark, since it may begin a replay.
 
 ## Slow callbacks

@@ -13,6 +13,7 @@ namespace weir::client {
 namespace {
 /// If their encoding would be longer than this, the older half of the marks are forgotten.
 constexpr std::size_t kMostTextBytes = 2 * wire::kMaxBookmarkBytes;
+constexpr std::size_t kLongTextBytes = 4096;
 
 std::size_t line_bytes(Bytes publisher, std::uint64_t number) {
   return publisher.size() + fmt::format_int(number).size() + 2;
@@ -27,11 +28,17 @@ std::vector<typename Marks::const_iterator> newest_first(const Marks& marks) {
 }
 }  // namespace
 
-/// The encoding is a line for each mark, with the id of its message. The most recent is last.
+/// The encoding is a line for each mark, with the id of its message. The most recent is last. An empty line
+/// follows the settled ones, if the text is so long that the next process may have to leave some out.
 Bookmark Bookmark::decode(Bytes encoded) {
   Bookmark bookmark;
-  for (std::size_t end = 0; (end = encoded.find('\n')) != Bytes::npos; encoded.remove_prefix(end + 1))
+  std::uint64_t last_settled = 0;
+  for (std::size_t end = 0; (end = encoded.find('\n')) != Bytes::npos; encoded.remove_prefix(end + 1)) {
     bookmark.add(encoded.substr(0, end));
+    if (end == 0) last_settled = bookmark.last_added_;
+  }
+  for (auto& [key, mark] : bookmark.marks_)
+    if (mark.added <= last_settled) mark.checkpoint = {};
   return bookmark;
 }
 
@@ -39,16 +46,23 @@ Bookmark::Encoded Bookmark::encode_with(const Bookmark& earlier) const {
   auto marks = newest_first(marks_);
   for (const auto mark : newest_first(earlier.marks_))
     if (!marks_.contains(mark->first)) marks.push_back(mark);
+  const auto is_settled = [this](auto mark) { return mark->second.checkpoint <= settled_; };
+  const std::size_t empty_line_bytes = std::ranges::any_of(marks, is_settled) ? 1 : 0;
   std::size_t fitting = 0;
-  for (std::size_t bytes = 0; fitting < marks.size(); ++fitting) {
+  for (std::size_t bytes = empty_line_bytes; fitting < marks.size(); ++fitting) {
     bytes += line_bytes(std::get<std::string>(marks[fitting]->first), marks[fitting]->second.number);
     if (bytes > wire::kMaxBookmarkBytes) break;
   }
-  Encoded encoded{.is_whole = fitting == marks.size() && !has_forgotten_};
+  Encoded encoded{.is_whole = forgotten_ <= settled_ && std::all_of(marks.begin() + fitting, marks.end(), is_settled)};
   marks.resize(fitting);
   std::ranges::reverse(marks);
-  for (const auto mark : marks)
+  std::size_t settled_bytes = 0;
+  for (const auto mark : marks) {
+    const bool are_all_settled = settled_bytes == encoded.text.size() && is_settled(mark);
     encoded.text += fmt::format("{}:{}\n", std::get<std::string>(mark->first), mark->second.number);
+    if (are_all_settled) settled_bytes = encoded.text.size();
+  }
+  if (settled_bytes > 0 && encoded.text.size() > kLongTextBytes) encoded.text.insert(settled_bytes, "\n");
   return encoded;
 }
 
@@ -60,17 +74,17 @@ void Bookmark::add(Bytes message_id) {
   if (failure == std::errc() && end == message_id.end()) add(message_id.substr(0, colon), number);
 }
 
-void Bookmark::add(Bytes publisher, std::uint64_t number) {
+void Bookmark::add(Bytes publisher, std::uint64_t number, Checkpoint checkpoint) {
   const std::pair key(std::string(publisher), wire::series_of(number));
   const auto [found, is_new] = marks_.try_emplace(key);
   if (!is_new) text_bytes_ -= line_bytes(publisher, found->second.number);
   text_bytes_ += line_bytes(publisher, number);
-  found->second = {number, ++last_added_};
+  found->second = {number, ++last_added_, checkpoint};
   if (text_bytes_ <= kMostTextBytes) return;
-  has_forgotten_ = true;
   const auto sorted = newest_first(marks_);
   for (std::size_t index = sorted.size() / 2; index < sorted.size(); ++index) {
     text_bytes_ -= line_bytes(std::get<std::string>(sorted[index]->first), sorted[index]->second.number);
+    forgotten_ = std::max(forgotten_, sorted[index]->second.checkpoint);
     marks_.erase(sorted[index]);
   }
 }

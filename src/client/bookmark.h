@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/buffer.h"
+#include "weir/client_options.h"
 
 namespace weir::client {
 
@@ -14,8 +15,8 @@ namespace weir::client {
 /// wire::Close).
 ///
 /// It has room only for the publishers that were heard from most recently. Forgetting one can cause repeats, so it says
-/// when it has. A confirmed checkpoint is no reason to forget a mark, since brokers do not say that they have saved
-/// one.
+/// when it has, unless the mark is *settled*: a broker's checkpoint that follows it has been confirmed. Even those
+/// are kept while there is room, since brokers do not say that they have saved a checkpoint.
 class Bookmark {
  public:
   /// An event and its leave have one number, so leaves are marked under the publisher's name with this after it.
@@ -23,7 +24,7 @@ class Bookmark {
 
   struct Encoded {
     std::string text;
-    bool is_whole = true;  ///< No mark has been forgotten or left out.
+    bool is_whole = true;  ///< No mark but a settled one has been forgotten or left out.
   };
 
   /// Whatever is malformed is left out.
@@ -33,7 +34,9 @@ class Bookmark {
 
   /// The client has consumed the message PUBLISHER:NUMBER, and all that it was sent before it.
   void add(Bytes message_id);
-  void add(Bytes publisher, std::uint64_t number);
+  /// `checkpoint` is the first that stands for the event.
+  void add(Bytes publisher, std::uint64_t number, Checkpoint checkpoint = Checkpoint{1});
+  void settle_through(Checkpoint checkpoint) { settled_ = checkpoint; }
   bool covers(Bytes publisher, std::uint64_t number) const;
   void for_each(const auto& visit) const {
     for (const auto& [key, mark] : marks_) visit(Bytes(key.first), mark.number);
@@ -48,12 +51,13 @@ class Bookmark {
   struct Mark {
     std::uint64_t number = 0;
     std::uint64_t added = 0;  ///< It is higher for a more recent one.
+    Checkpoint checkpoint{};
   };
 
   std::map<std::pair<std::string, std::uint16_t>, Mark> marks_;  ///< By publisher and series.
   std::uint64_t last_added_ = 0;
-  std::size_t text_bytes_ = 0;  ///< The size of the encoding of all the marks.
-  bool has_forgotten_ = false;
+  std::size_t text_bytes_ = 0;          ///< The size of the encoding of all the marks.
+  Checkpoint settled_{}, forgotten_{};  ///< The latter is the latest of any mark that was forgotten.
 };
 
 }  // namespace weir::client

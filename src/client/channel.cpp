@@ -99,7 +99,8 @@ void Channel::report(ConnectionStatus status) {
 
 void Channel::end(Error error) {
   if (ended()) return;
-  ending_ = std::move(error);
+  ending_ =
+      error.code == Code::closed && intent_ == Intent::close ? instead_of_closed_.value_or(error) : std::move(error);
   never_answered_ = unanswered();
   const Ending ending{ending_, never_answered_};
   outbox_.clear();

@@ -128,6 +128,7 @@ class Channel {
 
   Outbox outbox_;
   wire::Version needed_version_ = 1;
+  std::optional<Error> instead_of_closed_;
 
  private:
   Intent intent_ = Intent::run;

@@ -80,7 +80,7 @@ void Confirmations::update_bookmarks() {
       const auto found = sessions_.find(serial);
       if (found == sessions_.end() || stopped_at_.contains(serial)) continue;
       SessionChannel& session = *found->second;
-      session.note_handled(name, number);
+      session.note_handled(name, number, unconfirmed_.front().checkpoint);
       Unsaved& unsaved = unsaved_.try_emplace(serial, Unsaved{.due = now_ + wait_before_saving(session)}).first->second;
       unsaved.through = unconfirmed_.front().checkpoint;
       due_ = std::min(due_, unsaved.due);
@@ -130,6 +130,8 @@ void Confirmations::send_confirmed() {
 }
 
 void Confirmations::on_confirmed(const Link& link, Checkpoint checkpoint) {
+  for (const auto& [serial, session] : sessions_)
+    if (session->search.current.link == &link) session->note_confirmed(checkpoint);
   for (auto next = unsaved_.begin(); next != unsaved_.end();) {
     const auto entry = next++;
     const SessionChannel& session = *sessions_.at(entry->first);

@@ -20,6 +20,18 @@ class ConfirmingEachEvent : public CoreFixture {
                 wire::Opened{.channel = 1, .log = kLog, .takes_bookmark = true, .bookmark = bookmark});
     harness.heard("a");
   }
+  /// So many that their lines take that many thirds of a bookmark.
+  void hear_publishers(char letter, std::size_t thirds) {
+    for (std::size_t count = 0; count < thirds * wire::kMaxBookmarkBytes / 3 / 200; ++count)
+      deliver_all(std::string(200, letter) + std::to_string(count), 1, 1);
+  }
+  Code stop(SessionChannel& desk) {
+    harness.core.confirm(of_events.back());
+    harness.core.stop(desk);
+    harness.heard("a");
+    harness.say("a", wire::Ended{1, Code::closed});
+    return desk.ending().code;
+  }
 
   Checkpoint of_broker{};
   std::vector<Checkpoint> of_events;
@@ -57,6 +69,31 @@ TEST_F(ConfirmingEachEvent, TheNextProcessGetsExactlyTheRestAndPassesEarlierMark
   harness.core.stop(desk);
   harness.heard("a");
   EXPECT_EQ(harness.bookmark, "p:2\nq:3\n");
+}
+
+TEST_F(ConfirmingEachEvent, StoppingFailsIfThePositionDoesNotFitABookmark) {
+  auto& desk = session();
+  open_with("");
+  hear_publishers('p', 2);
+  hear_publishers('q', 2);
+  EXPECT_EQ(stop(desk), Code::quota_exceeded);
+}
+
+TEST_F(ConfirmingEachEvent, ABookmarkMayLeaveOutWhatAConfirmedCheckpointCovers) {
+  auto& desk = session();
+  open_with("");
+  hear_publishers('p', 8);
+  harness.say("a", wire::Checkpoint{1});
+  hear_publishers('q', 2);
+  EXPECT_EQ(stop(desk), Code::closed);
+
+  // The next process knows which lines those are.
+  Bookmark next = Bookmark::decode(harness.bookmark);
+  next.add("r", 1);
+  next.add(std::string(200, 'r'), 1);
+  EXPECT_TRUE(next.encode_with({}).is_whole);
+  for (int count = 0; count < 3000; ++count) next.add(std::string(200, 'r') + std::to_string(count), 1);
+  EXPECT_FALSE(next.encode_with({}).is_whole);
 }
 
 TEST_F(ConfirmingEachEvent, AnotherSessionDoesNotConfirmWhatAStoppedOneDrops) {

@@ -167,8 +167,11 @@ Queued SessionChannel::change(ChangeOp op, SubscriptionId id, Bytes filter, Tag 
   return Queued::yes;
 }
 
-void SessionChannel::close_at(std::string bookmark) {
-  bookmark_ = std::move(bookmark);
+void SessionChannel::close_at(Bookmark::Encoded bookmark) {
+  if (!bookmark.is_whole)
+    instead_of_closed_ = {Code::quota_exceeded,
+                          "acknowledged messages may come again, since they are from too many publishers to list"};
+  bookmark_ = std::move(bookmark.text);
   close_sent_ = false;
   close();
 }
@@ -203,8 +206,8 @@ void SessionChannel::skip_what_was_handled(Bytes bookmark) {
   });
 }
 
-void SessionChannel::note_handled(Bytes name, std::uint64_t number) {
-  handled_.add(name, number);
+void SessionChannel::note_handled(Bytes name, std::uint64_t number, Checkpoint checkpoint) {
+  handled_.add(name, number, checkpoint);
   has_handled_any_ = true;
 }
 
@@ -215,7 +218,8 @@ void SessionChannel::stop_delivering() {
 }
 
 void SessionChannel::close_at_handled() {
-  if (!std::exchange(is_ready_to_close_, true)) close_at(has_handled_any_ ? handled_.encode_with({}).text : "");
+  if (std::exchange(is_ready_to_close_, true)) return;
+  close_at(has_handled_any_ ? handled_.encode_with({}) : Bookmark::Encoded{});
 }
 
 std::optional<Error> SessionChannel::ending_without_bookmark() const {

@@ -30,8 +30,8 @@ class SessionChannel final : public Channel {
     erase();
   }
   /// Closes without waiting for answers or confirmations, once the broker has saved the bookmark (see wire::Close).
-  /// It needs takes_bookmark(), and a bookmark that is not empty.
-  void close_at(std::string bookmark);
+  /// It needs takes_bookmark(), and a bookmark that is not empty. One that is not whole makes the ending an error.
+  void close_at(Bookmark::Encoded bookmark);
   /// Has the broker save a bookmark while the session stays open, also across a failover. `on_saved` is told the
   /// outcome of this one or of a later one that has replaced it, or else why the session has ended.
   void save_bookmark(std::string bookmark, BookmarkSaver::OnSaved on_saved = {});
@@ -50,7 +50,8 @@ class SessionChannel final : public Channel {
 
   /// What this process and earlier ones have confirmed.
   const Bookmark& handled() const { return handled_; }
-  void note_handled(Bytes name, std::uint64_t number);
+  void note_handled(Bytes name, std::uint64_t number, Checkpoint checkpoint);
+  void note_confirmed(Checkpoint checkpoint) { handled_.settle_through(checkpoint); }
   /// The two steps of Confirmations::stop(). The second may be repeated.
   void stop_delivering();
   void close_at_handled();

@@ -269,9 +269,7 @@ void SessionAdapter::close_unconfirmed() {
   if (may_be_unread || acks_.consumed().empty() || !session_->takes_bookmark()) return on_ended({{Code::closed}});
   has_left_bookmark_ = true;
   acks_.give_up();  // The broker's answer is not read for as long as such memory fills the tenant's buffers.
-  Bookmark::Encoded bookmark = acks_.consumed().encode_with(consumed_earlier_);
-  is_bookmark_partial_ = !bookmark.is_whole;
-  session().close_at(std::move(bookmark.text));
+  session().close_at(acks_.consumed().encode_with(consumed_earlier_));
 }
 
 void SessionAdapter::on_checkpoint(Checkpoint checkpoint) {
@@ -421,11 +419,6 @@ void SessionAdapter::on_ended(const Ending& ending) {
   if (is_over_) return;
   is_over_ = true;
   const bool is_as_asked = is_detaching_ && ending.error.code == Code::closed;
-  if (is_as_asked && is_bookmark_partial_) {
-    return client_.interrupt(
-        {Code::quota_exceeded, "acknowledged messages may come again, since they are from too many publishers to list"},
-        last_receipt_);
-  }
   if (is_as_asked) {
     // A client that was listening takes the receipt to mean that it has had every message, and will get no repeats.
     const bool is_cut_short = is_forwarding_ && has_dropped_;

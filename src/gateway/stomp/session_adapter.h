@@ -160,7 +160,7 @@ class SessionAdapter {
   std::size_t receipts_due_ = 0;  ///< For changes.
   bool has_dropped_ = false;      ///< A message was thrown away, so no receipt may vouch for the messages before it.
   bool is_forwarding_ = true, is_paused_ = false, is_detaching_ = false, is_erasing_ = false, is_over_ = false;
-  bool has_left_bookmark_ = false, is_bookmark_partial_ = false;
+  bool has_left_bookmark_ = false;
   bool is_answer_held_ = false;
   std::optional<bool> is_resumed_;  ///< As of its first opening, since afterwards it has a filter anyway.
   /// The session had its first change's filter when it was resumed, so no SEND need wait for that change.
