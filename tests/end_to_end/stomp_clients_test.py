@@ -81,6 +81,13 @@ class StompClients(SecureTest):
         self.check_clients(CLIENTS[1:])  # Debian builds PHP's client without TLS.
 
     def test_pythons_client_gets_the_message_after_heartbeats_that_gather_while_its_handler_runs(self):
+        self.check_slow_python_client(with_connect_command=False)
+
+    @unittest.expectedFailure
+    def test_pythons_client_does_not_yet_get_it_with_connect_and_no_acks(self):
+        self.check_slow_python_client(with_connect_command=True)
+
+    def check_slow_python_client(self, **options):
         self.up("--brokers", 2)
         host, port = self.brokers["a1"]["stomp"].split(":")
         wire = stomp.Connection12([(host, int(port))], heartbeats=(0, 100), heart_beat_receive_scale=10 * PATIENCE)
@@ -88,7 +95,7 @@ class StompClients(SecureTest):
         listener = stomp.ConnectionListener()
         listener.on_message = lambda message: (bodies.put(message.body), may_return.wait(PATIENCE))
         wire.set_listener("", listener)
-        wire.connect(wait=True)
+        wire.connect(wait=True, **options)
         self.addCleanup(wire.disconnect)
         wire.subscribe("/topic/a", id="1")
         wire.send("/topic/a", "slow")

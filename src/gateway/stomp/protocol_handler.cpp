@@ -129,7 +129,6 @@ void ProtocolHandler::read_frames() {
       if (!waiting_) return;
       has_room_for_large_frame_ = false;
       python_signs_.on_frame(*waiting_);
-      transport().end_runs_of_heartbeats(python_signs_.are_all_there());
     }
     // A connection that has failed gives no receipts, since it skips every frame but SEND.
     const Receipt receipt = client_.failure() ? Receipt{.frame = next_frame_} : receipt_of(*waiting_, next_frame_);
@@ -452,8 +451,10 @@ Instant ProtocolHandler::check_timers() {
     client_.fail({Code::unavailable, "the client's heart-beats have stopped"});
 
   const bool is_heartbeat_due = now_ >= heartbeats_.send_due();
-  if (is_heartbeat_due && transport().written() == written_before_ && transport().backlog() == 0)
+  if (is_heartbeat_due && transport().written() == written_before_ && transport().backlog() == 0) {
     transport().send_heartbeat();
+    if (python_signs_.are_enough(subscriptions_.expect_acks())) transport().end_heartbeats_with_nul();
+  }
   if (transport().written() != written_before_ || is_heartbeat_due) heartbeats_.on_sent(now_);
   written_before_ = transport().written();
   return std::min(

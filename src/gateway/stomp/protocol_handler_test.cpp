@@ -85,7 +85,7 @@ class Caller final : private Environment {
   }
   /// Takes the output, and acknowledges it as the client's TCP would.
   Lines read() {
-    const Lines lines = take_output();
+    Lines lines = take_output();
     protocol.transport().on_in_flight(0);
     turn();
     return lines;
@@ -398,6 +398,30 @@ TEST_F(Stomp, ASendDoesNotWaitForTheBacklogOfASubscriptionThatIsResumedAsItWas) 
   caller.say(0, wire::Opened{1, kLog});
   caller.pass(50ms);
   EXPECT_THAT(caller.heard(0), Contains(StartsWith("publish")));
+}
+
+TEST_F(Stomp, ResumingASubscriptionAsItWasHoldsBackNeitherAnAcksReceiptNorLeaving) {
+  for (const std::string mode : {"client", "auto"}) {
+    for (const std::string leave : {"DISCONNECT", "UNSUBSCRIBE\nid:1"}) {
+      Caller caller(gateway);
+      caller.send("SUBSCRIBE\nid:1\ndestination:*\nactivemq.subscriptionName:s\nack:" + mode);
+      wire::Welcome welcome{"a1", 0, 100'000'000};
+      welcome.version = 2;
+      caller.say(1, welcome, wire::Opened{.channel = 1, .log = kLog, .takes_bookmark = true});
+      caller.say(1, wire::Listed{1, {1}, {"TRUE"}});  // The change is never answered, as when a site is down.
+      caller.deliver(1, 1);
+      caller.read();
+      caller.send("ACK\nid:p:1 1\nreceipt:ack");
+      if (mode == "client") caller.say(1, wire::BookmarkSaved{1, 1});
+      EXPECT_EQ(caller.read(), Lines{"RECEIPT ack"});
+      caller.send(leave + "\nreceipt:bye");
+      for (int second = 0; second < 3; ++second) caller.pass(1s);
+      ASSERT_THAT(caller.heard(1), Contains("close gracefully 1"));
+      EXPECT_EQ(caller.bookmark_left(1), "p:1\n");
+      caller.say(1, wire::Ended{1, Code::closed});
+      EXPECT_EQ(caller.read(), Lines{"RECEIPT bye"});
+    }
+  }
 }
 
 TEST_F(Stomp, AnEventWithoutADestinationIsNeverGivenOneThatItDoesNotMatch) {
@@ -953,6 +977,21 @@ TEST_F(Stomp, OnlyPythonsClientGetsANulAfterARunOfHeartbeats) {
   EXPECT_EQ(after_heartbeats("STOMP", "heart-beat:0,4000\naccept-version:1.2", kSubscribe), 'R');
   EXPECT_EQ(after_heartbeats("STOMP", kConnect, "destination:*\nid:1"), 'R');
   EXPECT_EQ(after_heartbeats("STOMP", kConnect, "id:1\ndestination:*\nack:auto"), 'R');
+}
+
+TEST_F(Stomp, PythonsClientWithConnectGetsTheNulWhileItOwesAnAck) {
+  Caller caller(gateway, "accept-version:1.2\nclient-id:desk\nheart-beat:0,4000");
+  caller.send("SUBSCRIBE\nack:client\nactivemq.subscriptionName:s\ndestination:*\nid:1");
+  caller.say(1, wire::Welcome{"a1", 0, 100'000'000}, wire::Opened{1, kLog});
+  caller.deliver(1, 1);
+  caller.read();
+  for (int count = 0; count < 2; ++count) {
+    caller.pass(4s);
+    caller.protocol.transport().output().clear();
+    caller.send("ACK\nid:p:1 1");
+  }
+  caller.deliver(1, 2);
+  EXPECT_EQ(caller.protocol.transport().output().view().at(0), '\0');
 }
 
 TEST_F(Stomp, HeartbeatsComeAtTheAgreedRate) {

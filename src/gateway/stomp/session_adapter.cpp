@@ -11,6 +11,8 @@ namespace weir::stomp {
 namespace {
 /// Lets the last confirmations go out before a session is dropped. If they do not, there are only more repeats.
 constexpr Duration kConfirmationGrace = 20ms;
+/// How long a subscription that is being left, and has nothing to send, waits for a change that changes nothing.
+constexpr Duration kNeedlessChangeGrace = 1s;
 /// The gateway holds a snapshot until it is whole.
 constexpr std::size_t kMostSnapshotBytes = 8 << 20;
 
@@ -205,9 +207,24 @@ bool SessionAdapter::is_changing() const {
   return !changes_.empty() && (is_detaching_ ? !awaits_reader_for_bookmark() : !is_stuck());
 }
 
+bool SessionAdapter::has_only_a_needless_change() const {
+  return had_first_filter_ && changes_made_ == 1 && !changes_.empty() && receipts_due_ == 0;
+}
+
+/// A change needs every stream, so it may never be answered. The session then closes with a bookmark, as one with
+/// unacknowledged messages does. Returns when it is next due.
+Instant SessionAdapter::check_needless_change(Instant now) {
+  if (!is_detaching_ || is_erasing_ || !has_only_a_needless_change() || is_stuck()) return kNever;
+  if (needless_change_deadline_ == kNever || !queue_.empty()) needless_change_deadline_ = now + kNeedlessChangeGrace;
+  if (now < needless_change_deadline_) return needless_change_deadline_;
+  is_forwarding_ = false;
+  acks_.on_dropped();
+  return kNever;
+}
+
 FrameNumber SessionAdapter::first_unanswered() const {
   // One that is detaching waits for no ACKs.
-  const bool is_change_due = !changes_.empty() && (is_detaching_ || !is_stuck());
+  const bool is_change_due = !changes_.empty() && !has_only_a_needless_change() && (is_detaching_ || !is_stuck());
   return std::min(is_change_due ? changes_.front().receipt.frame : last_receipt_.frame,
                   unsaved_acks_.empty() ? kNoFrame : unsaved_acks_.front().frame);
 }
@@ -220,6 +237,7 @@ bool SessionAdapter::can_forward() const {
 bool SessionAdapter::is_large_frame_arriving() const { return native_client_->arriving_bytes() > kSmallFrameBytes; }
 
 Instant SessionAdapter::advance(Instant now) {
+  const Instant change_due = check_needless_change(now);
   drain_queue();
   if (const auto safe = acks_.take_safe(client_.transport.delivered())) native_client_->core().confirm(*safe);
   save_acks();
@@ -237,7 +255,7 @@ Instant SessionAdapter::advance(Instant now) {
     abandon_at_ = std::min(abandon_at_, now + kConfirmationGrace);
   if (now >= abandon_at_) close_unconfirmed();
   count_buffers();
-  return std::min(abandon_at_, check_skipped_ack(now));
+  return std::min({change_due, abandon_at_, check_skipped_ack(now)});
 }
 
 /// A client that skips a message may never mean to acknowledge it. Delivery goes on past it, but a change cannot, nor

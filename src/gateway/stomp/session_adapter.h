@@ -113,6 +113,9 @@ class SessionAdapter {
   bool is_stuck() const;
   /// Whether it is to leave a bookmark, once the messages that need no ACK have reached the client's machine.
   bool awaits_reader_for_bookmark() const;
+  /// Whether all that is unanswered is a SUBSCRIBE that resumes with the same filter, and wants no receipt.
+  bool has_only_a_needless_change() const;
+  Instant check_needless_change(Instant now);
   void save_acks();
   void on_acks_saved(std::uint64_t finished, bool is_saved);
   void close_unconfirmed();
@@ -165,7 +168,7 @@ class SessionAdapter {
   std::optional<bool> is_resumed_;  ///< As of its first opening, since afterwards it has a filter anyway.
   /// The session had its first change's filter when it was resumed, so no SEND need wait for that change.
   bool had_first_filter_ = false;
-  Instant abandon_at_ = kNever;
+  Instant abandon_at_ = kNever, needless_change_deadline_ = kNever;
 };
 
 }  // namespace weir::stomp

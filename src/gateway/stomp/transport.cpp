@@ -70,7 +70,8 @@ void Transport::trim() {
 
 void Transport::send(Bytes frame) {
   if (owes_line_feed_) send_heartbeat();
-  if (std::exchange(line_feeds_, 0) > 1 && ends_runs_) send_message(Bytes("\0", 1));
+  if (std::exchange(owes_nul_, false) && line_feeds_ > 1) send_message(Bytes("\0", 1));
+  line_feeds_ = 0;
   send_message(frame);
   // The standard only allows a line feed here, but PHP's client drops whatever byte follows a frame.
   owes_line_feed_ = kind_ != Kind::websocket;

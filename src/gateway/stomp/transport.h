@@ -36,7 +36,7 @@ class Transport {
   void expect_heartbeats() { has_heartbeats_ = true; }
   /// stomp.py takes two line feeds that it reads together for a frame, and discards all up to the next NUL. So for that
   /// client a NUL, which it otherwise ignores, goes between such a run and the next frame.
-  void end_runs_of_heartbeats(bool is_wanted) { ends_runs_ = is_wanted && !is_websocket(); }
+  void end_heartbeats_with_nul() { owes_nul_ = !is_websocket(); }
   void close();
 
   /// Throws away the input, and the output too if there is more than a client that reads would have left.
@@ -70,7 +70,7 @@ class Transport {
   websocket::Status status_ = websocket::Status::normal;
   std::uint64_t written_ = 0, delivered_ = 0;
   bool has_hung_up_ = false, is_closed_ = false;
-  bool has_heartbeats_ = false, owes_line_feed_ = false, ends_runs_ = false;
+  bool has_heartbeats_ = false, owes_line_feed_ = false, owes_nul_ = false;
   std::uint64_t line_feeds_ = 0;  ///< Since the last frame.
 };
 

@@ -15,7 +15,9 @@ A spare RECEIPT would reach the application.
 
 **Test.** `test_pythons_client_gets_the_message_after_heartbeats...` and `Stomp.OnlyPythonsClientGetsANulAfterARunOfHeartbeats`.
 
-**Cost.** Another client that shows all those signs and asks for heartbeats gets the NUL too. With `with_connect_command=True` the
-library is not recognised, and keeps its fault.
+**Cost.** Another client that shows all those signs and asks for heartbeats gets the NUL too. With `with_connect_command=True`
+the library begins as most others do, so it gets the NUL only if a heartbeat went out while a durable subscription awaited an ACK.
+Otherwise it keeps its fault, as `test_pythons_client_does_not_yet_get_it...` shows. Sending it always would put a byte outside the
+standard after every idle spell of any client that sorts its headers.
 
 **Found by** a reproduction, after an independent test of the earlier fix gave the lead.
