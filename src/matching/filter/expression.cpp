@@ -133,8 +133,8 @@ class Evaluator {
     if (opcode != Opcode::order && opcode != Opcode::equality) return apply(opcode, left, right);
     const ValuePlaces a = of_left.places, b = of_right.places;
     for_each(left, [&](std::size_t i) -> Number {
-      if (left[i].bits == right[i].bits && is_beyond_integers(left[i].real()) && !right[i].is_integer && a.numbers &&
-          b.numbers && a.texts[i] != kNoValuePlace && b.texts[i] != kNoValuePlace) {
+      if (left[i].real() == right[i].real() && std::abs(left[i].real()) >= kEdgeOfIntegers && a.numbers && b.numbers &&
+          a.texts[i] != kNoValuePlace && b.texts[i] != kNoValuePlace) {
         const Bytes one = events_[i].text(a.texts[i] / 4), other = events_[i].text(b.texts[i] / 4);
         if (is_written_whole(one) && is_written_whole(other))
           return comparison_result(opcode, compare_close_decimals(one, other, left[i].real()));

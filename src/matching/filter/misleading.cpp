@@ -172,7 +172,9 @@ int place_beside(Bytes written, double nearest) {
   for (const Bytes form : {Bytes(shortest, of_shortest.ptr), Bytes(exact, of_exact.ptr)})
     if (const std::strong_ordering order = compare_close_decimals(written, form, nearest); order != 0)
       place += order > 0 ? 1 : -1;
-  return place;
+  if (std::abs(nearest) != kEdgeOfIntegers) return place;
+  // The places on the side of zero belong to integers.
+  return nearest > 0 ? std::max(place + 1, 0) : std::min(place - 1, 0);
 }
 
 bool loses_whole_digits(Bytes written, double nearest) {

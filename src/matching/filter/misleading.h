@@ -36,18 +36,18 @@ bool loses_whole_digits(Bytes written, double nearest);
 
 /// Compares decimal numbers exactly, given that they are read as the same double and that its size is at least 1.
 std::strong_ordering compare_close_decimals(Bytes one, Bytes other, double nearest);
-/// Where a decimal number lies among those that are read as the same double, from -2 to 2. The two that a bound is
+/// Where a decimal number lies among those that are read as the same double. The two that a bound is
 /// likely to be written as, the double's shortest form and its exact value, each have a place to themselves.
 int place_beside(Bytes written, double nearest);
 
-inline bool is_beyond_integers(double number) { return std::abs(number) > 0x1p63; }
+inline constexpr double kEdgeOfIntegers = 0x1p63;
 /// Untyped text of this kind means just those digits, while any other may be a double that was printed. The limit
 /// on its length bounds the time that a comparison takes.
 inline bool is_written_whole(Bytes number) { return number.size() <= 80 && number.find_first_of(".eE") == Bytes::npos; }
 
 /// Whether identifiers of 64 to 128 bits are rounded to this double, when untyped text is read as a number.
 inline bool stands_for_many_identifiers(double number) {
-  return is_beyond_integers(number) && std::abs(number) <= 0x1p128;
+  return std::abs(number) > kEdgeOfIntegers && std::abs(number) <= 0x1p128;
 }
 
 }  // namespace weir

@@ -51,7 +51,7 @@ Literal read_table(const char* table, Facet type, std::size_t index) {
 
 bool holds(const Step& step, const Literal& value, const EventView& event) {
   if (step.op == Op::member) return Members(step).contains(value);
-  if (is_beyond_integers(value.nearest)) [[unlikely]]
+  if (value.may_have_place()) [[unlikely]]
     return has_large_number(step, value.nearest, event);
   return step.op == Op::range ? Range::read(step).contains(value) : like(value.text, step.operand);
 }
@@ -105,7 +105,12 @@ std::int64_t Literal::integer() const {
   return nearest < 0x1p63 ? static_cast<std::int64_t>(nearest) + residual : INT64_MAX + (residual + 1);
 }
 
-Literal Literal::without_place() const { return {type, nearest, is_beyond_integers(nearest) ? 0 : residual, text}; }
+/// The residual of an integer that rounds to the edge of their range points toward zero.
+bool Literal::may_have_place() const {
+  return std::abs(nearest) > kEdgeOfIntegers || (std::abs(nearest) == kEdgeOfIntegers && residual * nearest >= 0);
+}
+
+Literal Literal::without_place() const { return {type, nearest, may_have_place() ? 0 : residual, text}; }
 
 Key Literal::key() const {
   return type == Facet::text ? text_key(text) : type == Facet::number ? number_key(nearest) : nearest != 0;
@@ -114,6 +119,7 @@ Key Literal::key() const {
 bool Literal::has_own_key() const { return text.size() <= kMaxPlainKeyBytes && std::abs(nearest) < 0x1p53; }
 
 void Members::write(Buffer& out, std::span<Literal> literals) {
+  for (Literal& literal : literals) literal = literal.without_place();
   std::sort(literals.begin(), literals.end());
   out.append_fixed(static_cast<std::uint32_t>(literals.size()));
   write_table(out, literals);

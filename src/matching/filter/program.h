@@ -92,7 +92,8 @@ struct Literal {
   static Literal of(const Value& value);
   /// The value of one that was made from an integer.
   std::int64_t integer() const;
-  /// The same, unless it is beyond the integers. Then it is its nearest double.
+  /// Whether `residual` is a place.
+  bool may_have_place() const;
   Literal without_place() const;
   Key key() const;
   /// Whether no other value has the same key.

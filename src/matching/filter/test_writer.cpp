@@ -203,7 +203,6 @@ void TestWriter::members(Bytes attribute, std::span<Literal> list, std::size_t p
     lexer_.fail(place,
                 "a number beyond a 64-bit integer would equal its neighbours too: write an identifier in single "
                 "quotes, as a string");
-  for (Literal& member : list) member = member.without_place();
   if (lexer_.origin() == SelectorOrigin::meant && std::ranges::any_of(list, is_rounded))
     return members_with_rounded_numbers(attribute, list, place, negated);
   Step{Op::member, negated, list.front().type, attribute}.write(out_, [&] { Members::write(out_, list); });

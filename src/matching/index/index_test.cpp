@@ -42,6 +42,9 @@ bool accepts_headers(const std::string& selector, Bytes x, Bytes y = "") {
 TEST(LongWholeHeaders, AreComparedWithABoundByAllTheirDigits) {
   const std::vector<std::pair<std::string, std::vector<Bytes>>> around_bounds{
       {"1e19", {"9999999999999999999", "10000000000000000000", "10000000000000000001"}},
+      {"9223372036854775808.0", {"9223372036854775807", "9223372036854775808", "9223372036854775809"}},
+      {"-9.223372036854776e18", {"-9223372036854776001", "-9223372036854776000", "-9223372036854775999"}},
+      {"-9223372036854775808", {"-9223372036854775809", "-9223372036854775808", "-9223372036854775807"}},
       {"1e23", {"99999999999999999999999", "100000000000000000000000", "100000000000000000000001"}},
       {"-8.999e19", {"-89990000000000000001", "-089990000000000000000", "-89989999999999999999"}},
       {"18446744073709551616.0", {"18446744073709551615", "+18446744073709551616", "18446744073709551617"}}};
@@ -54,6 +57,30 @@ TEST(LongWholeHeaders, AreComparedWithABoundByAllTheirDigits) {
       EXPECT_EQ(accepts_headers("x = y", header, headers[1]), side == 0) << header;
       EXPECT_EQ(accepts_headers("x <> y", header, headers[1]), side != 0) << header;
       EXPECT_EQ(accepts_headers("x > y", header, headers[1]), side > 0) << header;
+    }
+  }
+}
+
+TEST(ALargeDouble, EqualsItsLiteralInEveryKindOfTest) {
+  for (const std::string text :
+       {"1e40", "-1e300", "1.7976931348623157e308", "3.4028234663852886e40", "9.223372036854776e18"}) {
+    const Event event = Event().set("x", std::stod(text));
+    const std::pair<std::string, bool> cases[] = {{"x = " + text, true},
+                                                  {"x IN (1, " + text + ")", true},
+                                                  {"NOT (" + text + " <> x)", true},
+                                                  {"x + 0 = " + text, true},
+                                                  {"x * 1 >= " + text, true},
+                                                  {"x BETWEEN " + text + " AND " + text, true},
+                                                  {"x <> " + text, false},
+                                                  {"x NOT IN (1, " + text + ")", false},
+                                                  {"x < " + text, false},
+                                                  {"x > " + text, false}};
+    for (const auto& [selector, is_true] : cases) {
+      const Filter filter = *Filter::parse(selector);
+      Index index;
+      index.add(filter, 1);
+      EXPECT_EQ(filter.accepts(event.view()), is_true) << selector;
+      EXPECT_EQ(matches(index, event.bytes()).size(), is_true) << selector;
     }
   }
 }
