@@ -112,9 +112,9 @@ class ARestoreDrill(EtcdTest):
 
 
 class NewMachines(WeirTest):
-    def start_on(self, hosts, plan, etcd=("127.6.0.9",), program=WEIR, options=(), first=0):
+    def start_on(self, hosts, plan, etcd=("127.6.0.9",), program=WEIR, options=(), first=0, data="data"):
         (self.folder / "sites.toml").write_text(f'site = [{{name = "a", brokers = {hosts}, etcd = {list(etcd)}}}]')
-        result = weir("plan", self.folder / "sites.toml", "--out", plan, "--base-port", self.port, "--data", self.folder / "data", "--insecure", *options)
+        result = weir("plan", self.folder / "sites.toml", "--out", plan, "--base-port", self.port, "--data", self.folder / data, "--insecure", *options)
         self.assertEqual(result.returncode, 0, result.stderr)
         self.adopt(plan / "cluster.json")
         return [self.spawn(program, "node", "--plan", plan, "--host", host) for host in hosts[first:]]
@@ -186,17 +186,25 @@ class NewMachines(WeirTest):
             return json.loads(weir("status", "--json", "--server", self.brokers["a1"]["client"]).stdout)["problems"]
         wait_until(lambda: "a1: etcd has no majority without the host 127.6.0.1" in problems(), "the risk")
 
-    @unittest.expectedFailure
-    def test_a_backup_starts_on_machines_with_new_addresses(self):
-        old_plan = self.folder / "old"
-        nodes = self.start_on(["127.6.0.1", "127.6.0.2"], old_plan, etcd=["127.6.0.1"])
+    def test_a_backup_starts_on_machines_with_new_addresses_and_leaves_the_original_alone(self):
+        old_plan, old_hosts, copy = self.folder / "old", ["127.6.0.1", "127.6.0.2"], self.folder / "copy"
+        nodes = self.start_on(old_hosts, old_plan, etcd=["127.6.0.1"])
         self.init(old_plan)
         self.await_health()
+        stop(self.subscribe("a1", "desk", "n > 0").process)
+        self.publish("a1", [{"n": 1}])
         for node in nodes:
             stop(node)
-        shutil.rmtree(self.folder / "data" / "etcd-1")
-        self.start_on(["127.6.1.1", "127.6.1.2"], self.folder / "new", etcd=["127.6.1.1"])
-        self.assertTrue(poll(lambda: is_healthy(WEIR, self.brokers["a1"]["client"], PATIENCE), 20, 0.5))
+        for name in self.brokers:
+            shutil.copytree(self.folder / "data" / name, copy / name)
+        self.start_on(old_hosts, old_plan, etcd=["127.6.0.1"])
+        self.await_health()
+
+        self.start_on(["127.6.1.1", "127.6.1.2"], self.folder / "new", etcd=["127.6.1.1"], data="copy")
+        for plan in self.folder / "new", old_plan:
+            self.adopt(plan / "cluster.json")
+            self.await_health()
+            self.assertEqual(self.resume("a1", "desk").events(1), [{"n": 1}])
 
 
 if __name__ == "__main__":

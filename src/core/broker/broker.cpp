@@ -52,8 +52,9 @@ struct Broker::Parts {
         journal(context, disk, /*secret=*/options.seed),
         scrubber(context, disk, journal),
         refuse_etcd(std::exchange(options.runtime.on_foreign_etcd, [this] { call_former_peers(); })),
-        directory(context, store, peers, journal, options.self.name, std::move(options.runtime),
-                  [this] { return names(); }),
+        directory(
+            context, store, peers, journal, options.self.name, std::move(options.runtime), [this] { return names(); },
+            [this](const Membership& listed) { return membership_watcher.wanted_move(listed); }),
         membership_watcher(context, directory, std::move(options.self), std::move(options.founders), &network),
         placements(context.clock, context.cluster, directory),
         add_to_report(std::move(options.add_to_report)),

@@ -18,6 +18,21 @@ bool is_listed(const Membership& membership, const Member& self) {
 
 }  // namespace
 
+void move_member(Member& listed, const Member& to) {
+  if (listed.peer_address != to.peer_address) {
+    ++listed.tenure;
+    std::erase(listed.former_addresses, to.peer_address);
+    std::erase(listed.stopped_addresses, to.peer_address);
+    listed.former_addresses.push_back(listed.peer_address);
+    if (listed.is_stopped) listed.stopped_addresses.push_back(listed.peer_address);
+  }
+  listed.is_challenged = listed.is_stopped = false;
+  listed.peer_address = to.peer_address;
+  listed.client_address = to.client_address;
+  listed.http_address = to.http_address;
+  listed.machine = to.machine;
+}
+
 MembershipWatcher::MembershipWatcher(Context& context, Directory& directory, Member self, Membership founders,
                                      Network* network)
     : context_(context),
@@ -62,20 +77,16 @@ void MembershipWatcher::enrol(const Directory::Value& current) {
   } else {  // The same broker at a new address. It keeps its site, which other brokers' roles depend on.
     Member& listed = membership->members[raw(id)];
     if (must_challenge(*membership, listed) && !has_won_challenge(*membership, id, current)) return;
-    if (listed.peer_address != self_.peer_address) {
-      ++listed.tenure;
-      std::erase(listed.former_addresses, self_.peer_address);
-      std::erase(listed.stopped_addresses, self_.peer_address);
-      listed.former_addresses.push_back(listed.peer_address);
-      if (listed.is_stopped) listed.stopped_addresses.push_back(listed.peer_address);
-    }
-    listed.is_challenged = listed.is_stopped = false;
-    listed.peer_address = self_.peer_address;
-    listed.client_address = self_.client_address;
-    listed.http_address = self_.http_address;
-    listed.machine = self_.machine;
+    move_member(listed, self_);
   }
   write(*membership, current);
+}
+
+std::optional<Member> MembershipWatcher::wanted_move(const Membership& membership) {
+  const BrokerId id = membership.find(self_.name);
+  if (enrolled() || id == kNoBroker || is_listed(membership, self_)) return std::nullopt;
+  if (stop_if_replaced(membership) || must_challenge(membership, membership[id])) return std::nullopt;
+  return self_;
 }
 
 bool MembershipWatcher::must_challenge(const Membership& membership, const Member& listed) const {

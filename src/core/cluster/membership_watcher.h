@@ -7,6 +7,9 @@
 
 namespace weir {
 
+/// Gives an entry of the membership another's addresses. A new peer address begins a new tenure.
+void move_member(Member& listed, const Member& to);
+
 /// Keeps the ClusterView up to date with the directory's membership, and adds this broker to that. The Broker owns it.
 /// The membership is one key, so that a thousand brokers starting together cost one write and one watch each.
 ///
@@ -41,6 +44,8 @@ class MembershipWatcher {
   bool enrolled() const { return context_.cluster.self != kNoBroker; }
   void work();
   HolderProbe& probe() { return probe_; }
+  /// Returns this broker's addresses, if all that keeps it from enrolling is that the membership has others.
+  std::optional<Member> wanted_move(const Membership& membership);
 
   /// Reads the membership afresh, and says whether the directory answered.
   void refresh(std::function<void(bool reached)> done);

@@ -13,7 +13,7 @@ constexpr std::string_view kStaleMembership = "it got its membership from an etc
 }  // namespace
 
 EtcdState::EtcdState(Context& context, Store& store, Peers& peers, LocalCopy& local, BrokerLifetime& lifetime,
-                     Watches& watches, Names names, std::function<void(State)> on_entered)
+                     Watches& watches, Names names, WantedMove wanted_move, std::function<void(State)> on_entered)
     : context_(context),
       store_(store),
       peers_(peers),
@@ -21,6 +21,7 @@ EtcdState::EtcdState(Context& context, Store& store, Peers& peers, LocalCopy& lo
       lifetime_(lifetime),
       watches_(watches),
       names_(std::move(names)),
+      wanted_move_(std::move(wanted_move)),
       on_entered_(std::move(on_entered)) {
   peers_.gossip().on_known_write = [this](const KnownWrite& theirs, const Store::WriteId& confirmed) {
     on_peers_known_write(theirs, confirmed);

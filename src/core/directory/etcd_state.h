@@ -26,11 +26,13 @@ class EtcdState final : private Rebuild::Owner {
     rebuilding,  ///< etcd lacks something, or its root is not what this broker expects.
   };
   using Names = std::function<std::optional<Entries>()>;
+  using WantedMove = std::function<std::optional<Member>(const Membership&)>;
   using Then = std::function<void(const Store::Answer&)>;
 
-  /// `names` is as Rebuild::Owner::names(). `on_entered` is called whenever a state begins, or begins afresh.
+  /// `names` and `wanted_move` are as in Rebuild::Owner. `on_entered` is called whenever a state begins, or begins
+  /// afresh.
   EtcdState(Context& context, Store& store, Peers& peers, LocalCopy& local, BrokerLifetime& lifetime, Watches& watches,
-            Names names, std::function<void(State)> on_entered);
+            Names names, WantedMove wanted_move, std::function<void(State)> on_entered);
 
   State state() const { return state_; }
   bool has_been_in_use() const override { return has_been_in_use_; }
@@ -69,6 +71,7 @@ class EtcdState final : private Rebuild::Owner {
   void enter(State state);
 
   std::optional<Entries> names() override { return names_(); }
+  std::optional<Member> wanted_move(const Membership& membership) override { return wanted_move_(membership); }
   bool is_out_of_reach(const std::string& broker) override;
   void on_foreign_root() override;
   void on_left_behind() override { lifetime_.stop_as_left_behind(); }
@@ -84,6 +87,7 @@ class EtcdState final : private Rebuild::Owner {
   BrokerLifetime& lifetime_;
   Watches& watches_;
   const Names names_;
+  const WantedMove wanted_move_;
   const std::function<void(State)> on_entered_;
   std::unique_ptr<Rebuild> rebuild_;
 

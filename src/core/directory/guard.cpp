@@ -21,14 +21,14 @@ Duration pace_at_start(const LocalCopy& local) {
 }  // namespace
 
 Guard::Guard(Context& context, Store& store, Peers& peers, Journal& journal, std::string name, Runtime runtime,
-             Names names)
+             Names names, EtcdState::WantedMove wanted_move)
     : context_(context),
       store_(store),
       peers_(peers),
       local_(journal),
       lifetime_(context, local_, std::move(name), std::move(runtime)),
       watches_(context, store, *this, local_, [this] { return can_leave_confirming_to_others(); }),
-      etcd_(context, store, peers, local_, lifetime_, watches_, std::move(names),
+      etcd_(context, store, peers, local_, lifetime_, watches_, std::move(names), std::move(wanted_move),
             [this](State state) { on_entered(state); }),
       founding_(context, store, local_, lifetime_, etcd_),
       replacer_(context, peers),

@@ -29,8 +29,9 @@ class Guard final : public Directory {
  public:
   using Names = EtcdState::Names;
 
-  /// `name` is this broker's. `names` is as Rebuild::Owner::names().
-  Guard(Context& context, Store& store, Peers& peers, Journal& journal, std::string name, Runtime runtime, Names names);
+  /// `name` is this broker's. `names` and `wanted_move` are as in Rebuild::Owner.
+  Guard(Context& context, Store& store, Peers& peers, Journal& journal, std::string name, Runtime runtime, Names names,
+        EtcdState::WantedMove wanted_move);
 
   void get(std::string key, Done done) override;
   void swap(std::string key, Revision expected, std::string bytes, Done done) override;

@@ -44,6 +44,8 @@ std::string prefix_of(std::uint64_t generation);
 /// The key that a broker writes when it has put all that it knows into a generation. It names the tenure, so that a
 /// process that has been replaced cannot speak for its successor.
 std::string done_key(std::uint64_t generation, std::string_view broker, std::uint32_t tenure = 0);
+/// The key with the new addresses of the broker that has that "done" key.
+inline std::string moving_key(const std::string& done) { return done + "/moving"; }
 
 /// The key with which a broker tells `weir init` that it is running, and has no data of any cluster.
 std::string empty_disk_key(std::string_view broker);

@@ -156,9 +156,19 @@ void Rebuild::on_membership(const Store::Value& stored, Store::Revision root_rev
   auto membership = decode_directory_value<Membership>(value.bytes);
   if (!membership) return;  // This broker's disk is empty, and no other broker has got this far.
   const bool has_read_logs = queue_names();
+  const std::optional<Member> move = owner_.wanted_move(*membership);
+  const std::string key = own_done_key(*membership);
   if (!attempt_->unwritten.empty()) {
     next_root_read_ = {};
-  } else if (const std::string key = own_done_key(*membership); key == attempt_->done_as) {
+  } else if (move && !attempt_->moves.contains(moving_key(key))) {
+    swap(moving_key(key), attempt_->moving_revision, encode_directory_value(*move),
+         [=, this](const Store::Answer& answer) {
+           attempt_->moving_revision = answer.value.revision;
+           if (answer.swapped) attempt_->moves[moving_key(key)] = *move;
+         });
+  } else if (move && !has_read_logs) {
+    move_with_others(std::move(*membership), stored);
+  } else if (key == attempt_->done_as) {
     wait_for_others(std::move(*membership), stored, root_revision);
   } else if (has_read_logs) {
     finish_own_part(key);
@@ -250,21 +260,19 @@ void Rebuild::wait_for_others(Membership membership, const Store::Value& stored,
   if (std::ranges::all_of(attempt.waiting_for, is_given_up)) {
     for (Member& member : membership.members)
       if (std::ranges::count(attempt.waiting_for, member.name)) member.draining = member.retired = true;
-    // Its revision stays in the old generation. If etcd loses this too, the brokers put it back like any other value.
-    const Directory::Value before = value_from(attempt.generation, stored);
-    const Directory::Value next{encode_directory_value(membership, before.bytes), before.revision + 1};
-    return swap(prefix_of(attempt.generation) + Membership::kKey, stored.revision, stored_as_restored(next),
-                [](const Store::Answer&) {});
+    return replace_membership(membership, stored);
   }
-  for (const std::string& key : awaited_keys) {
-    get(key, [this, key](const Store::Answer& answer) {
-      if (answer.value.revision == 0) return;
-      attempt_->done.insert(key);
-      attempt_->has_lost_writes |= answer.value.bytes != kDoneAndIntact && answer.value.bytes != kDoneAndUnsure;
-      attempt_->has_kept_a_write |= answer.value.bytes == kDoneAndIntact;
-      attempt_->has_an_empty_disk |= answer.value.bytes == kDoneAndUnsure;
-    });
-  }
+  for (const std::string& key : awaited_keys) read_done_key(key);
+}
+
+void Rebuild::read_done_key(const std::string& key) {
+  get(key, [this, key](const Store::Answer& answer) {
+    if (answer.value.revision == 0) return;
+    attempt_->done.insert(key);
+    attempt_->has_lost_writes |= answer.value.bytes != kDoneAndIntact && answer.value.bytes != kDoneAndUnsure;
+    attempt_->has_kept_a_write |= answer.value.bytes == kDoneAndIntact;
+    attempt_->has_an_empty_disk |= answer.value.bytes == kDoneAndUnsure;
+  });
 }
 
 }  // namespace weir::directory

@@ -29,13 +29,15 @@ using Entries = std::vector<std::pair<std::string, Directory::Value>>;
 /// Every step may be repeated. If etcd may have gone back again meanwhile, the broker begins again at step 1.
 class Rebuild {
  public:
-  /// What a rebuild needs from the rest of the broker. Any of these calls but the first two may destroy the Rebuild.
+  /// What a rebuild needs from the rest of the broker. Any of these calls but the first three may destroy the Rebuild.
   class Owner {
    public:
     /// The entries for the publishers and sessions in this broker's logs, or nothing if they cannot be read yet.
     virtual std::optional<Entries> names() = 0;
     /// Dials the broker of that name, unless it is linked, and returns whether the last call failed.
     virtual bool is_out_of_reach(const std::string& broker) = 0;
+    /// As MembershipWatcher::wanted_move().
+    virtual std::optional<Member> wanted_move(const Membership& membership) = 0;
     virtual void on_foreign_root() = 0;
     /// The cluster has been restored to before what this broker knows, and has gone on from there.
     virtual void on_left_behind() = 0;
@@ -80,10 +82,13 @@ class Rebuild {
     Instant disk_deadline = kNever;  ///< Until when step 3 waits for this broker's own disk.
     std::set<std::string> done;      ///< The "done" keys that have been seen.
     std::vector<std::string> waiting_for;
-    bool has_lost_writes = false;      ///< Some "done" key says so.
-    bool has_kept_a_write = false;     ///< Some broker found the newest write that it knew of.
-    Store::Revision checked_root = 0;  ///< The root under which check_for_another_history() has found none.
-    bool has_an_empty_disk = false;    ///< Some broker knew of no write, and so may have lost its disk.
+    std::map<std::string, Member> moves;  ///< The "moving" keys that have been seen.
+    std::set<std::string> staying;        ///< The "done" keys of brokers that have no "moving" key.
+    Store::Revision moving_revision = 0;  ///< Of this broker's "moving" key.
+    bool has_lost_writes = false;         ///< Some "done" key says so.
+    bool has_kept_a_write = false;        ///< Some broker found the newest write that it knew of.
+    Store::Revision checked_root = 0;     ///< The root under which check_for_another_history() has found none.
+    bool has_an_empty_disk = false;       ///< Some broker knew of no write, and so may have lost its disk.
     std::deque<Entries::value_type> uncarried;
     std::string carried_to;         ///< The last key of the old generation that this broker has queued.
     std::string others_carried_to;  ///< The same for all brokers, when this one last looked.
@@ -108,6 +113,11 @@ class Rebuild {
   void finish_own_part(const std::string& key);
   void wait_for_others(Membership membership, const Store::Value& stored, Store::Revision root_revision);
   void write_done_key(const std::string& key);
+  void read_done_key(const std::string& key);
+
+  // Before step 3, at a new address (rebuild_moves.cpp).
+  void move_with_others(Membership membership, const Store::Value& stored);
+  void replace_membership(const Membership& membership, const Store::Value& stored);
 
   // Step 4 (rebuild_carry_over.cpp).
   void carry_over(const Membership& membership, std::function<void()> when_done);

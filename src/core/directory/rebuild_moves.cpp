@@ -1,0 +1,42 @@
+// A broker at a new address can read its logs only once it is listed there, and a rebuild takes no ordinary write. So
+// it leaves its addresses in a "moving" key. All moves are made at once, when every broker has taken part. Thus a copy
+// of a cluster never calls the brokers of the original.
+
+#include "core/cluster/membership_watcher.h"
+#include "core/directory/rebuild.h"
+#include "protocol/directory_value.h"
+
+namespace weir::directory {
+
+void Rebuild::move_with_others(Membership membership, const Store::Value& stored) {
+  Attempt& attempt = *attempt_;
+  attempt.waiting_for.clear();
+  for (Member& member : membership.members) {
+    const std::string done = done_key(attempt.generation, member.name, member.tenure), moving = moving_key(done);
+    if (const auto move = attempt.moves.find(moving); move != attempt.moves.end()) {
+      move_member(member, move->second);
+      continue;
+    }
+    if (member.retired || attempt.staying.contains(done)) continue;
+    attempt.waiting_for.push_back(member.name);
+    // A broker that moves says so before it is done.
+    get(moving, [=, this, was_done = attempt.done.contains(done)](const Store::Answer& answer) {
+      if (const auto to = decode_directory_value<Member>(answer.value.bytes))
+        attempt_->moves[moving] = *to;
+      else if (was_done)
+        attempt_->staying.insert(done);
+    });
+    read_done_key(done);
+  }
+  if (attempt.waiting_for.empty()) replace_membership(membership, stored);
+}
+
+void Rebuild::replace_membership(const Membership& membership, const Store::Value& stored) {
+  // Its revision stays in the old generation. If etcd loses this too, the brokers put it back like any other value.
+  const Directory::Value before = value_from(attempt_->generation, stored);
+  const Directory::Value next{encode_directory_value(membership, before.bytes), before.revision + 1};
+  swap(prefix_of(attempt_->generation) + Membership::kKey, stored.revision, stored_as_restored(next),
+       [](const Store::Answer&) {});
+}
+
+}  // namespace weir::directory
