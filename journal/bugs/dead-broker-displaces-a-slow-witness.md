@@ -13,7 +13,7 @@ had lost power, and had not yet been silent for long, was chosen. After a break 
 
 **Cost.** Replacing a witness whose disk hangs waits for the newcomer's next heartbeat. No format changes.
 
-**What remains.** If the disk stays slow and the newcomer is alive, two of three witnesses still come to share a host after `failback_delay`. Losing that host is then a second failure,
-which may need the operator (`SharedHosts.AHostIsStillNeededOnceItsSecondBrokerHasDisplacedASlowWitness`, which is expected to fail).
+**Later.** If the disk stayed slow and the newcomer was alive, two of three witnesses still came to share a host after `failback_delay`. A slow witness still answers checks, so it now stays
+unless its replacement is as safe against the loss of a host (`SharedHosts.ASlowWitnessIsNotDisplaced...`). If another witness dies meanwhile, its replacement waits for that slow disk.
 
 **Found by** the simulator.

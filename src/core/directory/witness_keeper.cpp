@@ -162,6 +162,13 @@ bool WitnessKeeper::is_worth_it(const WitnessSet& current, const WitnessSet& cho
   };
   if (tolerance.checks_without_any_broker && std::ranges::any_of(current.members(), has_left)) return true;
   if (context_.clock.now - lost_since_ < context_.settings[setting::failback_delay]) return false;
+  // A witness with a slow disk still answers checks, so it stays if its replacement would make some host indispensable.
+  const auto is_still_there = [&](BrokerId one) {
+    return !membership[one].draining && !peers_.detector().is_down(one);
+  };
+  if (tolerance.checks_without_any_host < tolerance_of(membership, current).checks_without_any_host &&
+      std::ranges::all_of(current.members(), is_still_there))
+    return false;
   // Two of three are no better off on their own than with a third that may yet return.
   const bool has_retired =
       std::ranges::any_of(current.members(), [&](BrokerId one) { return membership[one].retired; });

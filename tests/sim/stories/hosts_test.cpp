@@ -196,8 +196,7 @@ TEST_F(SharedHosts, AHostThatHasJustLostPowerDisplacesNoWitnessWhoseDiskIsSlow) 
   acknowledged(publisher("feed", "a2").publish({"red"}));
 }
 
-/// This shows a known issue, so its check is expected to fail. a4 has taken the place of a1, and shares a host with a3.
-TEST_F(SharedHosts, AHostIsStillNeededOnceItsSecondBrokerHasDisplacedASlowWitness) {
+TEST_F(SharedHosts, ASlowWitnessIsNotDisplacedByTheSecondBrokerOfAHost) {
   plan.brokers_in_site = {4};
   plan.brokers_on_host = {{1, 1, 2}};
   plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
@@ -212,7 +211,7 @@ TEST_F(SharedHosts, AHostIsStillNeededOnceItsSecondBrokerHasDisplacedASlowWitnes
   cluster->etcd().set_down(false);
   broker("a1").drive().hang_writes(false);
   pass(20s);
-  EXPECTED_TO_FAIL(EXPECT_EQ(cluster->report().why_not_replicated(), ""));
+  EXPECT_EQ(cluster->report().why_not_replicated(), "");
   for (Machine* machine : lost) {
     machine->gone = false;
     machine->start();
