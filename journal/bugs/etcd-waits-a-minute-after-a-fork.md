@@ -22,7 +22,8 @@ restarted within 7 s. Before the fix, etcd served nobody for a minute in 11 of 7
 **Cost.** A trial reads its log again whenever another member is waiting and there is no leader. The member that starts last waits for up to five seconds.
 
 **What is left.** In the other three rounds all three logs had forked, and etcd served nobody for the 100 s that were watched. Two members can still elect each other just as the third starts, which then
-[votes with a forked log](forked-etcd-member-forks-the-others.md) and lets each of them commit alone. No majority shares a log after that, and a member gives up its data only to a working majority. The operator must
-empty all three, and the brokers then rebuild etcd. `LogComparison.FindsNoWayOnYetIfAllThreeHaveForked` shows this as an expected failure.
+[votes with a forked log](forked-etcd-member-forks-the-others.md) and lets each of them commit alone. No majority shares a log after that, and the operator had to empty all three.
+Now members that all find every pair of logs forked set their data aside after five seconds, and the brokers rebuild etcd (`AllThree` in `etcd_fork_test.py`). If one is restarted just as the others do so, it keeps its data and
+must be emptied. Going on from one of the logs was not tried: the brokers would rebuild that too, unless it happened to have every confirmed write.
 
 **Found by** an independent checker of the promises.

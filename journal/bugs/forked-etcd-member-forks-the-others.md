@@ -40,8 +40,8 @@ A member that is needed for a majority beside a running one starts about a secon
 two had a majority after 10 s instead of 1 s. Two members that have forked from each
 other make no majority until the third answers, if only with an empty folder.
 
-**What failed.** With more than three members, two logs still show no fork before both have committed past it. Two votes are no majority there, and two sound logs can look just the same.
-A forked member still votes in that case, which `LogComparison.DoesNotYetSeeAForkThatOnlyOneOfFiveHasCommitted` shows as an expected failure. The fourth gap's fix has been tested only on made-up logs. A forked member also votes once its minute is over, beside
+**What failed.** With more than three members two votes are no majority, so that rule does not hold. There a fork is declared if the log that lacks the entry ends in a later term than any that the other member has heard of
+(`LogComparison.SeesAForkThatOnlyOneOfFiveHasCommitted`). Otherwise two sound logs can look just the same. The fourth gap's fix has been tested only on made-up logs. A forked member also votes once its minute is over, beside
 an etcd that is replaying its log and so looks empty, and [for ten seconds](running-etcd-member-stays-forked.md) if it forked while it ran. Each needs a majority of the members to
 have gone back in time. Only a change to etcd's Raft, which takes the forked member's answer for an acknowledgement, would close them all.
 The brokers therefore [act on only one branch](../forked-etcd.md) of an etcd that has forked.

@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import http.server
+import shutil
 import signal
 import socket
 import ssl
@@ -101,6 +102,29 @@ class StartingFirst(Fork):
         is_etcd = lambda: Path(f"/proc/{self.processes['etcd-2'].pid}/comm").read_text() == "etcd\n"
         wait_until(lambda: "have forked" in self.output("etcd-2") or is_etcd(), "a verdict")
         self.assertFalse(is_etcd(), "it serves on the strength of the forked member's vote")
+
+
+class AllThree(EtcdTest):
+    def test_they_set_their_data_aside_and_found_a_new_etcd(self):
+        self.found()
+        self.crash(*ALL)
+        for name in ALL:
+            self.back_up(name)
+        for kept in ALL:
+            self.start(*ALL)
+            self.write(kept, kept)
+            self.crash(*ALL)
+            shutil.copytree(self.disk(kept), self.folder / "forks" / kept)
+            for name in ALL:
+                self.restore(name)
+        for name in ALL:
+            shutil.rmtree(self.disk(name))
+            (self.folder / "forks" / name).rename(self.disk(name))
+        self.written = {}
+        self.start(*ALL)
+        self.await_serving(*ALL)
+        for name in ALL:
+            self.assertTrue((self.disk(name) / "set-aside" / "wal").exists())
 
 
 class WhileItRuns(EtcdTest):

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <limits>
 #include <sstream>
 #include <tuple>
 
@@ -23,7 +24,7 @@ std::string verdict_line(const std::string& subject, bool has_forked) {
 struct Subject {
   explicit Subject(const std::string& notice) {
     std::istringstream(notice.substr(kSaysComparing.size())) >> commit >> fingerprint >> name >> last_term >>
-        last_index;
+        last_index >> latest_term;
   }
   std::string text() const { return subject_of(name, commit, fingerprint); }
   /// Of two forked logs, the one with the later term goes first. A fingerprint has the term in its upper half.
@@ -34,15 +35,18 @@ struct Subject {
   std::uint64_t commit = 0, fingerprint = 0;
   std::string name;
   std::uint64_t last_term = 0, last_index = 0;
+  std::uint64_t latest_term = std::numeric_limits<std::uint64_t>::max();  ///< Earlier releases do not give it.
 };
 
-/// Whether that member would vote for this log, although it lacks an entry that the member has committed. If the two
-/// votes are a majority, Raft rules that out unless the logs have forked.
-bool would_be_elected_without_its_entries(const LogEnd& log, const Subject& voter) {
-  if (voter.fingerprint == 0) return false;
-  const std::uint64_t ours = log.fingerprint_at(voter.commit);
-  const bool lacks_entry = log.index < voter.commit || (ours != 0 && ours != voter.fingerprint);
-  return lacks_entry && std::tie(log.term, log.index) >= std::tie(voter.last_term, voter.last_index);
+/// Whether this log lacks an entry that the other member has committed, although Raft says that it must have it.
+bool lacks_what_it_must_have(const LogEnd& log, const Subject& other, bool are_two_a_majority) {
+  if (other.fingerprint == 0) return false;
+  const std::uint64_t ours = log.fingerprint_at(other.commit);
+  if (log.index >= other.commit && (ours == 0 || ours == other.fingerprint)) return false;
+  // A leader's entries come after all that was committed in earlier terms.
+  if (log.term > other.latest_term) return true;
+  // Nor can a log that lacks any of that win an election.
+  return are_two_a_majority && std::tie(log.term, log.index) >= std::tie(other.last_term, other.last_index);
 }
 
 bool says_forked_from(const std::string& notice, const Subject& subject) {
@@ -61,7 +65,8 @@ std::string LogComparison::own_subject() const {
 }
 
 std::string LogComparison::notice() const {
-  std::string text = fmt::format("{}{} {} {}\n", kSaysComparing, own_subject(), log_.term, log_.index);
+  std::string text = fmt::format("{}{} {} {} {}\n", kSaysComparing, own_subject(), log_.term, log_.index,
+                                 std::max(log_.term, log_.latest_term));
   for (const auto& [other, verdict] : verdicts_) text += verdict_line(verdict.subject, verdict.has_forked);
   return text;
 }
@@ -75,7 +80,7 @@ bool LogComparison::read_notice(std::size_t other, const std::string& notice) {
   if (commit <= log_.commit) {
     const std::uint64_t ours = log_.fingerprint_at(commit);
     verdicts_[other] = {subject, (ours != 0 && theirs != 0 && ours != theirs) || (says_forked && commit < log_.commit)};
-  } else if (config_.others.size() <= 2 && would_be_elected_without_its_entries(log_, Subject(notice))) {
+  } else if (lacks_what_it_must_have(log_, Subject(notice), config_.others.size() <= 2)) {
     verdicts_[other] = {subject, true};
   } else if (has_verdict) {
     verdicts_[other] = {subject, says_forked};
@@ -119,6 +124,18 @@ bool LogComparison::should_start_last(const Survey& survey) const {
   return survey.others[behind] == Presence::has_data || other.name < config_.self.name;
 }
 
+bool LogComparison::have_all_forked(const Survey& survey) const {
+  if (config_.others.size() < 2) return false;
+  for (std::size_t other = 0; other < survey.others.size(); ++other) {
+    // One that is empty now has come to the same conclusion sooner.
+    const bool is_there = survey.others[other] == Presence::comparing || survey.others[other] == Presence::empty;
+    if (!is_there || !has_forked_from(other)) return false;
+    for (std::size_t earlier = 0; earlier < other; ++earlier)
+      if (!says_forked_from(notices_.at(other), Subject(notices_.at(earlier)))) return false;
+  }
+  return true;
+}
+
 LogComparison::Step LogComparison::consider(const Survey& survey) {
   for (const auto& [other, notice] : survey.notices) {
     compared_.erase(other);
@@ -141,6 +158,7 @@ LogComparison::Step LogComparison::consider(const Survey& survey) {
     }
   }
   has_majority_ = with_us >= survey.majority();
+  if (have_all_forked(survey)) return Step::give_up_data;
   if (!has_majority_ && knows_of_fork) return Step::stay_apart;
   if (!has_majority_) return is_unfinished ? Step::await_verdict : Step::await_others;
   if (is_unfinished) return Step::await_the_rest;

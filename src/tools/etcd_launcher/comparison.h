@@ -30,6 +30,7 @@ class LogComparison {
     await_others,    ///< Too few of them are there.
     await_verdict,   ///< A comparison that we need for a majority is not finished.
     stay_apart,      ///< Our log has forked from another's, and no majority is known to share ours.
+    give_up_data,    ///< Every log has forked from every other, so only a new etcd can have a majority.
   };
 
   /// Both must outlive this.
@@ -63,6 +64,7 @@ class LogComparison {
   /// Whether we and another of three members both lack entries that the third has committed, and it is for us to start
   /// last. The two could otherwise elect each other just as the third starts, and it would vote with a forked log.
   bool should_start_last(const Survey& survey) const;
+  bool have_all_forked(const Survey& survey) const;
 
   const Config& config_;
   const LogEnd& log_;

@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "tests/support/known_issue.h"
-
 namespace weir::launcher {
 namespace {
 
@@ -106,14 +104,16 @@ TEST(LogComparison, ALongerLogThatHasCommittedLessIsNoFork) {
   EXPECT_EQ(a.comparison.consider({.others = {has_data, unreachable}}), start);
 }
 
-/// This shows a known issue. Among five members, two sound logs can look like these.
-TEST(LogComparison, DoesNotYetSeeAForkThatOnlyOneOfFiveHasCommitted) {
-  Starter a('a', {1, 2, 3}), b('b', {1});
-  for (Starter* starter : {&a, &b}) starter->config.others.insert(starter->config.others.end(), {{"d"}, {"e"}});
-  b.append(9, 1);
-  b.send_to(a);
-  EXPECTED_TO_FAIL(
-      EXPECT_EQ(a.comparison.consider({.others = {has_data, unreachable, unreachable, unreachable}}), stay_apart));
+/// If a has heard of a term after b's, that term's leader may have committed those entries, and both logs are sound.
+TEST(LogComparison, SeesAForkThatOnlyOneOfFiveHasCommitted) {
+  for (const auto& [latest_term, step] : {std::pair{8, stay_apart}, {10, await_others}}) {
+    Starter a('a', {1, 2, 3}), b('b', {1});
+    for (Starter* starter : {&a, &b}) starter->config.others.insert(starter->config.others.end(), {{"d"}, {"e"}});
+    a.log.latest_term = latest_term;
+    b.append(9, 1);
+    b.send_to(a);
+    EXPECT_EQ(a.comparison.consider({.others = {has_data, unreachable, unreachable, unreachable}}), step);
+  }
 }
 
 TEST(LogComparison, OnlyOneOfTwoForkedMembersCountsOnAThirdThatIsBehindBoth) {
@@ -182,15 +182,16 @@ TEST(LogComparison, ATrialIsNotPutInDoubtWhileItsPartnersEtcdMayBeStarting) {
   EXPECT_TRUE(b.comparison.is_in_doubt(survey));
 }
 
-/// This shows a known issue. The member with the latest term could go on, if one of the others gave up its data.
-TEST(LogComparison, FindsNoWayOnYetIfAllThreeHaveForked) {
+TEST(LogComparison, AllGiveUpTheirDataIfAllThreeHaveForked) {
   Starter a('a', {1, 2}), b('b', {1, 3}), c('c', {1, 4});
   for (int round = 0; round < 2; ++round) {
     a.look({&b, &c});
     b.look({&a, &c});
     c.look({&a, &b});
   }
-  EXPECTED_TO_FAIL(EXPECT_NE(c.look({&a, &b}), stay_apart));
+  EXPECT_EQ(c.look({&a, &b}), give_up_data);
+  EXPECT_EQ(b.look({&a}, empty), give_up_data);
+  EXPECT_EQ(a.look({&b}, unreachable), stay_apart);
 }
 
 TEST(LogComparison, ALogThatIsOnlyBehindAgreesAndNeitherStartsBeforeTheOtherKnows) {

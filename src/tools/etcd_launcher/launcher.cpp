@@ -104,6 +104,10 @@ class Launcher {
     ShownLog shown(config_, log);
     const auto elected = await_election(log, shown.comparison);
     if (!elected) return elected.error();
+    if (std::exchange(have_all_forked_, false)) {
+      os::log("etcd_data_unfit", config_.self.name + ": no two members share a log, so they found a new etcd");
+      return move_data_to(kSetAside);
+    }
     const std::optional<Leader>& leader = *elected;
     if (leader) {
       if (const auto flaw = flaw_in(log, *leader, own_url_)) return give_up_data(*leader, log, *flaw);
@@ -144,6 +148,7 @@ class Launcher {
     Survey survey = api_.survey();
     TrialClock clock;
     Instant deadline = clock.read() + kLongestComparison;
+    Instant all_forked_since = kNever;
     for (Instant free_since = kNever; !survey.leader && clock.read() < deadline; survey = api_.survey()) {
       for (const std::string& notice : (*announcement)->take_received()) comparison.receive(notice);
       const Step step = comparison.consider(survey);
@@ -151,6 +156,15 @@ class Launcher {
       if (step == Step::stay_apart && std::ranges::count(survey.others, Presence::unreachable) > 0)
         deadline = clock.read() + kLongestComparison;
       (*announcement)->say(comparison.notice());
+      if (step == Step::give_up_data) {
+        // The others must read this notice first, or they would keep their data.
+        all_forked_since = std::min(all_forked_since, clock.read());
+        deadline = clock.read() + kLongestComparison;
+        have_all_forked_ = clock.read() - all_forked_since > kElectionWait;
+        if (have_all_forked_) break;
+      } else {
+        all_forked_since = kNever;
+      }
       const bool is_free_to_start = step == Step::await_election || step == Step::await_the_rest;
       free_since = is_free_to_start ? std::min(free_since, now()) : kNever;
       if (step == Step::start || (is_free_to_start && now() - free_since > kElectionWait)) break;
@@ -287,6 +301,7 @@ class Launcher {
   TrialJudge judge_{config_, api_, waits_};
   std::optional<Bootstrap> ready_;
   int failed_joins_ = 0;
+  bool have_all_forked_ = false;  ///< As await_election() has just found.
   Instant unrecorded_since_ = kNever;
 };
 

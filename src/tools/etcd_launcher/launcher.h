@@ -5,7 +5,8 @@
 // etcd assumes that a member's disk never forgets. If it has, the member exits, or votes as if it had promised nothing.
 // So the launcher first asks the other members, and replaces its own data with theirs if it must. These rules hold:
 //
-// - Data is given up only while a majority of the other members is working, and even then it is only moved aside.
+// - Data is given up only while a majority of the other members is working, or if every log has forked from every
+//   other. Even then it is only moved aside.
 // - A member without data runs no etcd, and so cannot vote, until a leader takes it in or it founds a new etcd.
 // - It founds one only if a majority of the members have no data, and none that can be reached has any.
 // - Every etcd that is founded has IDs of its own, so it refuses the members of an earlier one. Their watchdogs send

@@ -61,6 +61,7 @@ void apply(std::uint64_t type, const Message& body, LogEnd& end) {
     // Each founder writes the entries of the first term for itself, and names the members in its own way.
     if (end.term > 1) end.fingerprints[end.index] = fingerprint_of(end.term, body.bytes);
   } else if (type == kHardState) {
+    end.latest_term = field[1];
     end.commit = field[3];
   } else if (type == kSnapshot) {
     // A leader's snapshot replaces entries that may never have been committed.

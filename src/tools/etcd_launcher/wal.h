@@ -14,6 +14,8 @@ struct LogEnd {
   std::uint64_t commit = 0;
   /// By index, for the entries of the newest files. Members that have the same entry have the same fingerprint.
   std::map<std::uint64_t, std::uint64_t> fingerprints;
+  std::uint64_t latest_term =
+      0;  ///< The latest that the member has heard of, which may be later than its last entry's.
 
   /// Zero if it is not known.
   std::uint64_t fingerprint_at(std::uint64_t entry) const {
