@@ -6,7 +6,8 @@
 
 **Fix.** The unit turns the log's rate limit off, and waits for `time-sync.target` and its mounts. The package depends on `procps`.
 
-**Test.** None runs systemd. The unit is only checked for its syntax.
+**Test.** `test_systemd_starts_the_unit_after_its_clock...` reads the unit as systemd has loaded it. That showed no trace of the first fix's interval of zero, so the interval is now a microsecond.
+`test_the_package_depends_on_what_reloading_runs` checks the package. Neither runs journald.
 
 **Cost.** None.
 

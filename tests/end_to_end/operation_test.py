@@ -179,6 +179,13 @@ class PlanAndNode(WeirTest):
         self.assertEqual(result.returncode, 0, result.stderr)
         self.assertNotIn("weir@", result.stdout + result.stderr)  # A misspelt key is only a warning.
 
+    def test_systemd_starts_the_unit_after_its_clock_and_disk_and_drops_no_lines(self):
+        (self.folder / "weir@.service").write_text(self.unit())
+        command = ["env", "SYSTEMD_LOG_LEVEL=debug", "systemd-analyze", "verify", self.folder / "weir@127.7.1.1.service"]
+        as_loaded = subprocess.run(command, capture_output=True, text=True, check=True).stdout
+        for setting in "After: time-sync.target", f"RequiresMountsFor: {self.folder / 'data'}", "LogRateLimitIntervalSec: 1us":
+            self.assertIn(setting, as_loaded)
+
     def test_the_units_command_runs_a_node_that_stops_cleanly_when_it_alone_is_signalled(self):
         self.plan(["127.7.2.1"], "--data", self.folder / "planned")
         command = re.search("^ExecStart=(.+)$", self.unit(), re.M)[1]

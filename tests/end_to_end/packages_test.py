@@ -1,6 +1,7 @@
 """Builds the packages as `make package` does, installs them outside the checkout, and uses each."""
 
 import os
+import re
 import subprocess
 import sys
 import tempfile
@@ -76,6 +77,11 @@ class Packages(ClientRules, SecureTest):
         for typed, offered in ("te", "tenant"), ("tenant rev", "revoke"), ("pub --json --ser", "--server"), ("pub --ca ", ""):
             words = typed.split(" ")
             self.assertEqual(run("bash", "-c", script, share / "bash-completion/completions/weir", WEIR, *words).strip(), offered)
+
+    def test_the_package_depends_on_what_reloading_runs(self):
+        program = re.search(r"^ExecReload=(\S+)", (self.root / "usr/lib/systemd/system/weir@.service").read_text(), re.M)[1]
+        owner = run("dpkg", "--search", program).split(":")[0]
+        self.assertIn(owner, re.split(r"[,\s]+", run("dpkg-deb", "--field", built("weir_*_amd64.deb"), "Depends")))
 
     def test_the_wheel_and_a_git_url(self):
         self.use_cluster()
