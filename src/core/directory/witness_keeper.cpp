@@ -166,7 +166,7 @@ bool WitnessKeeper::is_worth_it(const WitnessSet& current, const WitnessSet& cho
   const auto is_still_there = [&](BrokerId one) {
     return !membership[one].draining && !peers_.detector().is_down(one);
   };
-  if (tolerance.checks_without_any_host < tolerance_of(membership, current).checks_without_any_host &&
+  if (tolerance.confirms_without_any_host < tolerance_of(membership, current).confirms_without_any_host &&
       std::ranges::all_of(current.members(), is_still_there))
     return false;
   // Two of three are no better off on their own than with a third that may yet return.
