@@ -1,6 +1,6 @@
 # The lease of a stream
 
-**Status: stands.** A stream's primary acknowledges only within 40 s of hearing from most of every other site, or of writing its placement.
+**Status: stands.** A stream's primary acknowledges only within 40 s of hearing from half of every other site, or of writing its placement.
 
 **Problem.** Two holders need nobody else to acknowledge. If they are cut off and an operator gives them up, [all that they acknowledge afterwards is lost](bugs/given-up-site-goes-on-in-a-partial-cut.md).
 A lease stops that only if the recovery must ask somebody who knows of each renewal.
@@ -11,9 +11,10 @@ A lease stops that only if the recovery must ask somebody who knows of each rene
 | etcd alone | Not built. Its outage would stop every publisher |
 | Every broker of the other sites | Not built. One dead broker would stop every publisher during an outage of etcd |
 | Anybody who has not seen a notice that the recovery writes first | Not built. The notice of an abandoned order would have to be withdrawn |
-| **Most of the first seven brokers of each other site, or else a write of the placement** | Chosen |
+| Most of each other site | Tried. [One dead broker of two stopped every site](bugs/one-dead-broker-during-an-etcd-outage-stops-other-sites.md) while etcd was down |
+| **Half of the first seven brokers of each other site, or all of those but one, or else a write of the placement** | Chosen |
 
-A recovery needs half of those brokers of one site to say that they have not heard from the primary for 45 s, and a placement that is as old. So the lease has run out, and then only a write can revive it, or the word of enough of those brokers that no recovery has asked them since.
+A recovery needs so many of those brokers to say that they have not heard from the primary for 45 s that the rest are too few. The placement must be as old. So the lease has run out, and then only a write can revive it, or the word of enough of those brokers that no recovery has asked them since.
 That write and the recovery's record are swaps of one revision, and only one succeeds.
 
 *Wrong guess:* that a refused connection shows a stopped broker. Firewalls refuse connections too. Now that every such recovery waits, the lease is 40 s where it was 60.
@@ -27,4 +28,4 @@ The wait counts from the silence and not from the order, so an operator who come
 
 - *A clock that stands still.* Holders that hear nothing cannot tell a second from an hour without one, and the recovery cannot tell them from dead ones. So either each acknowledgement waits for another site,
   which is `copies=two-sites`, or no site can be given up, or a clock is trusted.
-- *Most of every other site is cut off with the holders, and is retired while it runs.* Whatever set of brokers may renew the lease during an outage of etcd can be given up as a whole.
+- *Half of every other site is cut off with the holders, and is retired while it runs.* Whatever set of brokers may renew the lease during an outage of etcd can be given up as a whole.

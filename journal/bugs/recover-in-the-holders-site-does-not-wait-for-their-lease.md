@@ -8,6 +8,6 @@
 
 **Test.** `GivenUpHolders.*`.
 
-**Cost.** Such a recovery takes up to 45 s. In a cluster of one site, publishers wait once etcd and half of the other brokers have been away for 40 s.
+**Cost.** Such a recovery takes up to 45 s. In a cluster of one site, publishers wait once etcd and most of the other brokers have been away for 40 s.
 
 **Found by** an independent test of the fixes to recovery.

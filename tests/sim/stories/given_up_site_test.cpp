@@ -6,6 +6,12 @@
 namespace weir::sim {
 namespace {
 
+void cut_off(Cluster& cluster, const std::vector<Host*>& rack) {
+  std::vector<Host*> others = cluster.hosts_other_than(*rack.front());
+  std::erase_if(others, [&](Host* host) { return std::ranges::count(rack, host) > 0; });
+  cluster.cut(rack, others);
+}
+
 class GivenUpSite : public Restore {
  protected:
   enum class Calls { dropped, dropped_unless_to_etcd, refused };
@@ -64,6 +70,21 @@ TEST_F(GivenUpSite, StopsIfPartOfAnotherSiteIsCutOffWithIt) {
   EXPECT_FALSE(acknowledges_afterwards({&broker("b1").host()}));
 }
 
+TEST_F(GivenUpSite, AHolderIsNotTakenForDeadBecauseItHasBeenReplaced) {
+  begin();
+  Publisher& pub = feed();
+  acknowledged(pub.publish({"red"}));
+  const std::vector<Host*> rack{&primary().host(), &backup().host(), &pub.app().host()};
+  cluster->replace(primary(), /*keeps_address=*/false);
+  cut_off(*cluster, rack);
+  pass(8s);
+  command(broker("b2"), R"({"op":"recover","log":"stream-0","empty":true})");
+  const Publication& late = pub.publish({"red"});
+  pass(10s);
+  pub.app().kill();
+  EXPECT_FALSE(late.acknowledged());
+}
+
 TEST_F(GivenUpSite, APrimaryThatWasOnlyPausedGoesOnWithoutEtcd) {
   begin();
   Publisher& pub = feed();
@@ -86,9 +107,7 @@ TEST_P(GivenUpHolders, StopBeforeABrokerOfTheirOwnSiteTakesTheirStream) {
   Publisher& pub = publisher("feed", "a1");
   acknowledged(pub.publish({"red"}));
   const std::vector<Host*> rack{&primary().host(), &backup().host(), &pub.app().host()};
-  std::vector<Host*> others = cluster->hosts_other_than(*rack.front());
-  std::erase_if(others, [&](Host* host) { return std::ranges::count(rack, host) > 0; });
-  cluster->cut(rack, others);
+  cut_off(*cluster, rack);
   pass(3s);
   command(broker("a3"), R"({"op":"recover","log":"stream-0","empty":true})");
   const Publication& late = pub.publish({"red"});
@@ -98,6 +117,37 @@ TEST_P(GivenUpHolders, StopBeforeABrokerOfTheirOwnSiteTakesTheirStream) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Clusters, GivenUpHolders, testing::Values(std::vector{5u}, std::vector{4u, 5u}));
+
+using ALeaseWithoutEtcd = GivenUpHolders;
+
+TEST_P(ALeaseWithoutEtcd, OutlastsADeadBroker) {
+  plan.brokers_in_site = GetParam();
+  plan.shape = {.sites = std::uint32_t(GetParam().size()), .streams = 1, .lanes = 1, .groups_per_broker = 1};
+  cluster.emplace(world, plan);
+  until_replicated();
+  Publisher& pub = publisher("feed", "a1");
+  acknowledged(pub.publish({"red"}));
+  cluster->etcd().set_down(true);
+  cluster->machines().back()->crash();
+  pass(2min);
+  acknowledged(pub.publish({"red"}));
+}
+
+INSTANTIATE_TEST_SUITE_P(Clusters, ALeaseWithoutEtcd,
+                         testing::Values(std::vector{4u}, std::vector{2u, 2u}, std::vector{2u, 2u, 2u},
+                                         std::vector{2u, 2u, 1u}));
+
+TEST_F(GivenUpSite, ARecoveryNamesTheDeadBrokersThatItWouldWaitForInVain) {
+  begin();
+  for (const char* name : {"b3", "b4", "b5"}) {
+    kill_for_good(broker(name));
+    pass(10s);
+  }
+  for (Machine* holder : {&primary(), &backup()}) holder->crash();
+  pass(50s);
+  EXPECT_THAT(cluster->ask(broker("a3"), R"({"op":"recover","log":"stream-0","empty":true})"),
+              testing::HasSubstr("b3, b4, b5"));
+}
 
 /// This shows a known issue. No lease can be timed by such a clock.
 TEST_F(GivenUpSite, DoesNotYetStopIfItsClockIsFarTooSlow) {

@@ -104,8 +104,9 @@ Error Recovery::objection_to(UnrecordedOrder& waiting) {
       !copy_.knows_saved_mark())
     return {Code::unavailable, "etcd has yet to say how far this log was saved; try again later"};
   // An order that is recorded has waited already.
-  if (!placement_.recovery.is_pending && may_hold_site_lease(storage_, placement_, all_copies(waiting.copies)))
-    return {Code::unavailable, kHoldersMayBeCutOff};
+  if (!placement_.recovery.is_pending)
+    objection = check_lease_has_ended(storage_, placement_, all_copies(waiting.copies));
+  if (objection.code != Code::ok) return objection;
   const Salvage salvage(storage_, placement_, all_copies(waiting.copies));
   if (const std::string flaw = copy_.flaw_in_copy(); !empty && !flaw.empty() && !has_only_holes(salvage))
     return {Code::data_lost, flaw + "; recover the log on one of its holders, or start it empty if neither is left"};

@@ -1,12 +1,16 @@
 #include "core/log/placement/site_lease.h"
 
+#include <fmt/format.h>
+
 #include "core/cluster/settings.h"
 #include "core/log/placement/recovery_order.h"
+#include "protocol/order_lifetime.h"
 
 namespace weir {
 namespace {
 
 constexpr std::size_t kMostGrantorsInASite = 7;
+using Grantors = std::map<std::uint32_t, std::vector<BrokerId>>;
 
 bool has_a_holder(const Membership& membership, const Placement& placement, std::uint32_t site) {
   return std::ranges::any_of(std::array{placement.primary, placement.backup}, [&](BrokerId holder) {
@@ -14,9 +18,8 @@ bool has_a_holder(const Membership& membership, const Placement& placement, std:
   });
 }
 
-std::map<std::uint32_t, std::vector<BrokerId>> grantors_by_site(const Membership& membership,
-                                                                const Placement& placement) {
-  std::map<std::uint32_t, std::vector<BrokerId>> grantors;
+Grantors grantors_by_site(const Membership& membership, const Placement& placement) {
+  Grantors grantors;
   std::vector<BrokerId> neighbours;
   for (std::uint32_t id = 0; id < membership.members.size(); ++id) {
     const Member& member = membership.members[id];
@@ -26,6 +29,18 @@ std::map<std::uint32_t, std::vector<BrokerId>> grantors_by_site(const Membership
   }
   if (grantors.empty() && !neighbours.empty()) grantors[membership[neighbours.front()].site] = neighbours;
   return grantors;
+}
+
+bool can_grant(const Grantors& grantors, const std::function<bool(BrokerId)>& agrees) {
+  std::size_t all = 0, agreeing = 0;
+  bool has_half_of_each = true;
+  for (const auto& [site, brokers] : grantors) {
+    const std::size_t in_site = std::ranges::count_if(brokers, std::cref(agrees));
+    has_half_of_each &= 2 * in_site >= brokers.size();
+    all += brokers.size();
+    agreeing += in_site;
+  }
+  return has_half_of_each || (agreeing > 0 && agreeing + 1 == all);
 }
 
 /// A lease that was renewed before this has run out. A link that works one way only lasts for `heartbeat_timeout`.
@@ -68,22 +83,20 @@ void SiteLease::note_answer(Link from, const replication::PlacementUpdate& updat
 /// a frame may have waited here through a pause.
 bool SiteLease::call_grantors(const Placement& placement) {
   Peers& peers = services_.peers;
-  bool is_granted = true;
-  for (const auto& [site, grantors] : grantors_by_site(services_.context.cluster.membership, placement)) {
-    std::size_t called = 0, heard = 0;
-    for (const BrokerId broker : grantors) {
-      if (revival_) {
-        if (const Link link = peers.reach(broker); link && revival_->asked.insert(broker).second)
-          peers.send(link, replication::PlacementUpdate{log_, placement, revival_->question});
-        heard += revival_->agreed.contains(broker);
-        continue;
-      }
-      if (2 * called <= grantors.size()) called += peers.reach(broker) || !peers.detector().is_down(broker);
-      heard += peers.has_heard_from(broker, calling_since_);
+  const Grantors grantors = grantors_by_site(services_.context.cluster.membership, placement);
+  for (const auto& [site, brokers] : grantors) {
+    std::size_t called = 0;
+    for (const BrokerId broker : brokers) {
+      if (age() <= kSiteLease / 3 && 2 * called >= brokers.size()) break;
+      const Link link = peers.reach(broker);
+      called += link || !peers.detector().is_down(broker);
+      if (link && revival_ && revival_->asked.insert(broker).second)
+        peers.send(link, replication::PlacementUpdate{log_, placement, revival_->question});
     }
-    is_granted &= 2 * heard > grantors.size();
   }
-  return is_granted;
+  return can_grant(grantors, [&](BrokerId broker) {
+    return revival_ ? revival_->agreed.contains(broker) : peers.has_heard_from(broker, calling_since_);
+  });
 }
 
 bool is_primary_long_silent(const LogServices& services, const Placement& placement) {
@@ -92,28 +105,37 @@ bool is_primary_long_silent(const LogServices& services, const Placement& placem
   return placement.primary == services.context.cluster.self || !services.peers.has_heard_from(placement.primary, since);
 }
 
-bool may_hold_site_lease(const ReplicaStorage& storage, const Placement& placement,
-                         const std::map<BrokerId, replication::CopyState>& answers) {
+Error check_lease_has_ended(const ReplicaStorage& storage, const Placement& placement,
+                            const std::map<BrokerId, replication::CopyState>& answers) {
   const LogServices& services = storage.services();
   const Membership& membership = services.context.cluster.membership;
-  if (!membership.is_stream(storage.id()) || !placement.has_holders()) return false;
+  if (!membership.is_stream(storage.id()) || !placement.has_holders()) return {};
   // Neither commits without the other, and an order is refused if one that answers is working. But a new machine cannot
   // answer for the one that it has replaced.
   for (const BrokerId holder : {placement.primary, placement.backup}) {
     if (!membership.has(holder)) continue;
     const bool has_answered =
         answers.contains(holder) && (membership[holder].tenure == 0 || answers.at(holder).head != 0);
-    if (has_answered || membership[holder].is_stopped) return false;
+    if (has_answered || membership[holder].is_stopped) return {};
   }
 
-  if (services.placements.learnt_at(storage.id()) >= earliest_live_renewal(services.context)) return true;
-  const auto has_granted_nothing = [&](BrokerId broker) {
-    return answers.contains(broker) && answers.at(broker).is_primary_long_silent;
+  const Grantors grantors = grantors_by_site(membership, placement);
+  const auto may_have_granted = [&](BrokerId broker) {
+    return !answers.contains(broker) || !answers.at(broker).is_primary_long_silent;
   };
-  if (has_granted_nothing(placement.primary)) return false;
-  return std::ranges::none_of(grantors_by_site(membership, placement), [&](const auto& site) {
-    return 2 * std::ranges::count_if(site.second, has_granted_nothing) >= std::ssize(site.second);
-  });
+  if (services.placements.learnt_at(storage.id()) >= earliest_live_renewal(services.context))
+    return {Code::unavailable, kHoldersMayBeCutOff};
+  if (!may_have_granted(placement.primary) || !can_grant(grantors, may_have_granted)) return {};
+  if (answers.contains(placement.primary) ||
+      !can_grant(grantors, [&](BrokerId broker) { return !answers.contains(broker); }))
+    return {Code::unavailable, kHoldersMayBeCutOff};
+
+  std::vector<std::string> absent;
+  for (const auto& [site, brokers] : grantors)
+    for (const BrokerId broker : brokers)
+      if (!answers.contains(broker)) absent.push_back(membership[broker].name);
+  return {Code::unavailable, fmt::format("too few brokers can say that its holders have stopped; start or retire {}",
+                                         fmt::join(absent, ", "))};
 }
 
 }  // namespace weir

@@ -4,15 +4,16 @@
 //
 // The primary renews the lease in either of two ways, and a recovery notices both:
 //
-// - It hears from most of the *grantors* of every other site, which are that site's first few brokers. A recovery needs
-//   half of some site's grantors to say that they have not heard from it. If there is no other site, the grantors are
-//   the first few brokers that are not holders.
+// - It hears from half of the *grantors* of every other site, or from all grantors but one. Those are each site's first
+// few brokers, or if there is no other site, the first few that are not holders. A recovery needs so many to say that
+// they have not heard from it that the rest are too few.
 // - It writes its placement again. A recovery replaces only a placement that is older than a lease.
 
 #pragma once
 
 #include "core/log/replication/messages.h"
 #include "core/log/storage/replica_storage.h"
+#include "weir/error.h"
 
 namespace weir {
 
@@ -52,9 +53,9 @@ class SiteLease {
 /// has the primary's name, it is whether any predecessor has long been shut out.
 bool is_primary_long_silent(const LogServices& services, const Placement& placement);
 
-/// The recovery's half. Returns whether the holders may still be acknowledging events, given what the brokers in reach
-/// have answered. A false result holds for as long as the placement keeps its revision.
-bool may_hold_site_lease(const ReplicaStorage& storage, const Placement& placement,
-                         const std::map<BrokerId, replication::CopyState>& answers);
+/// The recovery's half. Returns an error if the holders may still be acknowledging events, given what the brokers in
+/// reach have answered. Success holds for as long as the placement keeps its revision.
+Error check_lease_has_ended(const ReplicaStorage& storage, const Placement& placement,
+                            const std::map<BrokerId, replication::CopyState>& answers);
 
 }  // namespace weir
