@@ -71,6 +71,15 @@ void BrokerFinder::expect_answers(Channel& channel) {
   schedule(channel, progress_check_at_);
 }
 
+/// Asking another broker costs it a handshake. If every session that waits in an overload kept doing so, it could not
+/// end.
+void BrokerFinder::on_wait_explained(Channel& channel, bool is_in_touch) {
+  Search& search = channel.search;
+  if (search.due == kNever) return;
+  if (is_in_touch) search.since = now_;
+  schedule(channel, is_in_touch ? now_ + kMostHedgeDelay : std::min(search.due, now_ + hedge_delay(search)));
+}
+
 void BrokerFinder::on_dialled(Link& link) {
   for (const auto& [number, channel] : link.channels) await_answer(*channel, link);
 }

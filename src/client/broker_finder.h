@@ -23,6 +23,8 @@ class BrokerFinder {
   void stop(Channel& channel);
   /// Call when an open channel has sent requests, to start the timer for their answers.
   void expect_answers(Channel& channel);
+  /// The broker at which the channel is open has said why it does not answer. See wire::Heartbeat.
+  void on_wait_explained(Channel& channel, bool is_in_touch);
 
   void on_dialled(Link& link);
   void on_welcome(Link& link);

@@ -223,6 +223,21 @@ TEST_F(Finding, LeavesABrokerThatWasReplacedWithoutKnowingIt) {
   EXPECT_EQ(harness.heard("b"), (Lines{"open 1 p resuming", "publish 1 #1-1"}));
 }
 
+TEST_F(Finding, AsksNoOtherBrokerWhileItsOwnIsSlowButInTouch) {
+  session().change(ChangeOp::subscribe, 1, "x > 1");
+  open_at_a();
+  const auto wait_three_seconds = [&](bool is_in_touch) {
+    for (int second = 0; second < 3; ++second) {
+      harness.say("a", wire::Heartbeat{.channel = 1, .waiting_for = "time", .is_in_touch = is_in_touch});
+      pass(1s, {"a"});
+    }
+  };
+  for (int times = 0; times < 5; ++times) wait_three_seconds(/*is_in_touch=*/true);
+  EXPECT_EQ(harness.dialled.size(), 1u);
+  wait_three_seconds(/*is_in_touch=*/false);
+  EXPECT_TRUE(harness.connected("b"));
+}
+
 TEST_F(Finding, KeepsAnOpenChannelThoughAnotherBrokerRefusesTheConnection) {
   auto& feed = publisher();
   open_at_a();

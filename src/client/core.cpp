@@ -56,8 +56,10 @@ struct Core::Parts {
     return true;
   }
   bool handle(Link& link, const wire::Heartbeat& heartbeat) {
-    if (auto* session = dynamic_cast<SessionChannel*>(channel_at(link, heartbeat.channel)))
+    if (auto* session = dynamic_cast<SessionChannel*>(channel_at(link, heartbeat.channel))) {
+      if (session->search.current.link == &link) finder.on_wait_explained(*session, heartbeat.is_in_touch);
       session->report_wait(heartbeat.waiting_for);
+    }
     return true;
   }
   bool handle(Link& link, const wire::NoRoom& notice) {

@@ -14,9 +14,8 @@ struct Patience {
 
   void on_silence(Instant now) {
     constexpr int kMostFactor = 8;
-    constexpr Duration kLastsFor = 10s;
-    factor = now < until + kLastsFor ? std::min(2 * factor, kMostFactor) : 2;
-    until = now + factor * kLastsFor;
+    factor = std::min(2 * factor_at(now), kMostFactor);
+    until = now + 1min;
   }
   int factor_at(Instant now) const { return now < until ? factor : 1; }
 };

@@ -526,8 +526,9 @@ struct Heartbeat {
   static constexpr auto kType = ClientType::heartbeat;
   static constexpr std::size_t kRequiredFields = 1;
   std::uint8_t unused = 0;
-  Channel channel = 0;  ///< That session, if there is one.
-  Bytes waiting_for;    ///< For people. It completes the sentence "the session is waiting for...".
+  Channel channel = 0;       ///< That session, if there is one.
+  Bytes waiting_for;         ///< For people. It completes the sentence "the session is waiting for...".
+  bool is_in_touch = false;  ///< Every stream has just answered the broker, so it would know if it had been replaced.
 };
 
 /// A piece of a broker's frame that is longer than kMaxClientFrameBytes. The pieces follow one another with nothing

@@ -9,13 +9,16 @@ void WaitNotices::work() {
   if (share_ == 0) {
     last_pass_began_ = std::exchange(pass_began_, context_.clock.now);
     overdue_fence_ = std::exchange(next_overdue_fence_, upstream_.last_sent());
+    passed_before_last_pass_ = std::exchange(passed_before_pass_, upstream_.passed());
   }
   find_silent_streams();
   for (const auto& [id, connection] : sessions_.connections()) {
     if (raw(id) % kShares != share_) continue;
     for (const auto& [channel, session] : connection.sessions())
       if (const std::string_view reason = reason_for(*session); !reason.empty())
-        wire::write(network_.output(id), wire::Heartbeat{.channel = channel, .waiting_for = reason});
+        wire::write(network_.output(id), wire::Heartbeat{.channel = channel,
+                                                         .waiting_for = reason,
+                                                         .is_in_touch = upstream_.passed() > passed_before_last_pass_});
   }
   share_ = (share_ + 1) % kShares;
 }

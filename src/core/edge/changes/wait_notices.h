@@ -28,6 +28,7 @@ class WaitNotices {
   /// then.
   Instant last_pass_began_, pass_began_;
   flow::FenceNumber overdue_fence_ = 0, next_overdue_fence_ = 0;
+  flow::FenceNumber passed_before_last_pass_ = 0, passed_before_pass_ = 0;
   std::string silent_streams_;  ///< A reason that names those on which the overdue fence has not passed, if any.
 };
 
