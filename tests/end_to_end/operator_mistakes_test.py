@@ -11,7 +11,7 @@ import unittest
 from pathlib import Path
 
 from etcd_harness import ALL, EtcdTest
-from harness import PATIENCE, WEIR, WeirTest, is_healthy, poll, stop, wait_until, weir
+from harness import PATIENCE, WEIR, WeirTest, is_healthy, stop, wait_until, weir
 from secure_harness import SecureTest
 
 
