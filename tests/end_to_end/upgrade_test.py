@@ -175,6 +175,38 @@ class EventsWithoutTimes(UpgradeTest):
         self.assertIn('"data_lost"', weir(*replay, before).stdout)
         self.assertRegex(weir(*replay, after).stdout, '"n": ?100')
 
+    def replay_after_both_releases(self, next_feed):
+        """Replays from before an event of 0.1.0, which 0.2.0 has trimmed."""
+        def streams():
+            brokers = json.loads(weir("status", "--json", "--server", self.brokers["a1"]["client"]).stdout)["brokers"]
+            return [log for broker in brokers for log in broker["report"]["logs"] if log["log"] == "stream-0"]
+
+        before, options = datetime.now(timezone.utc).isoformat(), ["--brokers", 2, "--sites", 1, "--streams", 1]
+        with self.released():
+            self.up(*options)
+            self.send("feed", 1)
+            stop(self.process)
+        self.release = SECOND_RELEASE
+        with self.released():
+            self.up(*options, "--set", "keep=1h", "--set", "segment_bytes=1MiB")
+            self.await_health()
+            untimed_through = max(log["head"] for log in streams())
+            self.send(next_feed, 2)
+            wait_until(lambda: min(log["trimmed"] for log in streams()) >= untimed_through, "the first event to be trimmed")
+            # A trim outlasts a restart only once a snapshot has followed it.
+            stored = [log["snapshot_bytes"] for log in streams()]
+            self.publish("a1", [{"n": 3, "text": "x" * 100_000}] * 30, next_feed)
+            wait_until(lambda: all(log["snapshot_bytes"] not in stored for log in streams()), "a snapshot")
+            stop(self.process)
+        self.up(*options, "--set", "keep=1h")
+        return weir("sub", "--server", self.brokers["a1"]["client"], "--json", "--count", "1", "n > 0", "--from", before).stdout
+
+    def test_so_it_is_if_the_second_release_has_trimmed_them(self):
+        self.assertRegex(self.replay_after_both_releases("feed"), '"data_lost"|"n": ?1')
+
+    def test_so_it_is_if_another_name_has_published_since(self):
+        self.assertRegex(self.replay_after_both_releases("other"), '"data_lost"|"n": ?1')
+
 
 class PlannedCluster(UpgradeTest):
     def make_plan(self, is_secure):

@@ -50,7 +50,8 @@ class EntryBuilder {
   KeyWriter keys_{context_, table_};
   bool has_keys_ = false;
   wire::EventTime time_ = time_of_last_event(replica_);
-  wire::EventTime previous_time_ = time_;  ///< That of the last event in earlier entries.
+  /// That of the last event in earlier entries. If there is none it is 1, since version 0.2.0 wrote zero for "unknown".
+  wire::EventTime previous_time_ = std::max<wire::EventTime>(time_, 1);
   Buffer notes_, entry_;
   flow::EventWriter events_;
   Instant first_event_at_;

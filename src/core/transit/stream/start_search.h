@@ -40,7 +40,11 @@ class StartSearch {
     return offset;
   }
   /// Whether some events of that time may be among those that have none. Version 0.2.0 did not record when they ended.
-  bool is_among_untimed_events() const { return follows_untimed_ && (previous_time_ == 0 || previous_time_ >= time_); }
+  /// If it has trimmed them, its first ID shows that, since after the upgrade's restart IDs began at the time of day.
+  bool is_among_untimed_events() const {
+    if (follows_untimed_) return previous_time_ == 0 || previous_time_ >= time_;
+    return has_found_late_ && previous_time_ == 0 && std::cmp_greater_equal(first_number_, time_);
+  }
   /// The last entry that may have events from before that time, as well as later ones.
   Offset early_through(const LocalLog& log) const {
     const LocalLog::Iterator first_late = log.after(search_.before_the_rest());
@@ -65,6 +69,10 @@ class StartSearch {
     }
     has_found_late_ = true;
     previous_time_ = stamp.previous_time;
+    if (previous_time_ == 0)
+      StreamEntry::read(entry).for_each_event([this](const wire::Publication& event) {
+        if (first_number_ == 0) first_number_ = event.number;
+      });
     return false;
   }
 
@@ -72,6 +80,7 @@ class StartSearch {
   const wire::EventTime time_;
   wire::EventTime previous_time_;  ///< That of the event before the earliest entry that was found late enough.
   bool has_found_late_ = false, follows_untimed_ = false;
+  std::uint64_t first_number_ = 0;  ///< That of the stream's first event with a time, if the search has met it.
   LogSearch search_;
 };
 
