@@ -41,6 +41,7 @@ void PublisherChannel::on_standing_by(const wire::StandingBy& standing_by) {
     if (auto parsed = Restriction::parse(standing_by.entitlement, SelectorOrigin::stored))
       standby_entitlement_ = std::move(*parsed);
   has_stood_by_ = true;
+  if (standing_by.log != kNoLog) search.log = standing_by.log;
   id_name_ = standing_by.id_name;
   last_sequence_.raise_to(saved);
   if (saved.covers(resume_after_.number)) resume_after_ = {};

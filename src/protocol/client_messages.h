@@ -336,7 +336,8 @@ struct StandingBy {
   /// The first for each Open has the tenant's entitlement, so that the client can refuse what the broker would.
   bool has_entitlement = false;
   Bytes entitlement;
-  Bytes id_name;  ///< As in Opened.
+  Bytes id_name;       ///< As in Opened.
+  LogId log = kNoLog;  ///< The stream that has issued the receipt.
 };
 
 /// A publisher's Open waits, since its stream has no room to log it. A Redirect follows once there is. Until then, the

@@ -70,6 +70,7 @@ struct FakeDirectory : Directory {
 
 /// Stands in for the edge and the streams. A log learns a name when a channel is opened on it.
 struct FakeLogs : NameResolver::Logs, NameLimits::Counts, LoadMonitor::Load {
+  bool show_receipt(LogId, Bytes) override { return false; }
   explicit FakeLogs(Context& context) : context(context) {}
 
   bool leads(LogId log) const override { return names.contains(log); }

@@ -63,7 +63,7 @@ json::object describe(const ClusterView& cluster) {
     log_names.emplace_back(membership.name_of(LogId{log}));
   return {{"revision", cluster.membership_revision},
           {"logs", membership.log_count()},
-          {"names_lost", membership.names_lost_in != 0},
+          {"names_lost", membership.has_lost_names()},
           {"copies", cluster.layout.keeps_copies_in_two_sites() ? "two-sites" : "one-site"},
           {"log_names", std::move(log_names)},
           {"members", std::move(members)},

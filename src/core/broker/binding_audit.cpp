@@ -26,9 +26,18 @@ std::string tombstones_key(std::string_view session, bool is_secure) {
 }  // namespace
 
 void BindingAudit::work() {
-  if (directory_.generation() == 0 || directory_.rebuild()) return;
-  for (const auto& [log, replica] : logs_.replicas())
-    if (replica->is_leading()) advance(*replica);
+  if (directory_.rebuild()) return;
+  const KnownWrite& newest = directory_.local_copy().header().newest;
+  for (const auto& [log, replica] : logs_.replicas()) {
+    if (!replica->is_leading()) continue;
+    if (directory_.generation() > 0) advance(*replica);
+    const LogStart* const latest =
+        context_.clock.housekeeping ? replica->state_machine().history().latest_break() : nullptr;
+    // An operator gives up holes in a log that etcd has outlived.
+    if (latest && latest->loss != LogStart::Loss::holes)
+      membership_watcher_.report_break(log, latest->id,
+                                       directory::revision_of(newest.generation, newest.write.revision));
+  }
   if (context_.clock.housekeeping)
     std::erase_if(passes_, [this](const auto& pass) { return !logs_.replicas().contains(pass.first); });
 }

@@ -22,7 +22,7 @@ struct DeletedSessions {
 /// A rebuild misses the names of a log whose copies are away or damaged. So each log's primary puts its names back, and
 /// then writes the log's listed_key(). No name counts as new until all logs have done so (see ListingWatcher). A
 /// session group that has been restarted from nothing cannot put back the names that it lost. If etcd has lost writes
-/// too, its primary first sets Membership::names_lost_in.
+/// too, its primary first sets Membership::names_lost_in. A log that has a break reports that too, rebuild or not.
 ///
 /// Earlier builds could make one name in two logs. The later binding then wins, and the other record is given up.
 class BindingAudit {

@@ -49,10 +49,16 @@ std::vector<LogId> LedLogs::session_groups() const {
   return groups;
 }
 
+bool LedLogs::show_receipt(LogId stream, Bytes receipt) {
+  const std::optional<LogPosition> position = replicas_.at(stream)->read_receipt(receipt);
+  if (!position) return false;
+  streams_.at(stream).stream_sender.breaks().note(*position);
+  return replicas_.at(stream)->state_machine().history().start_that_lacks(*position) != nullptr;
+}
+
 void LedLogs::open(LogId log, ChannelKey key, const wire::Open& open, Account* account, NameResolver::Binding binding) {
   if (streams_.contains(log)) {
-    if (const auto position = replicas_.at(log)->read_receipt(open.receipt))
-      streams_.at(log).stream_sender.breaks().note(*position);
+    show_receipt(log, open.receipt);
     streams_.at(log).stream_writer.open(key, open, account);
   } else {
     edge_.open(log, key, open, {binding.revision, binding.predates_loss, binding.may_be_lost});

@@ -19,6 +19,7 @@ class LedLogs final : public NameResolver::Logs, public NameLimits::Counts, publ
         edge_(edge) {}
 
   // NameResolver::Logs
+  bool show_receipt(LogId stream, Bytes receipt) override;
   bool leads(LogId log) const override;
   bool is_accepting(LogId log) const override;
   bool is_taking_over(LogId log) const override;

@@ -1,6 +1,7 @@
 #include "core/cluster/history.h"
 
 #include <algorithm>
+#include <functional>
 
 namespace weir {
 
@@ -39,6 +40,11 @@ const LogStart* LogHistory::start_that_lacks(LogPosition position) const {
 
 bool LogHistory::has_break_after(Offset offset) const {
   return std::ranges::any_of(starts_, [&](const LogStart& start) { return start.is_break() && start.first > offset; });
+}
+
+const LogStart* LogHistory::latest_break() const {
+  const auto found = std::find_if(starts_.rbegin(), starts_.rend(), std::mem_fn(&LogStart::is_break));
+  return found != starts_.rend() && found->id != 0 ? &*found : nullptr;
 }
 
 LogStart::Loss LogHistory::loss_since(std::uint64_t id) const {

@@ -75,7 +75,7 @@ struct Shape {
 /// Who is in the cluster. A BrokerId is an index into `members`, which only grows.
 struct Membership {
   static constexpr const char* kKey = "membership";  ///< In the directory.
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 10};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 10, 30, 31, 32};
 
   Shape shape;
   std::vector<Member> members;
@@ -87,6 +87,12 @@ struct Membership {
   /// it.
   std::uint64_t names_lost_in = 0;
   std::uint64_t names_cleared_at = 0;  ///< The revision of the directory when that was last done.
+  /// As `names_lost_in`, for a session group's break. It is the directory's revision when that was reported.
+  std::uint64_t names_lost_at = 0;
+  std::uint64_t last_reported_break = 0;  ///< The highest LogStart::id of those breaks. Clearing leaves it.
+  bool has_lost_publishers = false;  ///< Some stream has a break, so an unknown name may have had sequence numbers.
+
+  bool has_lost_names() const { return names_lost_in != 0 || names_lost_at != 0; }
 
   const Member& operator[](BrokerId id) const { return members[raw(id)]; }
   bool has(BrokerId id) const { return raw(id) < members.size(); }

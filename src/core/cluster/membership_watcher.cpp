@@ -248,16 +248,40 @@ void MembershipWatcher::apply(const Directory::Value& value) {
 void MembershipWatcher::set_names_lost_in(std::uint64_t generation, std::function<void(bool)> done,
                                           Directory::Revision cleared_at) {
   const ClusterView& cluster = context_.cluster;
-  const auto finish = [=, this, &cluster](const Directory::Answer& answer) {
-    if (answer.reached) apply(answer.value);
-    done(answer.reached && cluster.membership.names_lost_in == generation);
+  const auto is_set = [generation, &cluster] {
+    return generation == 0 ? !cluster.membership.has_lost_names() : cluster.membership.names_lost_in == generation;
   };
+  const auto finish = [=, this](const Directory::Answer& answer) {
+    if (answer.reached) apply(answer.value);
+    done(answer.reached && is_set());
+  };
+  if (is_set()) return directory_.get(Membership::kKey, finish);
   Membership membership = cluster.membership;
   membership.names_cleared_at = std::max(membership.names_cleared_at, cleared_at);
-  if (std::exchange(membership.names_lost_in, generation) == generation)
-    return directory_.get(Membership::kKey, finish);
+  membership.names_lost_in = generation;
+  if (generation == 0) membership.names_lost_at = 0;
   directory_.swap(Membership::kKey, cluster.membership_revision,
                   encode_directory_value(membership, cluster.membership_bytes), finish);
+}
+
+void MembershipWatcher::report_break(LogId log, std::uint64_t start, Directory::Revision now) {
+  const ClusterView& cluster = context_.cluster;
+  const bool is_stream = cluster.membership.is_stream(log);
+  if (is_stream ? cluster.membership.has_lost_publishers : cluster.membership.last_reported_break >= start) return;
+  if (!context_.clock.due(next_report_)) return;
+  next_report_ = context_.clock.now + context_.settings[setting::heartbeat];
+  Membership membership = cluster.membership;
+  if (is_stream) {
+    membership.has_lost_publishers = true;
+  } else {
+    membership.last_reported_break = start;
+    membership.names_lost_at = std::max(now, cluster.membership_revision);
+  }
+  directory_.swap(Membership::kKey, cluster.membership_revision,
+                  encode_directory_value(membership, cluster.membership_bytes),
+                  [this](const Directory::Answer& answer) {
+                    if (answer.reached) apply(answer.value);
+                  });
 }
 
 void MembershipWatcher::refresh(std::function<void(bool)> done) {

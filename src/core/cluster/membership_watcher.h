@@ -51,6 +51,9 @@ class MembershipWatcher {
   void refresh(std::function<void(bool reached)> done);
   /// Changes one member's entry, unless `change` returns an error. The ClusterView is up to date when that is called.
   void update(std::string name, std::function<Error(Member&)> change, std::function<void(Error)> done);
+  /// Has the membership say that the log has that break, since the directory may have gone back with it. Call it again
+  /// and again.
+  void report_break(LogId log, std::uint64_t start, Directory::Revision now);
   /// Sets Membership::names_lost_in. It fails unless the directory still has the membership of the ClusterView.
   void set_names_lost_in(std::uint64_t generation, std::function<void(bool is_set)> done,
                          Directory::Revision cleared_at = 0);
@@ -85,6 +88,7 @@ class MembershipWatcher {
   Directory::Revision flags_revision_ =
       0;  ///< Of the last membership in which other brokers were seen to be challenged.
   Instant flags_seen_at_;
+  Instant next_report_;
 };
 
 }  // namespace weir

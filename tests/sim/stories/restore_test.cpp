@@ -144,6 +144,63 @@ TEST_F(Restore, AStandbyDoesNotGoOnPastSequenceNumbersThatItSawSaved) {
   EXPECT_EQ(ending_of(feed(Sequencing::sequenced)), Code::data_lost);
 }
 
+TEST_F(Restore, APublisherThatMayHaveBeenFencedInWhatIsLostDoesNotComeBack) {
+  begin();
+  Publisher& idle = publisher("idle");
+  cluster->history().lost_publishers.insert("idle");
+  back_up_all();
+  acknowledged(feed().publish({"red"}));
+  restore_all();
+  EXPECT_EQ(ending_of(idle), Code::data_lost);
+}
+
+TEST_F(Restore, ASequencedPublisherThatOpenedBeforeTheEvidenceCameIsToldThen) {
+  begin();
+  Subscriber& running = reader("running");
+  back_up_all();
+  until_received(running, publish_once());
+  running.app().pause_reading(true);
+  restore_all();
+  Publisher &early = feed(Sequencing::sequenced), &plain = publisher("plain");
+  acknowledged(early.publish({.topic = "red", .sequence = 1}));
+  running.app().pause_reading(false);
+  EXPECT_EQ(ending_of(early), Code::data_lost);
+  EXPECT_EQ(ending_of(feed(Sequencing::sequenced)), Code::data_lost);
+  acknowledged(plain.publish({"red"}));
+}
+
+TEST_F(Restore, ASequenceThatBeganSinceIsLostWhicheverStreamWouldGetItsName) {
+  plan.shape.streams = 6;
+  cluster.emplace(world, plan);
+  until_replicated();
+  back_up_all();
+  publisher("other").app().kill();
+  Publisher& holder = feed(Sequencing::sequenced);
+  acknowledged(holder.publish({.topic = "red", .sequence = 1}));
+  Publisher& standby = feed(Sequencing::standby);
+  restart_all([&] {
+    holder.app().kill();
+    for (Machine* machine : cluster->machines()) machine->drive().damage(Damage::rolled_back);
+    cluster->etcd().restore();
+  });
+  EXPECT_EQ(ending_of(standby), Code::data_lost);
+  EXPECT_EQ(ending_of(feed(Sequencing::sequenced)), Code::data_lost);
+}
+
+TEST_F(Restore, AnAbsentSessionThatWasMadeSinceIsNotMadeAnewInSilence) {
+  begin();
+  back_up_all();
+  Subscriber &absent = absent_reader(), &running = reader("running");
+  restore_all();
+  EXPECT_EQ(ending_of(running), Code::data_lost);
+  EXPECT_EQ(ending_of(successor(absent)), Code::data_lost);
+  acknowledged(app_near("b5").subscriber(cluster->new_session("meant"), OpenMode::create).subscribe(1, everything()));
+  command(broker("b2"), fmt::format(R"({{"op":"clear_names_lost","revision":{}}})",
+                                    *cluster->report().membership_revisions.rbegin()));
+  restart_all();
+  acknowledged(subscriber("new").subscribe(1, everything()));
+}
+
 TEST_F(Restore, SnapshotsAndReplaysHeedTheBreak) {
   plan.settings[setting::keep] = 1h;
   begin();

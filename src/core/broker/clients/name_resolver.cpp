@@ -96,7 +96,7 @@ bool NameResolver::is_temporary(const wire::Open& open) const {
 }
 
 bool NameResolver::could_be_a_lost_name(const wire::Open& open) const {
-  return context_.cluster.membership.names_lost_in != 0 && open.role == wire::Role::subscriber && !is_temporary(open);
+  return context_.cluster.membership.has_lost_names() && open.role == wire::Role::subscriber && !is_temporary(open);
 }
 
 bool NameResolver::is_log_for(wire::Role role, LogId log) const {
@@ -124,6 +124,9 @@ void NameResolver::route(ChannelKey key, const wire::Open& open, bool is_rank_ch
       return delete_leaving_binding({key, open, std::string(open.name)}, log);
     return open_or_redirect(key, open, log, {});
   }
+  // The directory might bind a standby's lost name to another stream, which could not read its receipt.
+  if (log != kNoLog && open.role == wire::Role::publisher && logs_.show_receipt(log, open.receipt))
+    return refuse(key, {Code::data_lost, "the stream has lost this publisher's name and its last sequence number"});
   if (log != kNoLog && accept_invitation(key, open)) return;
   // The name has been deleted since the client heard of it, so only a client that is still there may create it again.
   if (log != kNoLog && !open.erase && !open.resuming && wire::is_held(open.claim))

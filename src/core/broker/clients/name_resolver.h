@@ -51,6 +51,8 @@ class NameResolver {
     /// This broker must lead the stream.
     virtual std::optional<std::uint64_t> taken_from(LogId stream, std::string_view name,
                                                     std::uint64_t instance) const = 0;
+    /// Shows a publisher's receipt to a stream that this broker leads, and returns whether that has gone back.
+    virtual bool show_receipt(LogId stream, Bytes receipt) = 0;
     /// Returns the log that knows the name, or kNoLog.
     virtual LogId find(wire::Role role, std::string_view name) const = 0;
     virtual std::vector<LogId> session_groups() const = 0;

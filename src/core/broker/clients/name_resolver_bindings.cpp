@@ -177,7 +177,9 @@ void NameResolver::on_binding(const Request& request, const Directory::Answer& a
   // A binding that is older than its group was for a lost group that had the same number.
   const std::uint64_t trusted_since =
       std::max(membership.first_generation_of(log), could_be_a_lost_name(open) ? membership.names_lost_in : 0);
-  const bool is_suspect = answer.swapped ? request.may_be_lost : generation_of(answer.value.revision) < trusted_since;
+  const bool is_too_old = generation_of(answer.value.revision) < trusted_since ||
+                          (could_be_a_lost_name(open) && answer.value.revision <= membership.names_lost_at);
+  const bool is_suspect = answer.swapped ? request.may_be_lost : is_too_old;
   const Binding binding{answer.value.revision, stored->reset_count < placements_.of(log).reset_count,
                         is_suspect && !open.must_be_new()};
   if (!logs_.leads(log) || logs_.knows(log, open.name)) return open_or_redirect(key, open, log, binding);

@@ -88,6 +88,10 @@ void PublisherOpener::open(ChannelKey key, const wire::Open& open, Account* acco
   }
   if (!open.sequence.empty() && is_sequence_lost(open))
     return refuse_once_saved(key, lost_sequence(known ? known->last_sequence() : wire::LastSequence{}));
+  if (open.resuming && is_before_a_break(known->taken_in))
+    return refuse_once_saved(
+        key, {Code::data_lost,
+              "the stream has lost entries, in which another process may have taken this publisher's name"});
   const Result<KeyWriter::Key> event_key = entry_.keys().key_for(open);
   if (!event_key) return refuse_once_saved(key, event_key.error());
   channel.key = *event_key;
@@ -117,15 +121,29 @@ void PublisherOpener::refuse_once_saved(ChannelKey key, Error why) {
 }
 
 /// Whether the name may have got further than the table says. A recovery or a restore can lose a whole record, or go on
-/// from a copy that lacks the last entries. A process that resumes has shown by its answers that it lacks none.
+/// from a copy that lacks the last entries.
 bool PublisherOpener::is_sequence_lost(const wire::Open& open) const {
   if (open.resume_after.is_known) return false;
   const LogHistory& history = publisher_table_.history();
-  if (!knows(open.name)) return replica_.record_resets() > 0 || history.has_break_after(0);
+  if (!knows(open.name))
+    return replica_.record_resets() > 0 || history.has_break_after(0) ||
+           context_.cluster.membership.has_lost_publishers;
   const PublisherTable::Publisher& known = *publisher_table_.find(open.name);
   const bool was_recovered = replica_.placement().epoch >= known.claimed_in + kEpochsSkippedByForce ||
                              history.has_break_after(offset_at(known.claimed_in + 1, 0));
-  return known.is_sequence_lost || (was_recovered && !open.resuming);
+  return known.is_sequence_lost || is_before_a_break(known.sequence_given_in) || (was_recovered && !open.resuming);
+}
+
+bool PublisherOpener::is_before_a_break(Epoch epoch) const {
+  const LogStart* const latest = publisher_table_.history().latest_break();
+  return latest && epoch < epoch_of(latest->first);
+}
+
+void PublisherOpener::work() {
+  const LogStart* const latest = publisher_table_.history().latest_break();
+  if (!latest || latest->found_at <= judged_through_) return;
+  judged_through_ = latest->found_at;
+  channels_.redirect_all();
 }
 
 void PublisherOpener::give_up(std::string_view name) {

@@ -25,8 +25,11 @@ class PublisherOpener {
   }
   void open(ChannelKey key, const wire::Open& open, Account* account);
   void give_up(std::string_view name);
+  /// When a break is found late, this makes the publishers open their names again, so that each is judged by it.
+  void work();
 
  private:
+  bool is_before_a_break(Epoch epoch) const;
   /// Null unless the stream knows who holds the name.
   const PublisherTable::Publisher* record_of(std::string_view name) const {
     return knows(name) && !publisher_table_.find(name)->is_lost ? publisher_table_.find(name) : nullptr;
@@ -45,6 +48,7 @@ class PublisherOpener {
   PublisherChannels& channels_;
   EntryBuilder& entry_;
   StandbyService& standby_service_;
+  Offset judged_through_ = replica_.local_log().head();
 };
 
 }  // namespace weir

@@ -18,7 +18,7 @@ void StandbyService::tell_standby(ChannelKey key, std::string_view name, std::op
   const auto saved = !holder ? wire::LastSequence{} : channels_.at(*holder).last_saved;
   // The stream's latest receipt would show by its changes that others are publishing.
   channels_.send(key, wire::StandingBy{key.channel, saved, holder ? Bytes(channels_.at(*holder).receipt) : Bytes(),
-                                       entitlement.has_value(), entitlement.value_or(Bytes()), name});
+                                       entitlement.has_value(), entitlement.value_or(Bytes()), name, stream_});
 }
 
 void StandbyService::work() {

@@ -232,6 +232,7 @@ void StreamWriter::finish_closing(ChannelKey key) {
 }
 
 void StreamWriter::work() {
+  opener_.work();
   if (!replica_.is_congested() && !replica_.could_overrun_reserve(0)) uncongested_at_ = context_.clock.now;
   if (!replica_.is_disk_exhausted()) channels_.redirect_those_awaiting_room(replica_.is_disk_nearly_full());
   if (!channels_.queue().empty()) take_queued();
