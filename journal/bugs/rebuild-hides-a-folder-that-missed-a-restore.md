@@ -1,13 +1,14 @@
-# A rebuild of etcd hides that a folder missed a restore
+# A rebuild of etcd hid that a folder had missed a restore
 
-**Status: open.**
+**How it showed.** A broker that was added after the backup started once the restored cluster had rebuilt etcd. It should have exited, and went on running. In the test no event was lost.
 
-**How it shows.** A broker that was added after the backup starts once the restored cluster has rebuilt etcd. It should exit, and goes on running. In the test no event is lost.
+**Cause.** `Rebuild::on_root` looked for another history only if etcd's generation was not beyond the folder's.
 
-**Cause.** `Rebuild::on_root` looks for another history only if etcd's generation is not beyond the folder's. Otherwise the broker looks like one that merely missed a rebuild.
+**Fix.** A stream's placement lists its last 16 unaided starts, each with the placement that it followed. A broker that has missed a rebuild compares those with what it knew before it uses the
+directory (`FolderCheck`). Ids for generations would not have done, since here the folder's generation is in both histories. A member's folder is still accepted if no stream moved or started between the backup and the restore.
 
-**Why it is not fixed.** No fix has been tried. Generations are counted, so a restore uses them again. They would need ids, as the starts of logs have.
+**Test.** `PartialRestore.RefusesAFolder...` and `PartialRestore.RefusesTheFolder...`.
 
-**Test.** `RestoreFaults.AFolderThatMissedIt...` is expected to fail. Without the rebuild, the broker exits.
+**Cost.** Such a broker reads each stream's placement once more as it starts.
 
 **Found by** the developers, while they wrote [the design](../histories.md).

@@ -13,9 +13,16 @@
 
 namespace weir {
 
+/// A start of a log from its disks, with the start and the epoch of the placement before it.
+struct Restart {
+  static constexpr int kFieldNumbers[] = {1, 2};
+  std::uint64_t id = 0;
+  LogPosition after;
+};
+
 /// The directory's record of which brokers hold a log.
 struct Placement {
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 16, 17, 18, 19, 20};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 16, 17, 18, 19, 20, 30};
   Directory::Revision revision = 0;  ///< Zero: the directory has no record of the log, as far as we know.
   Epoch epoch = 0;
   BrokerId primary = kNoBroker, backup = kNoBroker;
@@ -44,9 +51,12 @@ struct Placement {
   /// Earlier releases put IDs two series ahead of the floor for each rebuild of etcd and each reset. For a stream, this
   /// is one more than the count of those at the upgrade, by which IDs must stay ahead. It is zero until the upgrade.
   std::uint64_t id_lead = 0;
+  /// For a stream, its latest starts that no operator ordered, oldest first.
+  std::vector<Restart> restarts = {};
 
   /// False if the log has never been placed, as far as we know. An order to recover it may be recorded all the same.
   bool has_holders() const { return primary != kNoBroker; }
+  LogPosition beginning() const { return {start.id, offset_at(epoch, 0)}; }
   bool names(BrokerId broker) const { return broker == primary || broker == backup; }
   BrokerId partner_of(BrokerId broker) const { return broker == primary ? backup : primary; }
 };

@@ -110,7 +110,7 @@ bool EtcdState::accept_root(const std::optional<Root>& root) {
   const bool is_expected = root && root->cluster == header.identity && root->generation == generation() &&
                            root->is_complete && header.contributed_to <= generation();
   if (!is_expected) begin_rebuilding();
-  return is_expected;
+  return is_expected && folder_check_.has_passed(generation());
 }
 
 void EtcdState::enter(State state) {
@@ -206,7 +206,10 @@ void EtcdState::on_membership(const Directory::Value& membership) {
 /// without that placement, so it must never be acted on, nor written into a later generation.
 void EtcdState::on_generation(std::uint64_t generation) {
   const bool was_left_out = local_.header().contributed_to != generation;
-  if (was_left_out) local_.forget_values();
+  if (was_left_out) {
+    folder_check_.note_what_is_known();
+    local_.forget_values();
+  }
   local_.set_newest({generation});
   tell_peers();
   if (rebuild_ && rebuild_->has_joined())

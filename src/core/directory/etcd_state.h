@@ -5,6 +5,7 @@
 
 #include "core/cluster/peers.h"
 #include "core/directory/broker_lifetime.h"
+#include "core/directory/folder_check.h"
 #include "core/directory/rebuild.h"
 #include "core/directory/watches.h"
 
@@ -90,6 +91,7 @@ class EtcdState final : private Rebuild::Owner {
   const WantedMove wanted_move_;
   const std::function<void(State)> on_entered_;
   std::unique_ptr<Rebuild> rebuild_;
+  FolderCheck folder_check_{store_, local_, lifetime_};
 
   State state_ = State::starting;
   std::string refusal_, logged_refusal_;

@@ -46,6 +46,11 @@ void LocalCopy::forget_cluster() {
   forget_values();
 }
 
+void LocalCopy::set_unchecked_streams(std::vector<LogPosition> streams) {
+  header_.unchecked_streams = std::move(streams);
+  write({.header = header_});
+}
+
 void LocalCopy::set_enrolment(Enrolment enrolment) {
   if (header_.enrolment == enrolment) return;
   header_.enrolment = enrolment;

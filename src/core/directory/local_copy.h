@@ -21,7 +21,7 @@ class LocalCopy {
   static constexpr LogId kLog{raw(kNoLog) - 1};
 
   struct Header {
-    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 10, 11};
+    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 10, 11, 30};
     bool has_cluster = false;
     std::uint64_t identity = 0;
     KnownWrite newest;
@@ -30,6 +30,9 @@ class LocalCopy {
     Store::WriteId confirmed;  ///< The newest write of this generation that some broker is known to have confirmed.
     /// Later ones that polls have named, in the order of their revisions. They may be on different branches.
     Store::Writes unconfirmed;
+    /// After a rebuild without this broker, Placement::beginning() of each stream as it last knew that. See
+    /// FolderCheck.
+    std::vector<LogPosition> unchecked_streams = {};
   };
   /// The body of one journal record.
   struct Update {
@@ -65,6 +68,7 @@ class LocalCopy {
   void set_cluster(std::uint64_t identity);
   /// Makes this the copy of a broker that has never seen a cluster.
   void forget_cluster();
+  void set_unchecked_streams(std::vector<LogPosition> streams);
   void set_enrolment(Enrolment enrolment);
   bool is_enrolment_on_disk() const { return is_on_disk(enrolment_mark_); }
   void set_newest(const KnownWrite& newest);

@@ -78,5 +78,51 @@ TEST_F(PartialRestore, OfAGroupsHoldersIsToldThoughEtcdIsEmptiedToo) {
   sub.life().incarnations.at(1).changes.clear();  // The restore has undone it.
 }
 
+TEST_F(PartialRestore, RefusesAFolderThatMissedItAfterARebuildOfEtcdToo) {
+  begin();
+  back_up_all();
+  Machine& added = cluster->join(0);
+  pass(10s);
+  for (int round = 0; round < 3; ++round) fail_over_and_back(primary());
+  kill_for_good(added);
+  restore_all();
+  command(broker("a3"), R"({"op":"rebuild","replace":0})");
+  pass(10s);
+  Subscriber& absent = absent_reader();
+  absent.life().may_end_with.reset();
+  const Publication& later = publish_once();
+  added.start();
+  pass(20s);
+  EXPECT_FALSE(added.up());
+  until_received(successor(absent), later);
+}
+
+TEST_F(PartialRestore, RefusesTheFolderOfAMemberThatWasLeftOutOfIt) {
+  begin();
+  back_up_all();
+  for (int round = 0; round < 3; ++round) fail_over_and_back(primary());
+  Machine& left_out = broker("b2");
+  for (Machine* machine : cluster->machines()) machine->crash();
+  cluster->etcd().restore();
+  for (Machine* machine : cluster->machines()) {
+    if (machine == &left_out) continue;
+    machine->drive().damage(Damage::rolled_back);
+    machine->start();
+  }
+  pass(10s);
+  command(broker("a3"), R"({"op":"rebuild","replace":0,"without":["b2"]})");
+  pass(15s);
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    left_out.start();
+    pass(10s);
+    ASSERT_FALSE(left_out.up());
+  }
+  left_out.drive().damage(Damage::rolled_back);
+  left_out.gone = false;
+  left_out.start();
+  pass(10s);
+  command(broker("a2"), R"({"op":"drain","broker":"b2","state":"active"})");
+}
+
 }  // namespace
 }  // namespace weir::sim

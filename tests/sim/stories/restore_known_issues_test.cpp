@@ -16,25 +16,6 @@ class RestoreFaults : public Restore {
   }
 };
 
-TEST_F(RestoreFaults, AFolderThatMissedItIsNotYetRefusedAfterARebuildOfEtcd) {
-  begin();
-  back_up_all();
-  Machine& added = cluster->join(0);
-  pass(10s);
-  for (int round = 0; round < 3; ++round) fail_over_and_back(primary());
-  kill_for_good(added);
-  restore_all();
-  command(broker("a3"), R"({"op":"rebuild","replace":0})");
-  pass(10s);
-  Subscriber& absent = absent_reader();
-  absent.life().may_end_with.reset();
-  const Publication& later = publish_once();
-  added.start();
-  pass(20s);
-  EXPECTED_TO_FAIL(EXPECT_FALSE(added.up()));
-  until_received(successor(absent), later);
-}
-
 TEST_F(RestoreFaults, SnapshotsDoNotYetStartUnaidedIfEtcdWasEmptiedBetweenThem) {
   begin();
   publish_once();
