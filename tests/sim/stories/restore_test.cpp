@@ -313,7 +313,7 @@ TEST_F(Restore, AForgottenProcessThatDeletesItsSessionIsToldOfTheLoss) {
   EXPECT_EQ(ending_of(successor(earlier)), Code::data_lost);
 }
 
-TEST_F(Restore, OneSessionsReceiptHasTheAbsentOnesOfItsGroupToldAndSparesThoseThatLackNothing) {
+TEST_F(Restore, OneSessionsReceiptHasTheOthersOfItsGroupTold) {
   begin();
   Subscriber &running = reader("running"), &unchanged = reader("unchanged"), &absent = absent_reader();
   back_up_all();
@@ -325,7 +325,25 @@ TEST_F(Restore, OneSessionsReceiptHasTheAbsentOnesOfItsGroupToldAndSparesThoseTh
   EXPECT_EQ(ending_of(back), Code::data_lost);
   EXPECT_THAT(back.received(), IsEmpty());
   until_received(accept_gap(absent), later);
-  until_received(unchanged, later);
+  EXPECT_EQ(ending_of(unchanged), Code::data_lost);
+  until_received(accept_gap(unchanged), later);
+}
+
+TEST_F(Restore, AFencedProcessDoesNotHideItsSuccessorsLostChange) {
+  begin();
+  Subscriber &running = reader("running"), &fenced = reader("desk");
+  back_up_all();
+  cluster->cut({&fenced.app().host()}, cluster->hosts_other_than(fenced.app().host()));
+  Subscriber& second = successor(fenced);
+  acknowledged(second.modify(1, topic_is("red")));
+  second.app().kill();
+  acknowledged(running.modify(1, topic_is("red")));
+  for (Machine* machine : cluster->machines()) machine->crash(Crash::power_cut);
+  restore_all();
+  EXPECT_EQ(ending_of(running), Code::data_lost);
+  release_all();
+  pass(20s);
+  EXPECT_EQ(ending_of(successor(fenced)), Code::data_lost);
 }
 
 TEST_F(Restore, AProcessThatHasChangedNothingHasAReceiptToo) {

@@ -2,6 +2,9 @@
 
 #include <random>
 
+#include "core/cluster/placements.h"
+#include "core/directory/keys.h"
+#include "protocol/directory_value.h"
 #include "tests/sim/stories/story.h"
 
 namespace weir::sim {
@@ -233,6 +236,19 @@ TEST_P(StandbyAtRandom, EveryTickArrivesOnceWhileHandlersAndBrokersFail) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, StandbyAtRandom, testing::Range(1, 13));
+
+TEST_F(Standby, AnIdleNameKeepsItsSequenceThroughAThousandEpochs) {
+  Publisher& first = app_near("a3").publisher("feed", {}, Sequencing::sequenced);
+  acknowledged(first.publish({.topic = "red", .sequence = 1}));
+  first.app().kill();
+  auto placement =
+      decode_directory_value<Placement>(directory::value_from(0, cluster->etcd().keys().at("streams/0")).bytes).value();
+  placement.epoch += 1000;
+  for (Machine* machine : cluster->machines()) machine->crash();
+  cluster->etcd().plant("streams/0", directory::stored_as_new(encode_directory_value(placement)));
+  for (Machine* machine : cluster->machines()) machine->start();
+  acknowledged(app_near("a3").publisher("feed", {}, Sequencing::sequenced).publish({.topic = "red", .sequence = 2}));
+}
 
 }  // namespace
 }  // namespace weir::sim
