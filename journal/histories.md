@@ -66,6 +66,5 @@ Delivering a returning site's events would put them behind later ones of the sam
 
 ## What remains
 
-- A stream whose two disks go back forgets takeovers. Two attempts to make a deposed edge deliver in that way failed in the simulator. In the one that was traced, it learnt of the new placement first.
 - A restore of snapshots between which etcd was emptied may need `weir recover`. That was seen twice, and not traced.
 - Clients of earlier releases have no receipts, so they show a loss only for their own names, or by a position.

@@ -1,14 +1,14 @@
-# A stream whose two disks go back forgets a takeover
+# A stream whose two disks went back forgot a takeover
 
-**Status: open.**
+**How it showed.** In the simulator, a group's two holders were cut off and given up, and its session was deleted. Every stream then went back by a second, unnoticed, and the group's new primary stayed down. The old primary
+reached a stream again, and delivered a later event. Earlier attempts had failed because a second stream still knew of the takeover.
 
-**How it shows.** It has not been shown. A cut-off edge might deliver to a process whose session has been taken over.
+**Cause.** The takeover was saved only in the streams' logs.
 
-**Cause.** The takeover is saved only in the stream's log, and a loss of that log's last five seconds can go unnoticed.
+**Fix.** A group's placement says which revision its last deposed primary led under. A stream reads all of those before it starts from disks.
 
-**Why it is not fixed.** Several attempts to reproduce it in the simulator failed. In most, the old primary first learnt of the new placement. With both new holders down and
-etcd out of its reach, it learnt of that up to two seconds after it reached the stream, but delivered nothing meanwhile.
+**Test.** `Recovered.AStreamThatHasGoneBackFences...`.
 
-**Test.** None fails. `Recovered.AGroupsOldPrimaryDeliversNothing...` is one of the attempts.
+**Cost.** Such a start reads one key for each session group. It needed etcd already.
 
 **Found by** the developers, by reading.

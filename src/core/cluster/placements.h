@@ -22,7 +22,7 @@ struct Restart {
 
 /// The directory's record of which brokers hold a log.
 struct Placement {
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 16, 17, 18, 19, 20, 30};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 16, 17, 18, 19, 20, 30, 31};
   Directory::Revision revision = 0;  ///< Zero: the directory has no record of the log, as far as we know.
   Epoch epoch = 0;
   BrokerId primary = kNoBroker, backup = kNoBroker;
@@ -53,6 +53,8 @@ struct Placement {
   std::uint64_t id_lead = 0;
   /// For a stream, its latest starts that no operator ordered, oldest first.
   std::vector<Restart> restarts = {};
+  /// For a session group, the revision of the last placement that an earlier primary led under. See Takeovers.
+  Directory::Revision deposed_revision = 0;
 
   /// False if the log has never been placed, as far as we know. An order to recover it may be recorded all the same.
   bool has_holders() const { return primary != kNoBroker; }

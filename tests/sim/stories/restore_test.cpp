@@ -798,5 +798,36 @@ TEST_F(Recovered, AGroupsOldPrimaryDeliversNothingAfterAStreamHasGoneBack) {
   first.life().over = true;
 }
 
+TEST_F(Recovered, AStreamThatHasGoneBackFencesAGroupsOldPrimaryUnaided) {
+  begin();
+  Subscriber& first = subscriber("desk", "a3");
+  acknowledged(first.subscribe(1, everything()));
+  App& elsewhere = app_near("b4");
+  const std::vector<Host*> island{&first.app().host(), &broker("a3").host(), &broker("a4").host()};
+  std::vector<Host*> others = cluster->hosts_other_than(*island.front());
+  std::erase_if(others, [&](Host* host) { return std::ranges::count(island, host) > 0; });
+  cluster->cut(island, others);
+  pass(20s);
+  publisher("other", "a1").app().kill();  // A mark is written now, and then not for five seconds.
+  publisher("another", "b1").app().kill();
+  pass(300ms);
+  const auto restored = {"a1", "a2", "b1", "b2", "b3", "b5"};
+  for (const char* name : restored) broker(name).drive().back_up();
+  command(broker("b4"), R"({"op":"recover","log":"sessions-a3-0","empty":true})");
+  Subscriber& deletion = elsewhere.subscriber(cluster->new_session("desk"));
+  deletion.erase();
+  ASSERT_EQ(ending_of(deletion), Code::closed);
+
+  for (const char* name : {"a1", "a2", "b1", "b2", "b3", "b4", "b5"}) broker(name).crash();
+  for (const char* name : restored) broker(name).drive().damage(Damage::rolled_back);
+  for (const char* name : restored) broker(name).start();
+  pass(10s);
+  publish_once();
+  cluster->heal({island[1], island[2]}, {&primary().host(), &backup().host()});
+  pass(20s);
+  EXPECT_THAT(first.received(), IsEmpty());
+  first.life().over = true;
+}
+
 }  // namespace
 }  // namespace weir::sim

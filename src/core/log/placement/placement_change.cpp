@@ -161,6 +161,8 @@ void PlacementChange::advance_learner() {
     return drop_learner();
   }
   const Progress& progress = learner_->replicator->progress();
+  const bool knows_takeovers =
+      !is_starting_from_disks() || !context_.cluster.membership.is_stream(storage_.id()) || read_takeovers();
   const bool is_transferee = state_.is_passing_log_on();
   // A working backup is replaced only by a learner that has a complete copy, and only such a one can lead.
   bool is_ready = state_.backup() || is_transferee ? progress.complete : learner_->replicator->is_in_sync();
@@ -183,11 +185,33 @@ void PlacementChange::advance_learner() {
   // Flush our own copy first. The holder that leaves may be the only one with the log on disk, and a power cut would
   // then lose it.
   if (!state_.is_leading() && storage_.flushed() < local_log_.head()) return;
+  if (!knows_takeovers) return;
   if (is_transferee) return propose(learner(), *learner_->replicator);
   if (!state_.is_leading() && !storage_.is_complete_on_disk()) return;
   // The first placement records that a first entry is saved, so that two erased disks are never mistaken for a new log.
   if (!placement_.has_holders()) local_log_.note_saved(local_log_.head());
   propose(context_.cluster.self, *learner_->replicator);
+}
+
+bool PlacementChange::is_starting_from_disks() const {
+  return state_.forced_reset_count() || (placement_.has_holders() && !state_.is_same_process);
+}
+
+/// A stream's disks may have forgotten takeovers, so it learns them from the directory before it starts from those. The
+/// learner hears of them before it hears of the placement. Returns whether all have been read.
+bool PlacementChange::read_takeovers() {
+  const Membership& membership = context_.cluster.membership;
+  bool has_all = true;
+  for (std::uint32_t number = membership.shape.streams; number < membership.log_count(); ++number) {
+    const LogId group{number};
+    if (placements_.read_at(group) < state_.changed_at) {
+      placements_.refresh(group);
+      has_all = false;
+    } else if (const Directory::Revision deposed = placements_.of(group).deposed_revision; deposed != 0) {
+      peers_.gossip().takeovers().note(group, deposed + 1);
+    }
+  }
+  return has_all;
 }
 
 void PlacementChange::propose(BrokerId primary, const Replicator& partner) {
@@ -213,6 +237,9 @@ void PlacementChange::propose(BrokerId primary, const Replicator& partner) {
   if (context_.cluster.membership.is_stream(storage_.id()))
     next.epoch_ends = epoch_ends_of(local_log_, placement_.epoch_ends);
   next.proposed_by_primary = state_.is_leading() ? self : kNoBroker;
+  const bool has_new_primary = placement_.has_holders() && (primary != self || !state_.is_leading());
+  if (has_new_primary && !context_.cluster.membership.is_stream(storage_.id()))
+    next.deposed_revision = placement_.revision;
   // The state may have been started afresh by an order that the directory has lost, or never recorded.
   const bool was_reset = epoch_of(local_log_.head()) >= placement_.epoch + kEpochsSkippedByForce || has_lost_names;
   next.reset_count = std::max(state_.forced_reset_count().value_or(0), placement_.reset_count + was_reset);
@@ -220,7 +247,7 @@ void PlacementChange::propose(BrokerId primary, const Replicator& partner) {
     next.reset_at = context_.read_time_of_day() / 1ns;
     next.reset_revision = placement_.revision;
   }
-  if (state_.forced_reset_count() || (placement_.has_holders() && !state_.is_same_process)) {
+  if (is_starting_from_disks()) {
     next.recovered_in = next.epoch;
     ++next.recovery_count;
     next.start = next_start(next);

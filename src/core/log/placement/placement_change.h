@@ -66,6 +66,8 @@ class PlacementChange {
   };
 
   LogStart next_start(const Placement& next) const;
+  bool is_starting_from_disks() const;
+  bool read_takeovers();
   void watch_transferee();
   void replace_slow_learner();
   void replace_stalled_learner();
