@@ -396,7 +396,7 @@ class BrokerProcess final : public loop::Protocol {
                                             "empty one, or see 'After a restore from backups' in the runbooks"};
       loop_.stop();
     };
-    return {labelled, label, refuse, restart, give_way, stay_out};
+    return {labelled, label, refuse, restart, give_way, stay_out, disk::label_names(config.data, config.broker.name)};
   }
 
   const Tls& tls_;

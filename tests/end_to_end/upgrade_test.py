@@ -151,12 +151,13 @@ class UnlabelledFolder(UpgradeTest):
         ours, theirs = (Path(self.brokers[name]["data"]) for name in ("b1", "c1"))
         foreign = theirs.rename(self.folder / "foreign")
         (foreign / "label").write_text("rubbish")
+        (ours / "label").write_text("broker b1\n")  # This is what the refusal advises.
         self.start(False, sites=3)
+        self.await_health()
         self.kill("b1")
         self.command = [str(foreign) if word == str(ours) else word for word in self.brokers["b1"]["command"]]
 
-    @unittest.expectedFailure
-    def test_that_of_another_broker_is_not_yet_refused_if_the_first_release_used_it_last(self):
+    def test_that_of_another_broker_is_refused_if_the_first_release_used_it_last(self):
         self.assertEqual(subprocess.run(self.command, capture_output=True, timeout=10, check=False).returncode, 1)
 
 

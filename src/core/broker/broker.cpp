@@ -179,9 +179,14 @@ Broker::Broker(BrokerOptions options, Network& network, Disk& disk, Store& store
     if (!local_log) local_log = std::make_unique<LocalLog>(parts_->journal, record.log, PublisherTable().placeholder());
     local_log->restore(record, location);
   });
-  const std::string& owner = parts_->directory.local_copy().header().enrolment.broker;
+  const Enrolment& enrolment = parts_->directory.local_copy().header().enrolment;
+  const std::string& owner = enrolment.broker;
   if (!owner.empty() && owner != parts_->own_name)
     throw ForeignJournal("belongs to the broker " + owner + ", and this is " + parts_->own_name);
+  if (owner.empty() && enrolment.cluster != 0 && !parts_->directory.lifetime().runtime().does_label_name_us)
+    throw ForeignJournal(
+        "has lost its label, and nothing else says whose it is; if it is this broker's, write the line \"broker " +
+        parts_->own_name + "\" to its file \"label\"");
   for (auto& [log, local_log] : parts_->found) local_log->end_restoring();
   for (const Remains& remains : parts_->journal.take_remains())
     if (const auto log = parts_->found.find(remains.log); log != parts_->found.end())

@@ -21,6 +21,7 @@ struct Runtime {
   std::function<void(std::string why)> on_replaced = [](std::string) {};
   /// The cluster has been restored to before this disk's contents, and has gone on. The broker must exit.
   std::function<void()> on_left_behind = [] {};
+  bool does_label_name_us = true;  ///< The disk's label has this broker's name, even if it is damaged.
 };
 
 /// Tells the runtime when this broker has joined a cluster, and when it must start again or exit. The Guard owns it.

@@ -47,6 +47,11 @@ Result<std::optional<std::uint64_t>> check_label(const std::filesystem::path& fo
   return std::optional(label->cluster);
 }
 
+bool label_names(const std::filesystem::path& folder, std::string_view broker) {
+  const auto text = os::read_file(folder / kFileName);
+  return text && text->find(fmt::format("broker {}\n", broker)) != std::string::npos;
+}
+
 std::optional<Error> write_label(const std::filesystem::path& folder, const Label& label) {
   return os::replace_file(folder / kFileName, text_of(label));
 }

@@ -24,6 +24,9 @@ struct Label {
 /// raised to the present one, so that earlier builds refuse the folder from then on.
 Result<std::optional<std::uint64_t>> check_label(const std::filesystem::path& folder, std::string_view broker);
 
+/// Whether the label has the line that names this broker, whatever else it has.
+bool label_names(const std::filesystem::path& folder, std::string_view broker);
+
 [[nodiscard]] std::optional<Error> write_label(const std::filesystem::path& folder, const Label& label);
 
 /// `whose` finishes the sentence "the data folder ...".
