@@ -1,13 +1,14 @@
-# With a retired broker, a rebuild of etcd still fences older STOMP connections
+# With a retired broker, a rebuild of etcd fenced older STOMP connections
 
-**Status: open.**
+**How it showed.** A connection with a `client-id`, made before the rebuild, was told `fenced` when it created a durable subscription.
 
-**How it shows.** A connection with a `client-id`, made before the rebuild, is told `fenced` when it creates a durable subscription. Connecting again mends it.
+**Cause.** A deletion is remembered by the broker that wrote it. A retired broker takes no part in a rebuild, so any deletion might have been forgotten.
 
-**Cause.** A deletion is remembered by the broker that wrote it. A retired broker takes no part in a rebuild, so a deletion may have been forgotten.
+**Fix.** The order to retire a broker writes the revision of the latest deletion into the membership, which every broker remembers. Only connections older than that are fenced. All older ones still are if a rebuild
+itself retires a broker, or one has lost its disk, since nothing is then known of its deletions.
 
-**Why it is not fixed.** No fix has been tried. Ignoring retired brokers could bring a deleted subscription back. A broker would have to hand on what it remembers as it retires.
+**Test.** `test_creates_a_subscription_if_a_broker_is_retired`, and the test before it.
 
-**Test.** `test_cannot_yet_create_a_subscription_if_a_broker_is_retired` in `stomp_etcd_loss_test.py` is expected to fail.
+**Cost.** That order lists some keys of etcd first.
 
 **Found by** the developers, while they wrote [the design](../histories.md).

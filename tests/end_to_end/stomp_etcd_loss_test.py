@@ -31,8 +31,17 @@ class AnOlderConnection(EtcdDisks, StompTest):
         later.until_receipt()
         self.assertIn("fenced", str(self.subscribe_after_a_rebuild()))
 
-    @unittest.expectedFailure
-    def test_cannot_yet_create_a_subscription_if_a_broker_is_retired(self):
+    def test_does_not_bring_back_one_whose_broker_has_been_retired_since(self):
+        later = self.call("a4", headers={"client-id": "desk"})
+        later.subscribe("/topic/n", **DURABLE)
+        later.wire.unsubscribe("1", headers=DURABLE | {"receipt": "r"})
+        later.until_receipt()
+        weir("drain", "a4", "--retire", "--server", self.brokers["a1"]["client"]).check_returncode()
+        self.kill("a4")
+        del self.brokers["a4"]
+        self.assertIn("fenced", str(self.subscribe_after_a_rebuild()))
+
+    def test_creates_a_subscription_if_a_broker_is_retired(self):
         weir("drain", "a4", "--retire", "--server", self.brokers["a1"]["client"]).check_returncode()
         self.assertEqual(self.subscribe_after_a_rebuild().cmd, "RECEIPT")
 

@@ -3,6 +3,7 @@
 #include <boost/algorithm/hex.hpp>
 #include <boost/json.hpp>
 
+#include <ranges>
 #include "base/text.h"
 #include "core/broker/explain.h"
 #include "core/broker/order_condition.h"
@@ -10,6 +11,7 @@
 #include "core/broker/session_listing.h"
 #include "core/broker/tenant_admin.h"
 #include "matching/filter/event.h"
+#include "ports/name_keys.h"
 #include "protocol/directory_value.h"
 
 namespace weir {
@@ -89,19 +91,31 @@ void set_state(Member& member, std::string_view state) {
   member.draining = state != "active";
   member.retired = state == "retired" || (member.retired && state == "draining");
   member.is_stopped &= member.retired;
+  member.has_handed_on &= member.retired;
 }
 
 void drain(const json::object& request, const Roles& roles, MembershipWatcher& membership_watcher, Reply reply) {
   const std::string state = text(request, "state");
   if (state != "draining" && state != "active" && state != "retired" && state != "stopped")
     return reply(outcome({Code::invalid_request, "state must be draining, active, retired or stopped"}));
-  const auto change = [state, request, &roles](Member& member) {
-    set_state(member, state);
-    const Error outdated =
-        check_revision(request, roles.services.context.cluster.membership_revision, "the membership");
-    return outdated.code == Code::ok ? check_still_holds(request, roles) : outdated;
+  const auto update = [=, &roles, &membership_watcher](const directory::Guard::Revisions& deletions, bool is_whole) {
+    // A key's revision is above every rank that it lists.
+    const auto revisions = deletions | std::views::values;
+    const Directory::Revision newest = revisions.empty() ? 0 : std::ranges::max(revisions);
+    const auto change = [=, &roles](Member& member) {
+      if (is_whole && !member.retired) {
+        member.deleted_ranks_below = std::max(member.deleted_ranks_below, newest);
+        member.has_handed_on = true;
+      }
+      set_state(member, state);
+      const Error outdated =
+          check_revision(request, roles.services.context.cluster.membership_revision, "the membership");
+      return outdated.code == Code::ok ? check_still_holds(request, roles) : outdated;
+    };
+    membership_watcher.update(text(request, "broker"), change, [reply](const Error& error) { reply(outcome(error)); });
   };
-  membership_watcher.update(text(request, "broker"), change, [reply](const Error& error) { reply(outcome(error)); });
+  if (state == "retired") return roles.directory.list_unchecked(std::string(kDeletedRankKeys), update);
+  update({}, /*is_whole=*/false);
 }
 
 void clear_names_lost(const json::object& request, const Roles& roles, MembershipWatcher& membership_watcher,

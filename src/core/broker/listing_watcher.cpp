@@ -17,7 +17,7 @@ void ListingWatcher::work() {
   if (listing.has_all_sessions() && listing.has_all_publishers()) return;
   if (is_polling_ || directory_.rebuild() || !context_.clock.due(next_poll_)) return;
   is_polling_ = true;
-  directory_.list_unchecked(std::string(kListedKeys), std::bind_front(&ListingWatcher::on_keys, this));
+  directory_.list_unchecked(std::string(kListedKeys), [this](const auto& keys, bool) { on_keys(keys); });
 }
 
 /// The membership is read after the keys, since a primary sets `names_lost_in` before it writes its key. That read also

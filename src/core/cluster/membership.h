@@ -9,7 +9,7 @@
 namespace weir {
 
 struct Member {
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 30, 31};
   std::string name;
   std::uint32_t site = 0;
   std::string peer_address;    ///< HOST:PORT at which other brokers reach it.
@@ -36,6 +36,9 @@ struct Member {
   std::string site_name = {};  ///< See Membership::name_of_site().
   /// For each of its session groups, the broker that it has been given to. It is empty if none has been given away.
   std::vector<std::uint32_t> group_homes = {};
+  /// Every rank that it had listed in DeletedRanks when an operator last retired it is below this.
+  std::uint64_t deleted_ranks_below = 0;
+  bool has_handed_on = false;  ///< It has been retired ever since that was set.
 
   bool is_in_service() const { return !draining && !retired; }
 };

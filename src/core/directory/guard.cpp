@@ -128,7 +128,7 @@ void Guard::put_back(std::string key, Value value, Done done) {
   }));
 }
 
-void Guard::list_unchecked(const std::string& prefix, const std::function<void(const Revisions&)>& done,
+void Guard::list_unchecked(const std::string& prefix, const std::function<void(const Revisions&, bool)>& done,
                            Revisions found) {
   const std::string stored_prefix = prefix_of(generation());
   const std::string after = stored_prefix + (found.empty() ? prefix : found.rbegin()->first);
@@ -139,7 +139,7 @@ void Guard::list_unchecked(const std::string& prefix, const std::function<void(c
                 for (const auto& [stored_key, stored] : page.values)
                   found[stored_key.substr(stored_prefix.size())] = value_from(asked_in, stored).revision;
                 if (page.has_more && !page.values.empty()) return list_unchecked(prefix, done, std::move(found));
-                done(found);
+                done(found, page.reached);
               });
 }
 
@@ -180,6 +180,15 @@ Store::Done Guard::when_usable(const std::string& key, Done done, bool needs_con
 
 void Guard::remember(const std::string& key, const Value& value) {
   if (local_.remember(key, value) && etcd_.rebuild()) etcd_.rebuild()->add(key, value);
+}
+
+/// A retired broker takes no part in a rebuild, so the membership stands in for what it remembered.
+Directory::Revision Guard::rebuilt_at() const {
+  Revision revision = revision_of(context_.listing.remembered_since, 0);
+  for (const Member& member : context_.cluster.membership.members)
+    if (generation_of(member.deleted_ranks_below) < generation())
+      revision = std::max(revision, member.deleted_ranks_below);
+  return revision;
 }
 
 void Guard::await_flush(std::function<void(bool)> done) {

@@ -47,7 +47,7 @@ class Guard final : public Directory {
   std::string why_unreached() const override {
     return etcd_.refusal().empty() ? Directory::why_unreached() : "etcd refused: " + etcd_.refusal();
   }
-  Revision rebuilt_at() const override { return revision_of(context_.listing.remembered_since, 0); }
+  Revision rebuilt_at() const override;
   void set_unreadable(const std::string& key, bool is_unreadable) override;
 
   /// Does for one key what a rebuild does: it writes the value, with its revision, unless the key has one at least as
@@ -56,7 +56,7 @@ class Guard final : public Directory {
   using Revisions = std::map<std::string, Revision>;
   /// Finds the keys under the prefix, or some of them if etcd fails. Only an ordinary read that succeeds afterwards
   /// shows that etcd was fit for use. `found` has those of earlier pages.
-  void list_unchecked(const std::string& prefix, const std::function<void(const Revisions&)>& done,
+  void list_unchecked(const std::string& prefix, const std::function<void(const Revisions&, bool is_whole)>& done,
                       Revisions found = {});
 
   /// The journal's records must be restored into it before the first turn.

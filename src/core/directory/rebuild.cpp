@@ -247,7 +247,8 @@ void Rebuild::wait_for_others(Membership membership, const Store::Value& stored,
     complete.lost_writes_in = attempt.was_etcd_intact() ? attempt.root.lost_writes_in : attempt.generation;
     if (complete.lost_writes_in < attempt.generation) complete.intact_rebuilds = attempt.root.intact_rebuilds + 1;
     complete.emptied_in = attempt.root.emptied_in;
-    if (!attempt.has_an_empty_disk && std::ranges::none_of(membership.members, &Member::retired))
+    const auto is_missed = [](const Member& member) { return member.retired && !member.has_handed_on; };
+    if (!attempt.has_an_empty_disk && std::ranges::none_of(membership.members, is_missed))
       complete.full_rebuilds = attempt.root.full_rebuilds + 1;
     return carry_over(membership, [=, this] {
       swap(Root::kKey, root_revision, encode_directory_value(complete),
