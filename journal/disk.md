@@ -27,6 +27,7 @@ of the two rounds. Raw: `bench/results/disk_flush.txt`.
 **Choice.** A removed segment's file is renamed and overwritten by a later segment. Records are checksummed with their
 segment's number, so old contents read as the end of the segment. Until there is a file to reuse, a new one is allocated
 ahead: whole if the broker is busy, and otherwise in steps of 256 KiB to 1 MiB, so that an idle one stays small. Spare files are kept for a minute.
+They are now [erased first](bugs/last-entry-taken-for-a-torn-write.md), which gives up some of this gain.
 
 - *Wrong guess:* that six spares were enough. [They were not](hops.md#what-only-a-longer-run-showed).
 - *Wrong guess:* that writing zeros ahead would give a new file the speed of an old one. It does at the median, and has

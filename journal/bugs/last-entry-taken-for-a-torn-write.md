@@ -17,18 +17,17 @@ other's disk is lost, the log waits. One bad disk alone never makes it wait. If 
 
 **Cost.** Each holder flushes one more small record when a log falls idle, and the primary sends one more probe. A busy log writes nothing more.
 `CopyReport` has one more field, which older versions ignore. A log now also waits if an entry that was never acknowledged is damaged on both disks.
-At first a tear passed for damage where a reused file's old contents ended within the last flush, so a power cut alone could make a log wait. A file
-now counts as new only while an eighth of the segment is free, beyond room for its largest record (`ABadLastEntry.IsNotCalledDamaged...`). That mistake
-is still possible in a file whose earlier segment was left much sooner, and it matters only if the other disk is lost or misjudged too.
-`ABadLastEntry.IsStillCalledDamaged...` shows it, and is expected to fail.
+
+**Reused files.** Over old contents, a sector that was never written looks like a damaged one. So damage there passed for a tear, and a rule that guessed from a file's fill whether it was new sometimes took a tear
+for damage. A stamp in each sector would not tell a ruined sector from an old one either, unless each had a checksum too. So a file is now erased before it is reused
+(`SegmentWriter::use_spare_as`), and that rule is gone. `FileDiskTest.ALaterSegmentHasNothing...` and `ABadLastEntry.IsToldFromATornOne...` show it. While flushes are small, every segment is therefore written twice.
+Larger ones go into space that is merely allocated, which [took up to twice as long](../disk.md) with few brokers on a disk, and four times with 80. It has not been measured again.
 
 **What failed.** No fix is possible for damage that leaves the very bytes that a power cut can leave, such as a record whose end is blank. Take one
 run in which the power fails during both holders' last flush, and another in which those flushes end, the entry is acknowledged, the power fails, and
 damage then undoes the same sectors. The disks are alike byte for byte, and the first run must go on by itself. Waiting for a second flush before each
 acknowledgement would double its latency, and the argument would still hold for damage to both flushes, which usually share a block.
-`TheLastEntry.PassesForATornWrite...` shows this. Damage to many bits of a reused or nearly full file, to one bit in the body of a record of more than 4 KiB in such a file, or
-to several bits of a record's first or last fields, is not told from a tear either. That would take a stamp in every sector, and so a new format.
-That has not been tried, and `ABadLastEntry.IsNotYetKnown...` is expected to fail.
+`TheLastEntry.PassesForATornWrite...` shows this. Damage to several bits of a record's first or last fields is not told from a tear either, and `ABadLastEntry.IsNotYetKnown...` is expected to fail.
 Writing the small record on an exhausted disk too was tried, and used up the reserve (`SmallDisks.HaveRoomForABurstOfNewSessions`).
 
 **Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.

@@ -26,8 +26,8 @@ class Disk {
   virtual std::vector<std::uint64_t> segments() = 0;
 
   /// Returns up to `length` bytes, and fewer at the segment's end. Use it only for bytes found at start or flushed
-  /// since. Anything may follow the last byte written (zeros, or a recycled file's old contents), and any byte may be
-  /// damaged. After an I/O error it returns nothing, which says nothing about what the segment holds.
+  /// since. Zeros may follow the last byte written, or old contents if an earlier release made the file, and any byte
+  /// may be damaged. After an I/O error it returns nothing, which says nothing about what the segment holds.
   virtual std::optional<std::string> read(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) = 0;
 
   /// Returns whether read() would return these bytes without waiting for the device. If not, it starts to load them.

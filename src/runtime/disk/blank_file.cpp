@@ -10,7 +10,7 @@ namespace weir::disk {
 bool BlankFile::write_piece() {
   alignas(kBlockBytes) static char zeros[kPieceBytes];
   if (!file_) {
-    file_ = os::Descriptor(openat(folder_, name_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+    file_ = os::Descriptor(openat(folder_, name_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
     if (!file_) return false;
     written_ = 0;
     fcntl(*file_, F_SETFL, O_DIRECT);
@@ -18,7 +18,8 @@ bool BlankFile::write_piece() {
   }
   const auto length = static_cast<ssize_t>(std::min<std::uint64_t>(kPieceBytes, bytes_ - written_));
   const bool is_last = written_ + length == bytes_;
-  if (pwrite(*file_, zeros, length, written_) != length || (is_last && fdatasync(*file_) != 0)) {
+  if (pwrite(*file_, zeros, length, written_) != length ||
+      (is_last && (ftruncate(*file_, bytes_) != 0 || fdatasync(*file_) != 0))) {
     discard();
     return false;
   }

@@ -19,9 +19,10 @@ class BlankFile {
   BlankFile(const BlankFile&) = delete;
   ~BlankFile() { discard(); }
 
-  /// Returns true if that completes the file, which is then the caller's. The next call begins another, so the name
-  /// must be free by then.
+  /// Returns true if that completes the file, which is then the caller's. The next call begins another, over any file
+  /// that has the name by then.
   [[nodiscard]] bool write_piece();
+  bool has_begun() const { return bool(file_); }
   /// Deletes a file that is not complete.
   void discard();
 

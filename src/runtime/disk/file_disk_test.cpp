@@ -164,6 +164,21 @@ TEST(SegmentWriter, KeepsManySegmentsThatAreFreedTogetherAndLetsThemGoOneAtATime
   EXPECT_EQ(spares(), 29);
 }
 
+TEST(SegmentWriter, LeavesNothingOfARemovedSegmentInABlankFile) {
+  const os::ScratchFolder folder;
+  SegmentWriter writer(std::move(*os::lock_folder(folder.path())), 4096);
+  writer.do_housekeeping(Instant::clock::now());
+  std::ofstream(folder / segment_file_name(1)) << std::string(15'000, 'x');
+  writer.remove(1);
+  writer.prepare_spare();
+  RecentPages pages(0);
+  pages.append(2, "record");
+  ASSERT_TRUE(writer.write(pages.take_writes().front(), /*is_busy=*/false));
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(folder.path()), {}), 1);
+  std::ifstream file(folder / segment_file_name(2));
+  EXPECT_EQ(std::count(std::istreambuf_iterator<char>(file), {}, 'x'), 0);
+}
+
 TEST(SegmentWriter, DoesNotReuseAFileThatALargeRecordHasStretched) {
   const os::ScratchFolder folder;
   SegmentWriter writer(std::move(*os::lock_folder(folder.path())), 4096);
@@ -190,7 +205,7 @@ TEST_F(FileDiskTest, TheNextProcessFindsWhatWasAppendedAndNotWhatWasRemoved) {
   EXPECT_EQ(std::distance(std::filesystem::directory_iterator(folder.path()), {}), 2);
 }
 
-TEST_F(FileDiskTest, ARemovedSegmentsFileIsOverwrittenByALaterOne) {
+TEST_F(FileDiskTest, ALaterSegmentHasNothingOfARemovedOne) {
   open();
   append(1, std::string(kBlockBytes, '.') + "old");
   append(2, "middle");
@@ -199,7 +214,7 @@ TEST_F(FileDiskTest, ARemovedSegmentsFileIsOverwrittenByALaterOne) {
   append(3, "new");
   flush();
   EXPECT_EQ(file_of(3).substr(0, 3), "new");
-  EXPECT_EQ(file_of(3).substr(kBlockBytes, 3), "old");
+  EXPECT_EQ(file_of(3).find_first_not_of('\0', 3), std::string::npos);
   EXPECT_EQ(disk->read(1, 0, 11), std::nullopt);
 }
 

@@ -15,7 +15,7 @@ namespace weir::disk {
 namespace {
 
 /// A snapshot frees dozens of segments at once. Deleting them all would keep the device busy with discards and stall
-/// every writer, so their files are kept and overwritten.
+/// every writer, so their files are kept, erased and used again.
 constexpr std::size_t kMostSpares = 64;
 constexpr Duration kSpareLife = 1min;
 constexpr std::uint64_t kLeastAllocation = 256 << 10, kMostAllocation = 1 << 20;
@@ -86,6 +86,24 @@ SegmentWriter::SegmentWriter(os::Descriptor folder, std::uint64_t segment_bytes,
   if (const os::Descriptor parent{openat(*folder_, "..", O_RDONLY | O_CLOEXEC)}) fsync(*parent);
 }
 
+/// A segment begins blank, so that a sector which a power cut has left unwritten can be told from a damaged one.
+void SegmentWriter::use_spare_as(const std::string& name) {
+  if (spares_.empty()) return;
+  const auto spare = std::ranges::find(spares_.begin(), spares_.end() - 1, kNoSegment, &Spare::segment);
+  const std::string spare_name = spare_file_name(spare->segment);
+  const bool is_blank = spare->segment == kNoSegment || erase_contents(spare_name);
+  if (!is_blank || renameat(*folder_, spare_name.c_str(), *folder_, name.c_str()) != 0)
+    unlinkat(*folder_, spare_name.c_str(), 0);
+  spares_.erase(spare);
+}
+
+/// The file keeps its blocks, so the device is sent no discards.
+bool SegmentWriter::erase_contents(const std::string& name) {
+  sync_folder();  // Otherwise a power cut could bring the file back as a segment that has lost its records.
+  const os::Descriptor file(openat(*folder_, name.c_str(), O_WRONLY | O_CLOEXEC));
+  return file && fallocate(*file, FALLOC_FL_ZERO_RANGE, 0, lseek(*file, 0, SEEK_END)) == 0 && fdatasync(*file) == 0;
+}
+
 bool SegmentWriter::open_segment(std::uint64_t segment) {
   file_ = {};
   const std::string name = segment_file_name(segment);
@@ -96,11 +114,7 @@ bool SegmentWriter::open_segment(std::uint64_t segment) {
     exit_unless(fstatat(*folder_, name.c_str(), &status, 0) != 0 && errno == ENOENT, "cannot create " + name);
     claimed_ = segment;
   }
-  // Old contents can be told from new only if they were written under another number.
-  if (!spares_.empty() && spares_.back().segment < segment &&
-      renameat(*folder_, spare_file_name(spares_.back().segment).c_str(), *folder_, name.c_str()) == 0) {
-    spares_.pop_back();
-  }
+  use_spare_as(name);
   file_ = os::Descriptor(openat(*folder_, name.c_str(), O_WRONLY | O_CREAT | O_DSYNC | O_CLOEXEC, 0600));
   if (!file_ && disk_is_full()) {
     held_.give_back(kStepOfHeldSpace);
@@ -112,8 +126,6 @@ bool SegmentWriter::open_segment(std::uint64_t segment) {
   posix_fadvise(*file_, 0, 0, POSIX_FADV_DONTNEED);  // Drop cached pages now, or each direct write would have to.
   is_direct_ = fcntl(*file_, F_SETFL, O_DIRECT) == 0;
   allocated_ = lseek(*file_, 0, SEEK_END);
-  // The rename must be durable before anything is overwritten. Otherwise a power cut could bring the file back under
-  // its old name with damaged contents.
   folder_dirty_ = true;
   sync_folder();
   return true;
@@ -201,8 +213,14 @@ void SegmentWriter::remove(std::uint64_t segment) {
 }
 
 void SegmentWriter::prepare_spare() {
-  if (spares_.empty() && has_room_for_blank(free_bytes()) && blank_.write_piece())
-    spares_.push_back({kNoSegment, Instant::clock::now()});
+  if (std::ranges::count(spares_, kNoSegment, &Spare::segment) > 0 || !has_room_for_blank(free_bytes())) return;
+  if (!blank_.has_begun() && !spares_.empty()) {
+    sync_folder();  // As in erase_contents().
+    if (renameat(*folder_, spare_file_name(spares_.back().segment).c_str(), *folder_,
+                 spare_file_name(kNoSegment).c_str()) == 0)
+      spares_.pop_back();
+  }
+  if (blank_.write_piece()) spares_.push_back({kNoSegment, Instant::clock::now()});
 }
 
 /// Many brokers may share the disk.

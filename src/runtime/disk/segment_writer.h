@@ -50,7 +50,7 @@ class SegmentWriter {
   /// `outcome` is a count of bytes or a negated errno. If this returns false, the write must be made again.
   static bool is_complete(const Write& write, std::int64_t outcome);
   void remove(std::uint64_t segment);
-  /// Writes another piece of a blank spare file, if there is no spare and room is ample.
+  /// Writes another piece of a blank spare file, if there is none and room is ample.
   void prepare_spare();
 
   /// Keeps about so much of the free space from other processes, but leaves them half of the reserve. Call it again
@@ -80,6 +80,8 @@ class SegmentWriter {
     return free - std::min(free, reserve_bytes_ + bytes_to_hold_);
   }
   bool has_room_for_blank(std::uint64_t free) const;
+  void use_spare_as(const std::string& name);
+  bool erase_contents(const std::string& name);
   void sync_folder();
   void delete_oldest_spare();
 

@@ -74,11 +74,23 @@ TEST(ABadLastEntry, IsKnownToBeDamagedIfItsBodyIsOverwrittenInANewFile) {
   }
 }
 
-/// This shows a known issue. No interrupted write leaves a sector partly new, but only a stamp in each would show that.
-TEST(ABadLastEntry, IsNotYetKnownToBeDamagedIfAFewBytesAreOverwrittenInAReusedFile) {
-  std::string bytes = Segment(400, 2000).bytes + "the old contents of a reused file";
-  bytes.replace(2 * kSector + 100, 10, 10, '?');
-  EXPECTED_TO_FAIL(EXPECT_TRUE(is_found_spoiled(bytes)));
+TEST(ABadLastEntry, IsToldFromATornOneInANearlyFullSegmentToo) {
+  constexpr std::size_t kSegmentBytes = 100'000;
+  std::mt19937 random(1);
+  for (const auto& [first_bytes, last_bytes] : {std::pair(90'000, 8'000), {30'000, 35'000}, {0, 150'000}}) {
+    std::string bytes = Segment(first_bytes, last_bytes).bytes;
+    const std::size_t sector = (bytes.size() / kSector - 4) * kSector;
+    bytes.append(5000, 0);
+    EXPECT_TRUE(is_found_spoiled(bytes.replace(sector, kSector, old_contents(kSector, random)), kSegmentBytes));
+    EXPECT_FALSE(is_found_spoiled(bytes.replace(sector, kSector, kSector, 0), kSegmentBytes));
+  }
+}
+
+/// This shows a known issue.
+TEST(ABadLastEntry, IsNotYetKnownToBeDamagedIfItsFirstFieldsAreOverwritten) {
+  Segment segment(400, 2000);
+  segment.bytes.replace(segment.last.byte_offset, 20, 20, '?');
+  EXPECTED_TO_FAIL(EXPECT_TRUE(is_found_spoiled(segment.bytes)));
 }
 
 TEST(ABadLastEntry, IsNeverCalledDamagedIfOnlySomeOfItsSectorsWereWritten) {
@@ -96,25 +108,6 @@ TEST(ABadLastEntry, IsNeverCalledDamagedIfOnlySomeOfItsSectorsWereWritten) {
       }
     }
   }
-}
-
-/// The file's earlier segment was left when a record of this size no longer fitted, so no old bytes follow the new.
-TEST(ABadLastEntry, IsNotCalledDamagedIfItIsTornWhereAReusedFilesOldContentsEnd) {
-  constexpr std::size_t kSegmentBytes = 100'000;
-  std::mt19937 random(1);
-  for (const auto& [first_bytes, last_bytes] : {std::pair(90'000, 8'000), {30'000, 35'000}, {0, 150'000}}) {
-    std::string bytes = Segment(first_bytes, last_bytes).bytes;
-    bytes.replace((bytes.size() / kSector - 4) * kSector, kSector, old_contents(kSector, random));
-    EXPECT_FALSE(is_found_spoiled(bytes + std::string(5000, 0), kSegmentBytes)) << first_bytes;
-  }
-}
-
-/// This shows a known issue. The file's earlier segment was left so soon that the file looks new.
-TEST(ABadLastEntry, IsStillCalledDamagedIfItIsTornInAReusedFileThatHeldLittle) {
-  std::mt19937 random(1);
-  std::string bytes = Segment(10'000, 8'000).bytes;
-  bytes.replace((bytes.size() / kSector - 4) * kSector, kSector, old_contents(kSector, random));
-  EXPECTED_TO_FAIL(EXPECT_FALSE(is_found_spoiled(bytes + std::string(5000, 0))));
 }
 
 TEST(ABadLastEntry, IsNotCalledDamagedIfASectorWithASingleSetBitWasNotWritten) {

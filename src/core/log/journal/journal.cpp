@@ -38,7 +38,7 @@ void Journal::load_segment(const std::function<void(const Record&, Location)>& f
     else
       found(*record, at);
   }
-  std::ranges::copy(scanner.remains(context_.settings[setting::segment_bytes]), std::back_inserter(remains_));
+  std::ranges::copy(scanner.remains(), std::back_inserter(remains_));
 }
 
 void Journal::add_to_extents(Location location) {
