@@ -88,7 +88,9 @@ Result<std::string> test_on_header(const Test& test, const Field& field) {
     return fmt::format("({} {} {} IS {})", if_present, *verdict ? "OR" : "AND", as_number,
                        *verdict ? "NULL" : "NOT NULL");
   if (!verdict && !has_names(if_absent) && is_simple) return if_present;
-  return either(fmt::format("{} IS NOT NULL", as_number), if_present, if_absent);
+  // Beside another name, the bare header could be compared as text.
+  const std::string if_number = has_names(if_absent) ? test.on(fmt::format("({} + 0)", field.header)) : if_present;
+  return either(fmt::format("{} IS NOT NULL", as_number), if_number, if_absent);
 }
 
 /// The field is one of two words, and the header is false unless it is the boolean true.

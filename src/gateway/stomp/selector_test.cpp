@@ -97,6 +97,14 @@ TEST(Selector, JmsFieldsMayStandInArithmeticAndBesideOtherNames) {
   }
 }
 
+TEST(Selector, ANumericJmsFieldIsNeverComparedWithAnotherHeadersText) {
+  const std::vector<Header> headers{{"priority", "4"}, {"expires", "4"}, {"x", "none"}};
+  for (const std::string selector :
+       {"JMSPriority < x", "x <> JMSExpiration", "x NOT IN (JMSPriority)", "JMSPriority BETWEEN x AND x"})
+    EXPECT_FALSE(takes(selector, headers) || takes("NOT (" + selector + ")", headers)) << selector;
+  EXPECT_FALSE(Filter::parse(*filter_for("*", "JMSPriority NOT IN (x, 'a')")));
+}
+
 TEST(Selector, ATestThatHasNoResultForAFieldsDefaultIsAccepted) {
   for (const std::string selector : {"100 / JMSExpiration > 1", "x / JMSExpiration > 1"}) {
     ASSERT_TRUE(filter_for("*", selector)) << selector;
