@@ -6,8 +6,8 @@ payload.
 **Cause.** The reader took `a, b` to mean `a,b`, as many tables do, and was given lines without their endings. But Python's `csv`
 module, for one, does not quote a value for its spaces.
 
-**Fix.** The header shows which kind of table it is. If it has such spaces, they are layout. Otherwise `$payload` and columns of
-the type `string` keep them, and other text that has them is refused, unless `--trim` is given. Always keeping them was rejected,
+**Fix.** The header shows which kind of table it is. If it has such spaces, they are layout. Otherwise `$payload` keeps them, and
+text that has them is refused, unless `--trim` is given. Always keeping them was rejected,
 since a stray space would then hide a row from its filter in silence. Quotes now keep every byte, except that in a table whose
 lines end in CRLF, a cell of no declared type reads as it would if they ended in LF.
 

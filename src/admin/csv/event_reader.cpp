@@ -101,9 +101,9 @@ std::optional<std::string> EventReader::text_in(std::size_t column) const {
   const std::string& text = records_->fields()[column];
   const bool is_verbatim = type == ColumnType::string || name == kPayloadKey;
   if (const auto& padded = records_->padded_fields(); !is_padded_ && padded.contains(column)) {
-    if (is_verbatim) return padded.at(column);
+    if (name == kPayloadKey) return padded.at(column);
     const bool is_text = !text.empty() && !read_untyped(boost::replace_all_copy(text, ",", "."));
-    if (type == ColumnType::untyped && is_text) return std::nullopt;
+    if (type == ColumnType::string || (type == ColumnType::untyped && is_text)) return std::nullopt;
   }
   return has_crlf_ && !is_verbatim ? boost::replace_all_copy(text, "\r\n", "\n") : text;
 }
@@ -128,7 +128,7 @@ Result<EventView> EventReader::take_row(const std::vector<std::string>& cells) {
       return Error{
           Code::invalid_event,
           fmt::format(
-              "the value of {}, {}, has spaces around it; give --trim to drop them, or the type string to keep them",
+              "the value of {}, {}, has spaces around it; give --trim to drop them, or quote the cell to keep them",
               excerpt(name), excerpt(records_->padded_fields().at(column)))};
     }
     if (text->empty()) continue;

@@ -127,7 +127,9 @@ TEST(Csv, NothingIsReadUnderABadHeader) {
 }
 
 TEST(Csv, TheSpacesAroundTextAreKeptOrTheRowIsRefused) {
-  EXPECT_THAT(read_all("x\n AAB  \n", "x:string"), ElementsAre("x=' AAB  '"));
+  EXPECT_THAT(read_all("x\n AAB  \n", "x:string"), ElementsAre(HasSubstr("has spaces around it")));
+  EXPECT_THAT(read_all("a,b\nx, 007\nx, \nx,\" 007\"\n", "b:string"),
+              ElementsAre(HasSubstr("has spaces around it"), HasSubstr("has spaces around it"), "a='x' b=' 007'"));
   EXPECT_THAT(read_all("x\n AAB  \n\" AAB\"\n 1.5 \n"),
               ElementsAre(HasSubstr("has spaces around it"), "x=' AAB'", "x=1.5"));
   EventReader reader({}, false);

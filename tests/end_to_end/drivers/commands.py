@@ -40,7 +40,7 @@ def show(members):
 
 def table_of(events):
     table = io.StringIO()
-    writer = csv.DictWriter(table, ["destination", "string", "integer", "float", "boolean", "$payload"])
+    writer = csv.DictWriter(table, ["destination", "string", "integer", "float", "boolean", "$payload"], quoting=csv.QUOTE_ALL)
     writer.writeheader()
     for attributes, payload in events:
         writer.writerow({key.decode(): text_of(value).decode("latin-1") for key, value in [*attributes, (b"$payload", payload)]})
