@@ -60,6 +60,20 @@ The last exit 2 shows a gap that is still there. `order` passes over two swapped
 5. A deleted tenant's last values stay in snapshots and in `last_value_bytes`, and nobody can delete them.
 6. A refused start leaves an empty session, which `--resume` opens without a word. A STOMP client that repeats `from` when it reconnects is refused. A full table refuses larger values too. The manual now says these.
 
+## Widenings during failures
+
+[`tests/promises/widenings`](../tests/promises/widenings) does nothing but widen while brokers fail. It has four brokers in one or two sites, two publishers and eight sessions, of which one is away.
+To learn whether it can see fault 1, it also ran against a build whose command does not wait for the session groups.
+
+| Fault at each widening | Build | Widenings | Runs in which sessions missed events |
+|---|---|--:|--:|
+| One broker is killed or frozen for 0.3 to 2 s | 8d5110e4 | 600 | 0 of 12 |
+| | Without the wait | 300 | 0 of 6 |
+| One to three are, and half of the time come back at once | Without the wait (seeds 1 to 11) | 330 | **5 of 11** |
+| | 68eafd24 (seeds 1 to 14) and 1e0e1b65 (15 to 30) | 900 | 0 of 30 |
+
+The first kind of fault was a wrong guess, and proves nothing, since the broken build passed too. The script now has the second. At the broken build's rate, about 14 of the 30 runs would have failed.
+
 ## Changed tests
 
 These were judged by reading.

@@ -363,3 +363,4 @@ Two things were unbounded. A replay judged a summary by its number of entries, s
 indexed it. And a relay's summary could have 262,144 entries whatever the limit, while a primary holds several during a failover.
 A replay now sends at most 1 MiB, and a relay's summary follows a quarter of the limit. With both, and 43,000 entries, three runs peaked at 362 to 367 MB.
 The two were not measured apart. The floor is now 131,072 entries: with fewer, a test's hoarder at a limit of 64 MiB no longer needed shedding.
+With that floor, one later run of the same attack peaked at 350 MiB of resident memory, which is the same 367 MB. That is within the third that the default limit leaves spare. What takes the excess was not measured.

@@ -11,5 +11,7 @@ The guess was also repeated at each restart.
 **Test.** `SharedName.AValueThatWasStoredWithNoOwnerIsNotTakenForTheHolders`.
 
 **Cost.** A value that a snapshot of format 5 holds under a public name outlives its tenant's deletion, until its key is published again or deleted.
+No rule can mend that. Format 5 records only a name's first and last tenant, so the same record results whether that tenant published a value or another did in between. Dropping the value
+is right in one history and a loss in the other. `SharedName.AValueOfFormat5StillHasNoOwnerThoughOnlyOneTenantPublished` is expected to fail.
 
 **Found by** an independent test of the fixes for tenants.

@@ -436,19 +436,28 @@ TEST_F(SharedName, ASnapshotOfTheStreamKeepsEachValuesOwner) {
   EXPECT_THAT(values, ElementsAre(testing::Pair("exchange", 9), testing::Pair("vendor", 3)));
 }
 
-TEST_F(SharedName, AValueThatWasStoredWithNoOwnerIsNotTakenForTheHolders) {
-  publish_keys_as("vendor", 0, 1);
-  publish_keys_as("exchange", 0, 1);
-  publish_keys_as("vendor", 0, 0);
+std::string owner_after_an_upgrade(const PublisherTable& source) {
   Buffer parts;
-  for (StateMachine::Cursor cursor; !writer->publisher_table().write_snapshot_part(parts, cursor);) {
+  for (StateMachine::Cursor cursor; !source.write_snapshot_part(parts, cursor);) {
   }
-  const auto& values = writer->publisher_table().last_values().tables().at("feed").values;
+  const auto& values = source.last_values().tables().at("feed").values;
   wire::write(parts, PublisherTable::LastValue{values.begin()->second.stored});  // As format 5 wrote it.
   PublisherTable restored;
   restored.read_snapshot(parts.view());
   const LastValues::Table& table = restored.last_values().tables().at("feed");
-  EXPECT_EQ(table.shares[table.values.begin()->second.share].tenant, "");
+  return table.shares[table.values.begin()->second.share].tenant;
+}
+
+TEST_F(SharedName, AValueOfFormat5StillHasNoOwnerThoughOnlyOneTenantPublished) {
+  publish_keys_as("vendor", 0, 1);
+  EXPECTED_TO_FAIL(EXPECT_EQ(owner_after_an_upgrade(writer->publisher_table()), "vendor"));
+}
+
+TEST_F(SharedName, AValueThatWasStoredWithNoOwnerIsNotTakenForTheHolders) {
+  publish_keys_as("vendor", 0, 1);
+  publish_keys_as("exchange", 0, 1);
+  publish_keys_as("vendor", 0, 0);
+  EXPECT_EQ(owner_after_an_upgrade(writer->publisher_table()), "");
 }
 
 }  // namespace
