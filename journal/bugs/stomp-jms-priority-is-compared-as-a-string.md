@@ -8,7 +8,6 @@
 
 **Test.** `Selector.ANumericJmsFieldIsNeverComparedWithAnotherHeadersText`.
 
-**Cost.** Each such use counts as an arithmetic operator. A test that compares such a field with both a name and a string, as
-`JMSPriority IN (x, 'a')` does, is now refused.
+**Cost.** Each such use counts as an arithmetic operator. `JMSPriority NOT IN (x, 'a')`, which is never true, is now refused.
 
 **Found by** an independent test of selectors.

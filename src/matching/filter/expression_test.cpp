@@ -139,6 +139,16 @@ TEST(Operands, ConditionsShareOneAllowanceEvenIfTheyAreThenDropped) {
   }
 }
 
+TEST(Operands, ArithmeticMayBeInAListThatHasStringsToo) {
+  const Event event = Event().set("x", 1).set("y", 3);
+  for (const Bytes selector : {"(x + y) IN (4, '1')", "(x + 2) IN (y, 'a')", "((x + y) IN (2.5, '4')) IS NULL"}) {
+    const Result<Filter> filter = Filter::parse(selector);
+    EXPECT_TRUE(filter && filter->accepts(event.view())) << selector;
+  }
+  for (const Bytes selector : {"reply-to IN ('a', TRUE)", "(x + y) NOT IN (2.5, '1')"})
+    EXPECT_FALSE(Filter::parse(selector)) << selector;
+}
+
 TEST(Operands, OnlyATestThatCanNeverBeTrueIsRefusedAsSuch) {
   const Event event = Event().set("x", 1).set("y", 3);
   for (const Bytes selector :

@@ -130,11 +130,15 @@ void TestWriter::in(const Operand& subject, std::span<Literal> constants, std::s
   if (subject.is_variable() && !is_mixed && others.empty())
     return members(attribute_of(subject, constants.front().type), constants, place, negated);
   std::ranges::sort(constants, {}, &Literal::type);
+  const bool may_hold_a_number =
+      std::ranges::count(constants, Facet::number, &Literal::type) > 0 || (!others.empty() && !negated);
   Step{negated ? Op::all : Op::any}.write(out_, [&] {
     while (!constants.empty() && lexer_.is_ok()) {
       const Facet type = constants.front().type;
       const std::size_t count = subject.is_variable() ? std::ranges::count(constants, type, &Literal::type) : 1;
-      if (subject.is_variable())
+      if (subject.kind == OperandKind::arithmetic && type != Facet::number && may_hold_a_number)
+        result(std::nullopt, negated);
+      else if (subject.is_variable())
         members(attribute_of(subject, type), constants.first(count), place, negated);
       else
         compare(subject, Token::equal, {OperandKind::constant, place, constants.front()}, negated);
