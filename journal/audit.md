@@ -134,3 +134,6 @@ A firm could also use up a broker's memory with unanswered changes, or with sess
 
 One run at fd2ba9be failed the rule `exact`. A scenario had happened to stop the subscriber with a temporary session, and started another in its place. That rightly got a new session, but the checker expected
 the old one's filters. The workload now records such a successor as a new session, which must have none of them.
+
+That cannot hide a wrong answer. The successor is `weir sub` without `--session`, which draws a new name, so no broker could connect it with the old session. The checker now demands more of it, not less:
+any event under an old filter would break `exact`.
