@@ -102,6 +102,21 @@ class Keys(WeirTest):
         self.quote({"n": 102}, key="")
         self.assertEqual(by_id.events(1), [{"n": 102}])
 
+    def replay_with_filters_of(self, size: int) -> Subscriber:
+        return self.resume("a1", f"of-{size}", "--from", self.quote({"n": 0}, key="")[0]["id"], *(f"n = {n}" + " " * size for n in range(250)))
+
+    def test_a_replay_may_have_many_long_filters(self) -> None:
+        self.start("--set", "keep=24h")
+        replay = self.replay_with_filters_of(5000)
+        for kind in ["ack"] * 250 + ["event"]:
+            self.assertEqual(replay.next()["type"], kind)
+
+    def test_a_small_disk_answers_a_replay_with_long_filters(self) -> None:
+        settings = "keep=24h", "retention_bytes=4MiB", "disk_reserve_bytes=4MiB", "segment_bytes=256KiB", "unsaved_bytes=256KiB"
+        self.start(*(word for setting in settings for word in ("--set", setting)))
+        self.assertEqual(self.replay_with_filters_of(2000).next()["type"], "ack")
+        self.assertIn("too large", self.replay_with_filters_of(5000).next()["message"])
+
     def test_each_mistake_is_refused_clearly(self) -> None:
         self.start("--set", "last_value_bytes=2KiB")
         self.assertIn("'symbol' is in the key, but is missing", self.quote({"price": 1})[0]["message"])

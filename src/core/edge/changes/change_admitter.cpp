@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/pipelined.h"
+#include "core/edge/changes/stream_queries.h"
 #include "core/edge/sessions/metrics.h"
 
 namespace weir {
@@ -76,7 +77,7 @@ void ChangeAdmitter::offer_for_compiling(SessionRef session, bool may_be_long) {
 bool ChangeAdmitter::has_allowance(Session& session) {
   Session::Changes& changes = changes_of(session);
   const ReserveAllowance& allowance = session.group->reserve_allowance();
-  if (!allowance.allows_more_than(changes.admitted_bytes)) return false;  // It is queued when those are acknowledged.
+  if (!StreamQueries::has_room_for_a_change(session)) return false;  // It is queued when those are acknowledged.
   if (allowance.allows_change()) return true;
   changes.is_on_its_way = true;  // It comes back through do_housekeeping().
   awaiting_allowance_.push_back(&session);
@@ -136,7 +137,7 @@ void ChangeAdmitter::admit(Session& session, std::span<Compiled> results) {
   WEIR_CHECK(changes.admitted + results.size() <= changes.pending.size());
   ReserveAllowance& allowance = session.group->reserve_allowance();
   for (Compiled& compiled : results) {
-    if (!allowance.allows_more_than(changes.admitted_bytes)) break;
+    if (!StreamQueries::has_room_for_a_change(session)) break;
     Change& change = *changes.pending[changes.admitted];
     filters_.prepare_to_add();
     if (!admit(session, change, compiled)) {

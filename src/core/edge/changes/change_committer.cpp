@@ -22,6 +22,8 @@ constexpr std::size_t kMostChangesInABatch = 256;
 constexpr std::size_t kMostChangesOverlapped = 32;
 /// A batch is logged in one entry, which has to fit in a frame.
 constexpr std::size_t kMostBytesInABatch = 1 << 20;
+/// The first batch of a replay cannot be split.
+constexpr std::size_t kMostBytesOfAReplay = 16 << 20;
 /// A record keeps each refusal until the client has heard it. A batch adds about this many bytes of them at most, and
 /// once the record has as many, the next batch waits for a checkpoint that proves that they were heard.
 constexpr std::size_t kMostRefusalBytes = 16 << 10;
@@ -259,7 +261,9 @@ void ChangeCommitter::open_batch(Session& session, flow::FenceNumber passed, con
   if (changes.may_need_queries) most = queries_.openable(session, most, passed);
   std::size_t bytes = 0, refused_bytes = 0;
   bool has_found_id = false;
-  while (batch_size < most && bytes < kMostBytesInABatch && refused_bytes < kMostRefusalBytes) {
+  const bool is_replay = changes.may_need_queries && StreamQueries::starts_replay(session, changes.answered);
+  const std::size_t most_bytes = is_replay ? kMostBytesOfAReplay : kMostBytesInABatch;
+  while (batch_size < most && bytes < most_bytes && refused_bytes < kMostRefusalBytes) {
     Change& change = *changes.pending[batch_size];
     if (change.fence > passed || !filters_.is_indexed(change.index_ticket)) break;
     if (!may_overlap(first_pending(session, open_before), change)) break;

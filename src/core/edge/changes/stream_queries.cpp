@@ -38,12 +38,21 @@ bool StreamQueries::has_place_for(const Account* account) const {
          kMostTasksOfATenant;
 }
 
+bool StreamQueries::has_room_for_a_change(const Session& session) {
+  constexpr std::uint64_t kLeastForAReplay = 1 << 20;
+  const Session::Changes& changes = session.changes();
+  return session.group->reserve_allowance().allows_more_than(changes.admitted_bytes) ||
+         (starts_replay(session, changes.answered) && changes.admitted < session.options.replayed_changes &&
+          changes.admitted_bytes < kLeastForAReplay);
+}
+
 std::size_t StreamQueries::openable(Session& session, std::size_t most, flow::FenceNumber passed) {
   const auto& pending = session.changes().pending;
   std::size_t without_queries = 0;
   if (starts_replay(session, session.changes().answered)) {
-    if (most < session.options.replayed_changes) return 0;
-    most = session.options.replayed_changes;
+    // If the rest can never be admitted, begin() refuses the replay.
+    if (most < session.options.replayed_changes && has_room_for_a_change(session)) return 0;
+    most = std::min<std::size_t>(most, session.options.replayed_changes);
     const Change& last = *pending[most - 1];
     if (last.fence > passed || !dispatcher_.filters().is_indexed(last.index_ticket)) return 0;
   } else {

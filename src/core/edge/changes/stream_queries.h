@@ -40,6 +40,9 @@ class StreamQueries : ChangeStep {
   static bool starts_replay(const Session& session, std::uint64_t answered) {
     return answered == 0 && session.options.replayed_changes > 0;
   }
+  /// Whether the session may have another change admitted before those that it has are saved. A replay's first changes
+  /// are saved together, so they get a little room even on a small disk.
+  static bool has_room_for_a_change(const Session& session);
 
  private:
   struct Snapshot {
