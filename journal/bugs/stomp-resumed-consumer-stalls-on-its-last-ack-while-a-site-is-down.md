@@ -11,5 +11,6 @@ since its answer is what lets an old bookmark go.
 **Test.** `Stomp.ResumingASubscriptionAsItWasHoldsBackNeitherAnAcksReceiptNorLeaving`.
 
 **Cost.** None. A SUBSCRIBE that does want a receipt still waits, since that says that no earlier message is missing.
+So does [leaving with `ack:auto`](stomp-unsubscribe-receipt-comes-before-the-backlog.md).
 
 **Found by** an independent test of the clients.

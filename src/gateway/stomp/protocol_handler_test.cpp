@@ -400,28 +400,41 @@ TEST_F(Stomp, ASendDoesNotWaitForTheBacklogOfASubscriptionThatIsResumedAsItWas) 
   EXPECT_THAT(caller.heard(0), Contains(StartsWith("publish")));
 }
 
+/// The change that resumes it is never answered, as when a site is down. One message comes.
+void resume_during_an_outage(Caller& caller, const std::string& mode) {
+  caller.send("SUBSCRIBE\nid:1\ndestination:*\nactivemq.subscriptionName:s\nack:" + mode);
+  wire::Welcome welcome{"a1", 0, 100'000'000};
+  welcome.version = 2;
+  caller.say(1, welcome, wire::Opened{.channel = 1, .log = kLog, .takes_bookmark = true});
+  caller.say(1, wire::Listed{1, {1}, {"TRUE"}});
+  caller.deliver(1, 1);
+  caller.read();
+}
+
 TEST_F(Stomp, ResumingASubscriptionAsItWasHoldsBackNeitherAnAcksReceiptNorLeaving) {
-  for (const std::string mode : {"client", "auto"}) {
-    for (const std::string leave : {"DISCONNECT", "UNSUBSCRIBE\nid:1"}) {
-      Caller caller(gateway);
-      caller.send("SUBSCRIBE\nid:1\ndestination:*\nactivemq.subscriptionName:s\nack:" + mode);
-      wire::Welcome welcome{"a1", 0, 100'000'000};
-      welcome.version = 2;
-      caller.say(1, welcome, wire::Opened{.channel = 1, .log = kLog, .takes_bookmark = true});
-      caller.say(1, wire::Listed{1, {1}, {"TRUE"}});  // The change is never answered, as when a site is down.
-      caller.deliver(1, 1);
-      caller.read();
-      caller.send("ACK\nid:p:1 1\nreceipt:ack");
-      if (mode == "client") caller.say(1, wire::BookmarkSaved{1, 1});
-      EXPECT_EQ(caller.read(), Lines{"RECEIPT ack"});
-      caller.send(leave + "\nreceipt:bye");
-      for (int second = 0; second < 3; ++second) caller.pass(1s);
-      ASSERT_THAT(caller.heard(1), Contains("close gracefully 1"));
-      EXPECT_EQ(caller.bookmark_left(1), "p:1\n");
-      caller.say(1, wire::Ended{1, Code::closed});
-      EXPECT_EQ(caller.read(), Lines{"RECEIPT bye"});
-    }
+  for (const std::string leave : {"DISCONNECT", "UNSUBSCRIBE\nid:1"}) {
+    Caller caller(gateway);
+    resume_during_an_outage(caller, "client");
+    caller.send("ACK\nid:p:1 1\nreceipt:ack");
+    caller.say(1, wire::BookmarkSaved{1, 1});
+    EXPECT_EQ(caller.read(), Lines{"RECEIPT ack"});
+    caller.send(leave + "\nreceipt:bye");
+    for (int second = 0; second < 3; ++second) caller.pass(1s);
+    ASSERT_THAT(caller.heard(1), Contains("close gracefully 1"));
+    EXPECT_EQ(caller.bookmark_left(1), "p:1\n");
+    caller.say(1, wire::Ended{1, Code::closed});
+    EXPECT_EQ(caller.read(), Lines{"RECEIPT bye"});
   }
+}
+
+TEST_F(Stomp, WithoutAcksLeavingWaitsForTheWholeBacklogThroughAnOutage) {
+  Caller caller(gateway);
+  resume_during_an_outage(caller, "auto");
+  caller.send("UNSUBSCRIBE\nid:1\nreceipt:bye");
+  for (int second = 0; second < 3; ++second) caller.pass(1s);
+  EXPECT_THAT(caller.heard(1), Not(Contains("close gracefully 1")));
+  caller.deliver(1, 2);
+  EXPECT_EQ(caller.read(), Lines{"MESSAGE p:2"});
 }
 
 TEST_F(Stomp, AnEventWithoutADestinationIsNeverGivenOneThatItDoesNotMatch) {

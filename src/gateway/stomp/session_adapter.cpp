@@ -212,12 +212,11 @@ bool SessionAdapter::has_only_a_needless_change() const {
 }
 
 /// A change needs every stream, so it may never be answered. The session then closes with a bookmark, as one with
-/// unacknowledged messages does. Returns when it is next due.
+/// unacknowledged messages does, unless its receipt is to follow the whole backlog. Returns when it is next due.
 Instant SessionAdapter::check_needless_change(Instant now) {
-  if (!is_detaching_ || is_erasing_ || !has_only_a_needless_change() || is_stuck()) return kNever;
+  if (!is_detaching_ || is_erasing_ || is_forwarding_ || !has_only_a_needless_change() || is_stuck()) return kNever;
   if (needless_change_deadline_ == kNever || !queue_.empty()) needless_change_deadline_ = now + kNeedlessChangeGrace;
   if (now < needless_change_deadline_) return needless_change_deadline_;
-  is_forwarding_ = false;
   acks_.on_dropped();
   return kNever;
 }
