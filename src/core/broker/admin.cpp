@@ -139,7 +139,7 @@ void with_placement(const json::object& request, Roles& roles, Reply reply,
   if (log == membership.log_count())
     return reply(outcome({Code::invalid_request, "there is no log named " + text(request, "log")}));
   roles.services.placements.read(LogId{log}, [=, &roles](bool reached) {
-    if (!reached) return reply(outcome({Code::unavailable, "etcd did not answer"}));
+    if (!reached) return reply(outcome({Code::unavailable, roles.services.directory.why_unreached()}));
     then(LogId{log}, roles.services.placements.of(LogId{log}));
   });
 }

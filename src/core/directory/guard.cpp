@@ -216,6 +216,12 @@ void Guard::expect_change() {
   for (const BrokerId witness : replacer_.witnesses().all()) peers_.reach(witness);
 }
 
+std::string Guard::why_unreached() const {
+  if (!etcd_.refusal().empty()) return "etcd refused: " + etcd_.refusal();
+  const std::string text = trouble();
+  return text.empty() ? Directory::why_unreached() : text;
+}
+
 std::string Guard::trouble() const {
   if (!unreadable_keys_.empty())
     return fmt::format("this build cannot read what etcd holds under {}; another version of Weir may have written it",

@@ -44,9 +44,7 @@ class Guard final : public Directory {
   /// Calls `done` once every value that is remembered now is on this broker's disk, or with false if that takes long.
   void await_flush(std::function<void(bool is_flushed)> done);
   void expect_change() override;
-  std::string why_unreached() const override {
-    return etcd_.refusal().empty() ? Directory::why_unreached() : "etcd refused: " + etcd_.refusal();
-  }
+  std::string why_unreached() const override;
   Revision rebuilt_at() const override;
   void set_unreadable(const std::string& key, bool is_unreadable) override;
 

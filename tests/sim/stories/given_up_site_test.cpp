@@ -149,6 +149,22 @@ TEST_F(GivenUpSite, ARecoveryNamesTheDeadBrokersThatItWouldWaitForInVain) {
               testing::HasSubstr("b3, b4, b5"));
 }
 
+TEST_F(GivenUpSite, ARecoveryDoesNotBlameEtcdForItsMissingWitnesses) {
+  plan.brokers_in_site = {3};
+  plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
+  begin();
+  for (const char* name : {"a1", "a2"}) broker(name).crash();
+  cluster->etcd().set_down(true);
+  pass(2s);
+  cluster->etcd().set_down(false);
+  pass(30s);
+  std::string reply;
+  broker("a3").process().ask(R"({"op":"placement","log":"stream-0"})",
+                             [&](std::string answer) { reply = std::move(answer); });
+  until([&] { return !reply.empty(); }, "an answer");
+  EXPECT_THAT(reply, testing::HasSubstr("weir rebuild-etcd --without a1 --without a2"));
+}
+
 /// This shows a known issue. No lease can be timed by such a clock.
 TEST_F(GivenUpSite, DoesNotYetStopIfItsClockIsFarTooSlow) {
   begin();

@@ -67,7 +67,7 @@ bool Recovery::advance(UnrecordedOrder& waiting) {
   }
   // A swap that has had no answer may yet happen, so the order is kept until the placement changes.
   if (expired.code != Code::ok || context_.clock.due(waiting.give_up_at))
-    answer({Code::unavailable, "etcd did not answer"});
+    answer({Code::unavailable, storage_.services().directory.why_unreached()});
   else
     record(*waiting.record);
   return false;
