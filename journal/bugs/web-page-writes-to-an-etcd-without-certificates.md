@@ -1,11 +1,15 @@
-# A web page can write to an etcd without certificates
+# A web page could write to an etcd without certificates
 
 **How it showed.** A request with a foreign origin wrote a key to the etcd of an upgraded cluster without security.
 
-**Cause.** etcd carries out such a request, and only hides the answer.
+**Cause.** etcd carries out such a request, and only hides the answer. Certificates needed a new etcd, since its data lists the members' addresses as plain HTTP.
 
-**Fix.** None yet. Turning `etcd_tls` on needs a rebuild of etcd, which an upgrade does not begin by itself.
+**Fix.** The client port can now have certificates while the peer port stays as it is, so etcd keeps its data. `weir up` does that by itself.
 
-**Test.** `test_a_foreign_page_cannot_write_to_an_etcd_without_certificates` is expected to fail.
+**Test.** `test_an_etcd_that_had_no_certificates_keeps_its_data...`.
+
+**Cost.** Tools that read such an etcd need the certificate that `cluster.json` names.
+
+**What remains.** `weir plan` only says how to do it, since a plan may be copied to just one new machine, which could then not reach etcd. The peer port asks for no certificate.
 
 **Found by** a review of the documents and the journal.

@@ -4,8 +4,9 @@ import http.client
 import shutil
 import ssl
 import unittest
+from pathlib import Path
 
-from harness import WeirTest, stop
+from harness import WeirTest, is_listening, stop, wait_until
 
 EVIL = {"Origin": "https://evil.example"}
 UPGRADE = {"Upgrade": "websocket", "Connection": "Upgrade", "Sec-WebSocket-Version": "13",
@@ -27,11 +28,11 @@ class WebPages(WeirTest):
         self.assertEqual(self.ask(web, "/status", EVIL).status, 403)
         self.assertEqual(self.ask(web, "/status", {"Host": "evil.example"}).status, 403)
 
-    def expect_etcd_to_hang_up(self, path, headers, body=None):
-        """On both its ports, and also if the browser has been made to trust it."""
+    def expect_etcd_to_hang_up(self, path, headers, body=None, ports=2):
+        """On its client port and then its peer port, and also if the browser has been made to trust it."""
         host, port = self.etcd[0]["client"].split(":")
         trusting = ssl.create_default_context(cafile=self.folder / "cluster" / "tls" / "ca.pem")
-        for number in int(port), int(port) + 1:
+        for number in range(int(port), int(port) + ports):
             for connection in (http.client.HTTPConnection(host, number, timeout=60),
                                http.client.HTTPSConnection(host, number, timeout=60, context=trusting)):
                 self.addCleanup(connection.close)
@@ -49,42 +50,34 @@ class WebPages(WeirTest):
         self.up("--brokers", 2, "--sites", 1)
         self.expect_etcd_to_hang_up("/v3/kv/range", UPGRADE | EVIL)
 
-    def up_without_etcd_certificates(self):
-        """Returns the inventory's path."""
-        inventory = self.folder / "cluster" / "inventory.toml"
-        inventory.parent.mkdir()
-        sites = (f'[[site]]\nname = "{name}"\nbrokers = ["127.{n}.0.1"]\n' for n, name in enumerate("abc", 1))
-        inventory.write_text(f'security = "loopback"\nport = {self.port}\n' + "".join(sites))
-        for name in "founders.toml", "unfounded":
-            (inventory.parent / name).touch()
-        self.up()
-        return inventory
-
-    @unittest.expectedFailure
-    def test_a_foreign_page_cannot_write_to_an_etcd_without_certificates(self):
-        self.up_without_etcd_certificates()
-        self.assertEqual(self.ask(self.etcd[0]["client"], "/v3/kv/put", EVIL, '{"key": "YQ==", "value": "YQ=="}').status, 403)
-
-    def test_a_cluster_whose_etcd_had_no_certificates_resumes_and_can_be_given_them(self):
-        inventory = self.up_without_etcd_certificates()
-        stop(self.subscribe("a1", "away", "n > 0").process)
+    def test_an_etcd_that_had_no_certificates_keeps_its_data_and_is_closed_to_pages(self):
+        plan = self.folder / "cluster"
+        self.up("--brokers", 3)
         stop(self.process)
-        self.up()
-        self.assertIsNone(self.etcd_tls)
-        self.assertIn("set `etcd_tls = true`", (self.folder / "processes.log").read_text())
+        for process in *self.etcd, *self.brokers.values():
+            shutil.rmtree(process["data"])
+        (plan / "unfounded").touch()
+        inventory = plan / "inventory.toml"
+        inventory.write_text(inventory.read_text().replace("etcd_tls = true", "etcd_tls = false"))
+        for member in self.etcd:
+            file = Path(member["command"][member["command"].index("--config") + 1])
+            file.write_text(file.read_text().partition("[security]")[0])
+        open_members, self.etcd_tls = [self.spawn(*member["command"]) for member in self.etcd], None
+        wait_until(lambda: all(is_listening(member["client"]) for member in self.etcd), "an open etcd")
+        put = lambda member: self.ask(member["client"], "/v3/kv/put", EVIL, '{"key": "YQ==", "value": "YQ=="}').status == 200
+        wait_until(lambda: all(map(put, self.etcd)), "a page to write to each member")
         etcd, keys = self.etcd[0]["client"], '{"key": "AA==", "range_end": "AA=="}'
         self.assertIsNone(self.ask(etcd, "/v3/kv/range", EVIL, keys).getheader("Access-Control-Allow-Origin"))
         self.assertNotEqual(self.ask(etcd, "/v3/kv/range", {"Host": "evil.example"}, keys).status, 200)
-        self.publish("b1", [{"n": 1}])
+        for member in open_members:
+            stop(member)
 
-        self.await_health()
-        stop(self.process)
-        for member in self.etcd:
-            shutil.rmtree(member["data"])
-        inventory.write_text(inventory.read_text().replace("etcd_tls = false", "etcd_tls = true"))
+        shutil.rmtree(self.etcd[2]["data"])
         self.up()
-        self.expect_etcd_to_hang_up("/version", EVIL)
-        self.assertEqual(self.resume("c1", "away").events(1), [{"n": 1}])
+        self.expect_etcd_to_hang_up("/v3/kv/put", EVIL, '{"key": "YQ==", "value": "Yg=="}', ports=1)
+        self.await_health()
+        self.assertEqual(self.ask_etcd(self.etcd[2], "/v3/kv/range", {"key": "YQ=="})["kvs"][0]["value"], "YQ==")
+        self.publish("b1", [{"n": 1}])
 
 
 if __name__ == "__main__":

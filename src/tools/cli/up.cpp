@@ -1,5 +1,7 @@
 #include <fmt/core.h>
 
+#include <utility>
+
 #include "runtime/os/process.h"
 #include "tools/cli/command.h"
 #include "tools/deploy/broker_file.h"
@@ -42,6 +44,8 @@ int run(const Arguments& arguments) {
     return fail(
         {Code::invalid_config, "cannot find '" + arguments.etcd + "': install etcd-server, or give --etcd PATH"});
   }
+  // Every process is about to start, so an etcd that has been open can now ask its clients for certificates.
+  inventory->etcd_plain_peers |= !std::exchange(inventory->etcd_tls, true);
   inventory->etcd_program = *etcd;
   inventory->data = arguments.folder;
   const auto error = deploy::run_cluster(*inventory, arguments.folder);

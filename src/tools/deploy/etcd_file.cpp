@@ -31,6 +31,7 @@ Result<launcher::Config> read_etcd_file(const std::filesystem::path& file) {
   config.program = table.text("program", config.program);
   config.moves = table.integer("moves", 0, kMostEtcdMoves, 0);
   config.insecure = table.boolean("insecure");
+  config.plain_peers = table.boolean("plain_peers");
   config.options = table.texts("options");
   for (Table& other : table.tables("other")) {
     config.others.push_back(read_etcd_place(other));
@@ -54,6 +55,7 @@ std::string to_toml(const launcher::Config& config) {
                       quote(config.data.string()), quote(config.cluster), quote(config.program));
   if (config.moves != 0) text += fmt::format("moves = {}\n", config.moves);
   if (config.insecure) text += "insecure = true\n";
+  if (config.plain_peers) text += "plain_peers = true\n";
   if (!config.options.empty()) text += fmt::format("options = {}\n", quote_all(config.options));
   for (const launcher::Member& other : config.others) text += "\n[[other]]\n" + lines_of(other);
   if (const auto& files = config.security) {

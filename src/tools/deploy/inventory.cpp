@@ -142,6 +142,9 @@ Result<Inventory> read_inventory(Table file, std::uint16_t port) {
   inventory.cluster = read_name(file, "cluster", inventory.cluster);
   inventory.security = read_security(file);
   inventory.etcd_tls = file.boolean("etcd_tls") || inventory.security == Inventory::Security::tls;
+  inventory.etcd_plain_peers = file.boolean("etcd_plain_peers");
+  if (inventory.etcd_plain_peers && inventory.security == Inventory::Security::tls)
+    file.complain("etcd_plain_peers", "is only for a cluster without security");
   inventory.data = file.text("data", inventory.data);
   inventory.etcd_program = file.text("etcd_program", inventory.etcd_program);
   inventory.etcd_moves = file.integer("etcd_moves", 0, kMostEtcdMoves, 0);
@@ -170,6 +173,7 @@ std::optional<Error> apply(const Flags& flags, const std::optional<Inventory>& e
   std::set<std::string> given;
   for (const std::string& assignment : flags.settings) given.insert(assignment.substr(0, assignment.find('=')));
   inventory.etcd_tls = !earlier || earlier->etcd_tls;
+  inventory.etcd_plain_peers = earlier && earlier->etcd_plain_peers;
   if (earlier) {
     const Inventory defaults;
     if (inventory.data == defaults.data) inventory.data = earlier->data;
@@ -197,6 +201,7 @@ std::string to_toml(const Inventory& inventory) {
                                  quote(inventory.data.string()), quote(inventory.etcd_program));
   text += fmt::format("security = {}\n", quote(kSecurityNames[raw(inventory.security)]));
   if (inventory.security != Inventory::Security::tls) text += fmt::format("etcd_tls = {}\n", inventory.etcd_tls);
+  if (inventory.etcd_plain_peers) text += "etcd_plain_peers = true\n";
   if (inventory.etcd_moves != 0) text += fmt::format("etcd_moves = {}\n", inventory.etcd_moves);
   if (inventory.port_by_flag != 0) text += fmt::format("port_by_flag = {}\n", inventory.port_by_flag);
   if (!inventory.set_by_flag.empty())

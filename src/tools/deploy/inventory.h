@@ -24,6 +24,8 @@ struct Inventory {
   /// etcd demands a certificate even without security, since it would obey any web page otherwise. This is false only
   /// for a cluster that was first planned without that: its members' data lists their addresses as plain HTTP.
   bool etcd_tls = true;
+  bool etcd_plain_peers =
+      false;  ///< With this, such a cluster can have `etcd_tls` for etcd's clients, and keep its data.
   std::filesystem::path data = "/var/lib/weir";  ///< Each process has a folder of its own name in it.
   std::string etcd_program = "etcd";
   std::vector<std::string> sites;

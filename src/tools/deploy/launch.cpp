@@ -11,7 +11,6 @@
 #include "tools/deploy/founder.h"
 #include "tools/deploy/plan.h"
 #include "tools/deploy/readiness.h"
-#include "tools/deploy/warnings.h"
 
 namespace weir::deploy {
 namespace {
@@ -92,8 +91,7 @@ std::optional<Error> found_if_new(Children& children, const fs::path& folder) {
 
 std::optional<Error> await_readiness(Children& children, const Inventory& inventory, const fs::path& folder) {
   const tls::Files files = HostFolder(folder).tls_files(inventory.name_of_etcd(0));  // etcd asks for a certificate.
-  const Result<tls::Context> tls =
-      inventory.etcd_tls ? tls::Context::load(tls::Context::Side::client, files) : tls::Context();
+  const Result<tls::Context> tls = tls::Context::load(tls::Context::Side::client, files);
   if (!tls) return tls.error();
   const Readiness readiness(inventory, *tls);
   return await(children, folder, [&]() -> std::optional<std::string> {
@@ -125,7 +123,6 @@ std::optional<Error> supervise_cluster(const Plan& plan, const Inventory& invent
     os::log("secure", fmt::format("to be its operator: export WEIR_CA={} WEIR_CREDENTIAL=@{}",
                                   plan.secrets().authority().string(), plan.secrets().operator_credential().string()));
   }
-  if (!inventory.etcd_tls) os::log("warning", kEtcdWithoutTls);
   os::log("console", fmt::format("{}://{}/", plan.is_secure() ? "https" : "http",
                                  inventory.brokers.front().member().http_address));
   os::log("ready", fmt::format("{} brokers in {} sites; try: weir status --server {}", inventory.brokers.size(),

@@ -263,6 +263,7 @@ std::string Plan::etcd_file(std::size_t index) const {
   for (std::size_t other = 0; other < inventory_.etcd.size(); ++other)
     if (other != index) config.others.push_back({inventory_.name_of_etcd(other), inventory_.etcd[other].client});
   if (inventory_.etcd_tls) config.security = HostFolder("..").tls_files(name);
+  config.plain_peers = inventory_.etcd_plain_peers;
   config.insecure = inventory_.security == Inventory::Security::none;
   return to_toml(config);
 }

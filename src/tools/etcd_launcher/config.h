@@ -35,8 +35,16 @@ struct Config {
   /// not measured. It is off because whoever can reach etcd can then rewrite the cluster's records. Turn it on only for
   /// brokers that are `insecure` too (journal/bugs/etcd-alone-listens-without-security.md).
   bool insecure = false;
+  /// Only the client port has `security`. This is for members whose data lists each other's addresses as plain HTTP.
+  bool plain_peers = false;
 
-  std::string url_of(const os::Address& address) const { return (security ? "https://" : "http://") + address.text(); }
+  /// The address is that of a peer port.
+  std::string url_of(const os::Address& address) const {
+    return (security && !plain_peers ? "https://" : "http://") + address.text();
+  }
+  std::string client_url_of(const os::Address& address) const {
+    return (security ? "https://" : "http://") + address.text();
+  }
 };
 
 }  // namespace weir::launcher

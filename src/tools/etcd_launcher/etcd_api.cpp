@@ -98,13 +98,15 @@ std::vector<EtcdApi::Reply> EtcdApi::ask_all(const std::vector<http::Client::Req
   for (const http::Client::Request& request : requests) {
     const auto reply = std::make_shared<std::promise<Reply>>();
     awaited.push_back(reply->get_future());
-    http_.run([this, request, reply] {
+    const bool is_for_a_peer_port = request.target.starts_with("/members") || request.target == "/notice";
+    http::Client& http = plain_http_ && is_for_a_peer_port ? *plain_http_ : http_;
+    http.run([&http, request, reply] {
       const auto finish = [reply](int status, std::string_view body) { reply->set_value({status, std::string(body)}); };
       const Instant times_out_at = Instant::clock::now() + request.timeout;
-      http_.send(request, [=, this](int status, std::string_view body) {
+      http.send(request, [=, &http](int status, std::string_view body) {
         // etcd closes a connection that has been idle for five seconds. That must not make it seem unreachable.
         if (status != 0 || Instant::clock::now() >= times_out_at) return finish(status, body);
-        http_.send(request, finish);
+        http.send(request, finish);
       });
     });
   }

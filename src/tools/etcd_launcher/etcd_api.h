@@ -39,7 +39,9 @@ struct Space {
 /// majority.
 class EtcdApi {
  public:
-  EtcdApi(const Config& config, tls::Context tls) : config_(config), http_(std::nullopt, std::move(tls)) {}
+  EtcdApi(const Config& config, tls::Context tls) : config_(config), http_(std::nullopt, std::move(tls)) {
+    if (config.plain_peers) plain_http_.emplace();
+  }
 
   Survey survey();
   /// The list of members as that member knows it, which may be out of date. It is empty if the member does not answer.
@@ -84,6 +86,7 @@ class EtcdApi {
 
   const Config& config_;
   http::Client http_;
+  std::optional<http::Client> plain_http_;  ///< For peer ports, with Config::plain_peers.
   /// The timeout for each question of a survey. It is short at first, so that a frozen member does not hold up a
   /// restart, and grows while nobody answers in time.
   Duration timeout_ = 1s;

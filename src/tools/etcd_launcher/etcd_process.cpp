@@ -19,8 +19,8 @@ std::vector<std::string> command_for(const Config& config, const Bootstrap& boot
   std::vector<std::string> command{config.program,
                                    "--name=" + config.self.name,
                                    "--data-dir=" + config.data.string(),
-                                   "--listen-client-urls=" + config.url_of(for_clients),
-                                   "--advertise-client-urls=" + config.url_of(config.self.client),
+                                   "--listen-client-urls=" + config.client_url_of(for_clients),
+                                   "--advertise-client-urls=" + config.client_url_of(config.self.client),
                                    "--listen-peer-urls=" + config.url_of({config.listen_host, peer.port}),
                                    "--initial-advertise-peer-urls=" + config.url_of(peer),
                                    "--initial-cluster=" + bootstrap.members,
@@ -30,6 +30,7 @@ std::vector<std::string> command_for(const Config& config, const Bootstrap& boot
     // Members and brokers alike must show a certificate from the cluster's authority.
     const std::string certificate = files->certificate, key = files->key, authority = files->authority;
     for (const std::string side : {"--", "--peer-"}) {
+      if (side == "--peer-" && config.plain_peers) continue;
       command.insert(command.end(), {side + "cert-file=" + certificate, side + "key-file=" + key,
                                      side + "trusted-ca-file=" + authority, side + "client-cert-auth=true"});
     }

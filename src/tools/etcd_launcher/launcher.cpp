@@ -322,7 +322,8 @@ Result<Bootstrap> prepare(const Config& config, Certificates& certificates) {
   chmod(config.data.c_str(), S_IRWXU);                         // etcd gives its folder this mode.
   if (config.others.empty()) return Bootstrap::found(config);  // There is nobody to ask, or to copy from.
   const std::jthread renewer([&certificates](const std::stop_token& stop) { certificates.keep_renewing(stop); });
-  return Launcher(config, certificates.as_client(), certificates.as_server()).prepare();
+  return Launcher(config, certificates.as_client(), config.plain_peers ? tls::Context() : certificates.as_server())
+      .prepare();
 }
 
 }  // namespace
