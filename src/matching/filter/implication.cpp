@@ -66,8 +66,9 @@ Spans spans_of(const Step& test) {
   if (test.op == Op::range) {
     using enum Range::End;
     const Range range = Range::read(test);
-    spans.push_back({range.low_end == none ? kBelowAll : Node::Edge{0, range.low, range.low_end == open},
-                     range.high_end == none ? kAboveAll : Node::Edge{0, range.high, range.high_end == closed}});
+    spans.push_back(
+        {range.low_end == none ? kBelowAll : Node::Edge{0, range.low.without_place(), range.low_end == open},
+         range.high_end == none ? kAboveAll : Node::Edge{0, range.high.without_place(), range.high_end == closed}});
   } else if (const Members members(test); test.type == Facet::boolean) {
     for (const bool value : {false, true})
       if (members.contains(Literal::of(value)) != test.negated) spans.push_back(span_of(Literal::of(value)));

@@ -42,11 +42,16 @@ Literal read_table(const char* table, Facet type, std::size_t index) {
 [[gnu::noinline]] bool has_large_number(Step test, double number, const EventView& event) {
   Range range = Range::read(test);
   const bool is_tied = number == range.low.nearest || number == range.high.nearest;
-  if (const auto text = is_tied ? event.find_text(test.attribute) : std::nullopt; text && is_written_whole(*text))
-    return range.contains({Facet::number, number, place_beside(*text, number)});
-  range.low = range.low.without_place();
-  range.high = range.high.without_place();
-  return range.contains({Facet::number, number});
+  const auto text = is_tied ? event.find_text(test.attribute) : std::nullopt;
+  const bool has_digits = text && is_written_whole(*text);
+  const int place = has_digits ? place_beside(*text, number) : 0;
+  // A bound that was computed has no place, and so equals both forms of its double.
+  const bool is_a_form = std::abs(place) == 1 && std::abs(number) > kEdgeOfIntegers;
+  for (Literal* bound : {&range.low, &range.high}) {
+    if (!has_digits) *bound = bound->without_place();
+    if (is_a_form && bound->residual == 0) bound->residual = place;
+  }
+  return range.contains({Facet::number, number, place});
 }
 
 bool holds(const Step& step, const Literal& value, const EventView& event) {

@@ -61,6 +61,17 @@ TEST(LongWholeHeaders, AreComparedWithABoundByAllTheirDigits) {
   }
 }
 
+TEST(LongWholeHeaders, EqualAComputedBoundInEitherOfItsForms) {
+  for (const Bytes header : {"-100000000000000000000000", "-99999999999999991611392"})
+    EXPECT_TRUE(accepts_headers("x BETWEEN -(1e23) AND -1e23 * 1", header)) << header;
+  EXPECT_TRUE(accepts_headers("x < -(1e23)", "-100000000000000000000001"));
+}
+
+TEST(ALargeDouble, EscapesNoRestrictionByBeingWrittenInAnotherForm) {
+  const Restriction restriction = *Restriction::parse("x > 9.9999999999999992e22");
+  EXPECT_FALSE(restriction.confine("x >= 1e23")->accepts(Event().set("x", 1e23).view()));
+}
+
 TEST(ALargeDouble, EqualsItsLiteralInEveryKindOfTest) {
   for (const std::string text :
        {"1e40", "-1e300", "1.7976931348623157e308", "3.4028234663852886e40", "9.223372036854776e18"}) {
