@@ -8,6 +8,7 @@
 #include "matching/filter/untyped.h"
 #include "matching/index/kernels.h"
 #include "tests/support/filter_families.h"
+#include "tests/support/known_issue.h"
 #include "tests/support/random_selectors.h"
 
 namespace weir {
@@ -70,6 +71,10 @@ TEST(LongWholeHeaders, EqualAComputedBoundInEitherOfItsForms) {
 TEST(ALargeDouble, EscapesNoRestrictionByBeingWrittenInAnotherForm) {
   const Restriction restriction = *Restriction::parse("x > 9.9999999999999992e22");
   EXPECT_FALSE(restriction.confine("x >= 1e23")->accepts(Event().set("x", 1e23).view()));
+}
+
+TEST(LongWholeHeaders, StillEqualALiteralThatIsOnlyTheirNearestDouble) {
+  EXPECTED_TO_FAIL(EXPECT_FALSE(accepts_headers("x = 1e40", '1' + std::string(39, '0') + '1')));
 }
 
 TEST(ALargeDouble, EqualsItsLiteralInEveryKindOfTest) {
