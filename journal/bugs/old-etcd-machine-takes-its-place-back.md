@@ -20,7 +20,7 @@ run `weir plan` again, which raises the count only if an address changes. The re
 
 **Cost.** To move a member back to its former machine, the operator must plan again and empty its folder there. Whoever writes members' files by hand must raise `moves` for each move. After a move, the plan's files have a key
 that earlier builds refuse, and etcd has a key for the member outside the brokers' prefix.
-A move that finds no record waits five seconds, because the members of a new etcd take a second or so to write them. That is a wait and no proof: if they all take longer while the member is down, a former machine
-that starts just then still takes its place. The member's own machine takes it back once its folder is emptied. `test_a_former_machine_is_kept_out_even_if...` shows this, and is expected to fail.
+A move that finds no record waits five seconds, because the members of a new etcd take a second or so to write them. That is a wait and no proof, and a former machine still took the member's place if they took longer.
+So each etcd now has its plan's count on its command line, and a launcher with a lower count than the leader's exits (`test_a_former_machine_is_kept_out_even_if...`).
 
 **Found by** an independent tester of the operator's tools.

@@ -136,7 +136,6 @@ class WithoutAMajority(EtcdTest):
         self.start("etcd-3")
         self.await_serving(*ALL)
 
-    @unittest.expectedFailure
     def test_a_former_machine_is_kept_out_even_if_the_record_comes_late(self):
         self.members["former"] = {"command": [WEIR, "etcd", "--config", self.found_after_two_moves()]}
         self.await_serving(*ALL[:2])

@@ -9,6 +9,9 @@
 
 namespace weir::launcher {
 
+/// Config::moves follows this. etcd ignores the option, but shows its command line to the other members' launchers.
+inline constexpr std::string_view kMovesOption = "--discovery-srv-name=moves-";
+
 /// An etcd member as the plan names it.
 struct Member {
   std::string name;

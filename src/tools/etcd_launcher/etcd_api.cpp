@@ -88,6 +88,12 @@ json::value leaders_status_in(std::string_view body) {
   return at(status, "/raftState") == "StateLeader" ? status : json::value();
 }
 
+/// Parses /debug/vars too.
+std::uint32_t moves_in(const std::string& body) {
+  const std::size_t start = body.find(kMovesOption);
+  return start == body.npos ? 0 : std::strtoul(body.c_str() + start + kMovesOption.size(), nullptr, 10);
+}
+
 /// It lies outside the brokers' keys, which a rebuild replaces.
 std::string home_key(const Member& member) { return to_base64("/weir-etcd/homes/" + member.name); }
 
@@ -151,7 +157,8 @@ std::optional<Leader> EtcdApi::confirm_leader(std::size_t index) {
   const Reply read = ask({member.client, "/v3/kv/range", R"({"key": "AA=="})", timeout_});
   if (read.status != 200) return std::nullopt;
   const json::value header = at(parse(read.body), "/header");
-  const json::value status = leaders_status_in(ask({member.client, "/debug/vars", "", timeout_}).body);
+  const std::string variables = ask({member.client, "/debug/vars", "", timeout_}).body;
+  const json::value status = leaders_status_in(variables);
   auto members = members_at(member);
   if (!members || number(at(status, "/term")) != number(at(header, "/raft_term"))) return std::nullopt;
 
@@ -166,7 +173,8 @@ std::optional<Leader> EtcdApi::confirm_leader(std::size_t index) {
                 .commit = number(at(status, "/commit")),
                 .last_index = match_of(text(at(status, "/id"))),
                 .revision = number(at(header, "/revision")),
-                .members = std::move(*members)};
+                .members = std::move(*members),
+                .moves = moves_in(variables)};
 }
 
 std::optional<std::vector<ListedMember>> EtcdApi::members_at(const Member& member) {

@@ -40,6 +40,7 @@ std::vector<std::string> command_for(const Config& config, const Bootstrap& boot
     command.push_back(
         fmt::format("--host-whitelist=localhost,127.0.0.1,{},{}", config.self.client.host, for_clients.host));
   }
+  if (config.moves > 0) command.push_back(fmt::format("{}{}", kMovesOption, config.moves));
   command.insert(command.end(), config.options.begin(), config.options.end());
   return command;
 }

@@ -262,13 +262,15 @@ class Launcher {
     const std::optional<Home> home = api_.read_home(config_.others[leader.other], config_.self);
     if (!home) return false;
     const std::string& place = home->peer_url.empty() && listed ? listed->peer_url : home->peer_url;
-    if (!place.empty() && place != own_url_ && config_.moves <= home->moves)
+    // An etcd that has just been founded has no record yet, but its leader's plan may show that ours is out of date.
+    const std::uint32_t least_moves = std::max(home->moves + 1, home->peer_url.empty() ? leader.moves : 0);
+    if (!place.empty() && place != own_url_ && config_.moves < least_moves)
       return Error{
           Code::invalid_config,
           fmt::format("{0} has been moved to {1}, or its move from there was not counted. To move it here, give "
                       "weir plan an inventory with this address and `etcd_moves = {2}` at its top, or write "
                       "`moves = {2}` in a file that was made by hand",
-                      config_.self.name, place, home->moves + 1)};
+                      config_.self.name, place, least_moves)};
     if (listed && listed->peer_url != own_url_ && api_.answers_at(listed->peer_url)) {
       waits_.report("for the member with its name at " + listed->peer_url + " to be stopped");
       return false;

@@ -37,6 +37,7 @@ struct Leader {
   std::uint64_t term = 0, commit = 0, last_index = 0;
   std::uint64_t revision = 0;  ///< The revision of the key-value store.
   std::vector<ListedMember> members;
+  std::uint32_t moves = 0;  ///< Its own Config::moves.
 
   /// Null if no member has that address.
   const ListedMember* find(const std::string& peer_url) const;
