@@ -12,6 +12,7 @@ time, so where it did the upgrade, a start is refused if an event without a time
 **Cost.** None.
 
 **If 0.2.0 has trimmed them.** That upgrade stopped every broker, so later IDs begin at about its time of day. A start before the first such ID is refused
-(`test_so_it_is_if_the_second_release_has_trimmed_them`, `test_so_it_is_if_another_name_has_published_since`). So is one from before any restart of a stream of 0.2.0 that had had no event yet.
+(`test_so_it_is_if_the_second_release_has_trimmed_them`, `test_so_it_is_if_another_name_has_published_since`).
+That can [refuse a sound start](replay-of-kept-events-is-refused-after-an-upgrade-from-0.2.0.md).
 
 **Found by** an independent test of keys and replay.

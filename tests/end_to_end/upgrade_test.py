@@ -202,6 +202,19 @@ class EventsWithoutTimes(UpgradeTest):
         self.up(*options, "--set", "keep=1h")
         return weir("sub", "--server", self.brokers["a1"]["client"], "--json", "--count", "1", "n > 0", "--from", before).stdout
 
+    def test_a_restart_of_the_second_release_is_not_taken_for_that_upgrade(self):
+        before, options = datetime.now(timezone.utc).isoformat(), ["--brokers", 2, "--sites", 1, "--set", "keep=1h"]
+        self.release = SECOND_RELEASE
+        with self.released():
+            self.up(*options)
+            self.await_health()
+            stop(self.process)
+            self.up(*options)
+            self.send("feed", 1)
+            stop(self.process)
+        self.up(*options)
+        self.assertRegex(weir("sub", "--server", self.brokers["a1"]["client"], "--json", "--count", "1", "n > 0", "--from", before).stdout, '"n": ?1')
+
     def test_so_it_is_if_the_second_release_has_trimmed_them(self):
         self.assertRegex(self.replay_after_both_releases("feed"), '"data_lost"|"n": ?1')
 

@@ -318,6 +318,11 @@ Findings findings_of(Roles& roles) {
   for (const auto& [target, count] : roles.front_end.proxy().by_target())
     findings.warnings.push_back(fmt::format("it proxies connections for clients that cannot reach {}: {} in all",
                                             roles.services.context.cluster.name_of(target), count));
+  for (const auto& [log, stream] : roles.logs.streams())
+    if (stream.stream_writer.lacks_room_for_keys())
+      findings.problems.push_back(
+          fmt::format("a publisher waits, since a disk that holds {} has no room for more last values; free some space",
+                      roles.services.context.cluster.membership.name_of(log)));
   roles.listing_watcher.add_to(findings);
   roles.edge.retention().add_to(findings);
   add_shedding(findings, roles);

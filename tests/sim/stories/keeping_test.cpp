@@ -1,6 +1,7 @@
 // Tests what `keep` and last values do when disks are small or a clock is wrong.
 
 #include "core/log/settings.h"
+#include "tests/sim/nodes/status.h"
 #include "tests/sim/stories/keyed_story.h"
 #include "tests/support/known_issue.h"
 
@@ -116,6 +117,9 @@ TEST_F(Keeping, ASequencedPublishersNewKeyWaitsWhileAnotherProgramTakesTheDisk) 
   const Publication& event = feed.publish({.topic = "new", .sequence = 501});
   pass(10s);
   EXPECT_EQ(event.answered, kNotYet);
+  EXPECT_THAT(
+      status_of(*cluster, 1s).problems,
+      testing::Contains(testing::Field(&admin::Problem::text, testing::HasSubstr("no room for more last values"))));
   for (Machine* machine : cluster->machines()) machine->drive().set_capacity(1 << 30);
   acknowledged(event);
 }

@@ -64,7 +64,7 @@ TEST_F(LargeTable, ItMayTakeHalfOfTheRetentionBytes) {
   plan.settings[setting::retention_bytes] = 16 << 20;
   begin();
   Publisher& feed = keyed();
-  EXPECT_GT(fill(feed, Code::disk_full) * kValueBytes, 7u << 20);
+  EXPECT_GT(fill(feed) * kValueBytes, 7u << 20);
   for (int round = 0; round < 15; ++round) {
     pass(5s);
     publish_keys(feed, 100, kValueBytes);

@@ -91,9 +91,9 @@ class Journal {
   std::size_t segment_count() const { return live_records_.size(); }
   /// How much more may be written before publishes are refused.
   std::uint64_t spare_bytes() const { return budget_.spare_bytes(free_bytes()); }
-  /// How large the journal may become, including the room that it keeps for snapshots.
+  /// How large the disk lets the journal become, including the room that it keeps for snapshots.
   std::uint64_t capacity() const {
-    return budget_.room_for_snapshots(disk_.free_bytes() - std::min(disk_.free_bytes(), unflushed_bytes()));
+    return budget_.room_on_disk(disk_.free_bytes() - std::min(disk_.free_bytes(), unflushed_bytes()));
   }
   /// How much history a copy of a log may lack, for this broker to fetch it.
   std::uint64_t room_for_history() const { return budget_.room_for_history(free_bytes()); }

@@ -93,10 +93,6 @@ std::uint64_t SpaceBudget::room(std::uint64_t free_bytes) const {
   return std::min(room_on_disk(free_bytes), settings_[setting::retention_bytes]);
 }
 
-std::uint64_t SpaceBudget::room_for_snapshots(std::uint64_t free_bytes) const {
-  return std::min(room_on_disk(free_bytes), 2 * room(free_bytes));
-}
-
 SpaceBudget::Spare SpaceBudget::spare_by_limit(std::uint64_t free_bytes) const {
   const std::uint64_t room = less_or_zero(room_on_disk(free_bytes), free_bytes == 0 ? shortfall_ : 0);
   return {disk_credit_.spare_of(room, bytes_), retention_credit_.spare_of(settings_[setting::retention_bytes], bytes_)};

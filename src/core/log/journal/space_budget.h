@@ -71,8 +71,8 @@ class SpaceBudget {
 
   /// How large the journal may become, if the disk has that much free.
   std::uint64_t room(std::uint64_t free_bytes) const;
-  /// The same for snapshots and those that replace them. Only one of each pair counts against `retention_bytes`.
-  std::uint64_t room_for_snapshots(std::uint64_t free_bytes) const;
+  /// The same without `retention_bytes`.
+  std::uint64_t room_on_disk(std::uint64_t free_bytes) const;
   /// How much more may be written before publishes are refused, if the disk has that much free.
   std::uint64_t spare_bytes(std::uint64_t free_bytes) const;
   Spare spare_by_limit(std::uint64_t free_bytes) const;
@@ -121,7 +121,6 @@ class SpaceBudget {
   std::uint64_t most_records() const;
   /// The end of the reserve, which only what frees space may use.
   std::uint64_t last_of_reserve() const;
-  std::uint64_t room_on_disk(std::uint64_t free_bytes) const;
   /// The latest reading of room, or more if that may be too low, or may soon cease to matter.
   std::uint64_t room_to_plan_for() const;
 

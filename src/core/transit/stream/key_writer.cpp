@@ -72,9 +72,10 @@ std::uint64_t KeyWriter::bytes_of_tenant(Bytes tenant) const {
 }
 
 /// The streams that a broker may come to hold share a part of its memory and of its disk equally, so a failover always
-/// finds room. A disk needs room for the values' snapshot, for the next one, and for the entries in between.
+/// finds room. A disk needs room for the values' snapshot, for the next one, and for the entries in between. The next
+/// one does not count against `retention_bytes`.
 Error KeyWriter::check_room(std::uint64_t disk_capacity) const {
-  constexpr std::uint64_t kShareOfMemory = 4, kShareOfDisk = 4;
+  constexpr std::uint64_t kShareOfMemory = 4, kShareOfDisk = 4, kShareOfRetention = 2;
   constexpr std::string_view kMoreDisk = "give its brokers more free disk";
   if (growth() <= 0) return {};
   // A disk's capacity falls while another program uses it. That must not stop a feed whose values only vary a little.
@@ -82,10 +83,13 @@ Error KeyWriter::check_room(std::uint64_t disk_capacity) const {
   if (!replaced_.empty() && growth() <= kLittleGrowth + std::ssize(replaced_) / 8) disk_capacity = UINT64_MAX;
   const std::uint64_t streams = context_.cluster.layout.most_streams_held();
   const std::uint64_t memory = context_.settings[setting::memory_limit];
+  const std::uint64_t retention = context_.settings[setting::retention_bytes];
   using Limit = std::pair<std::uint64_t, std::string_view>;
   auto [limit, remedy] =
       std::min({Limit{context_.settings[setting::last_value_bytes], "raise `last_value_bytes`"},
                 Limit{memory ? memory / kShareOfMemory / streams : UINT64_MAX, "raise `memory_limit`"},
+                Limit{std::max(retention / kShareOfRetention / streams, StateMachine::kSmallBulkBytes),
+                      "raise `retention_bytes`"},
                 Limit{std::max(disk_capacity / kShareOfDisk / streams, StateMachine::kSmallBulkBytes), kMoreDisk}});
   // The values of known keys vary a little in size, and should not be refused because new keys have filled the table.
   if (!replaced_.empty()) limit += limit / 8;

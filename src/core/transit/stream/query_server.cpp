@@ -156,7 +156,7 @@ QueryServer::Outcome QueryServer::advance_search(Query& query, std::int64_t& bud
   if (query.start_search) {
     answer.start = query.start_search->start_of_replay(log);
     answer.early_through = query.start_search->early_through(log);
-    answer.is_too_old = answer.start < log.trimmed() || query.start_search->is_among_untimed_events();
+    answer.is_too_old = answer.start < log.trimmed() || query.start_search->is_among_untimed_events(table_);
   } else {
     answer.start = query.id_search->before_the_rest();
     const LocalLog::Iterator entry = log.after(std::max(answer.start, log.trimmed()));

@@ -41,9 +41,10 @@ class StartSearch {
   }
   /// Whether some events of that time may be among those that have none. Version 0.2.0 did not record when they ended.
   /// If it has trimmed them, its first ID shows that, since after the upgrade's restart IDs began at the time of day.
-  bool is_among_untimed_events() const {
+  bool is_among_untimed_events(const PublisherTable& table) const {
     if (follows_untimed_) return previous_time_ == 0 || previous_time_ >= time_;
-    return has_found_late_ && previous_time_ == 0 && std::cmp_greater_equal(first_number_, time_);
+    return has_found_late_ && previous_time_ == 0 && std::cmp_greater_equal(first_number_, time_) &&
+           table.may_have_untimed_names();
   }
   /// The last entry that may have events from before that time, as well as later ones.
   Offset early_through(const LocalLog& log) const {

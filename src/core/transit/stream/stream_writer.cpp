@@ -196,6 +196,7 @@ void StreamWriter::take_frame(ChannelKey key, const wire::Publish& publish) {
   wire::write(entry_.notes(), PublisherTable::RequestsTaken{channel.name, channel.taken, publish.answered,
                                                             channel.last_taken.is_known, channel.last_taken.number});
   entry_.add_answer({key, channel.taken, channel.last_taken});
+  if (stopped.code == Code::disk_full) lacks_room_for_keys_until_ = context_.clock.now + 2 * kWaitForRoomForKeys;
   if (stopped.code == Code::unavailable)
     channels_.redirect(key);
   else if (stopped.code == Code::disk_full)

@@ -28,6 +28,8 @@ class StreamWriter {
   std::size_t publishers() const { return channels_.size(); }
   /// How many publishers have requests that can be neither accepted nor refused until the disks have free space.
   std::size_t publishers_awaiting_room() const { return channels_.count_awaiting_room(); }
+  /// Whether a sequenced publisher is waiting because a disk has no room for more last values.
+  bool lacks_room_for_keys() const { return context_.clock.now < lacks_room_for_keys_until_; }
   /// Whether the log has had too much unsaved for longer than any flood of events could cause on healthy disks.
   bool is_stalled() const {
     return context_.clock.now - uncongested_at_ > context_.settings[setting::heartbeat_timeout];
@@ -64,6 +66,7 @@ class StreamWriter {
   EntryBuilder entry_{context_, replica_, channels_};
   StandbyService standby_service_{context_, replica_.id(), publisher_table_, channels_};
   PublisherOpener opener_{context_, replica_, publisher_table_, channels_, entry_, standby_service_};
+  Instant lacks_room_for_keys_until_;
   std::uint64_t disk_capacity_ = 0;  ///< As of the frame that is being taken.
   std::string source_;
   Instant uncongested_at_ = context_.clock.now;
