@@ -4,8 +4,12 @@
 
 **Cause.** Ending one would drop its SENDs.
 
-**Fix.** None yet.
+**Fix.** None yet, and none can be complete. While a stream is down, each SEND that has been read must be kept or dropped, and
+memory is bounded. So a long enough outage must refuse new work, which loses nothing. The refusal could come much later, if such
+connections handed their SENDs to a shared publisher and gave up their places. That has not been tried.
 
 **Test.** `Stomp.AConnectionWithUnsavedSendsStillKeepsItsPlaceThroughAnOutage`, which is expected to fail.
+
+**Cost.** None.
 
 **Found by** independent tests and reviews.

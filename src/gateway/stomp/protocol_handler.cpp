@@ -129,6 +129,7 @@ void ProtocolHandler::read_frames() {
       if (!waiting_) return;
       has_room_for_large_frame_ = false;
       python_signs_.on_frame(*waiting_);
+      if (python_signs_.are_enough(/*owes_acks=*/false)) transport().end_heartbeats_with_nul();
     }
     // A connection that has failed gives no receipts, since it skips every frame but SEND.
     const Receipt receipt = client_.failure() ? Receipt{.frame = next_frame_} : receipt_of(*waiting_, next_frame_);

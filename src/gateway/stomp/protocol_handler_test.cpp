@@ -992,6 +992,20 @@ TEST_F(Stomp, OnlyPythonsClientGetsANulAfterARunOfHeartbeats) {
   EXPECT_EQ(after_heartbeats("STOMP", kConnect, "id:1\ndestination:*\nack:auto"), 'R');
 }
 
+TEST_F(Stomp, PythonsClientGetsTheNulAfterHeartbeatsThatCameBeforeItSubscribed) {
+  gateway.connect_command = "STOMP";
+  Caller caller(gateway, "accept-version:1.2\nheart-beat:0,4000");
+  caller.read();
+  for (int count = 0; count < 2; ++count) {
+    caller.pass(4s);
+    caller.protocol.transport().output().clear();
+  }
+  caller.send("SUBSCRIBE\nack:auto\ndestination:*\nid:1");
+  caller.say(1, wire::Welcome{"a1", 0, 100'000'000}, wire::Opened{1, kLog});
+  caller.deliver(1, 1);
+  EXPECT_EQ(caller.protocol.transport().output().view().at(0), '\0');
+}
+
 TEST_F(Stomp, PythonsClientWithConnectGetsTheNulWhileItOwesAnAck) {
   Caller caller(gateway, "accept-version:1.2\nclient-id:desk\nheart-beat:0,4000");
   caller.send("SUBSCRIBE\nack:client\nactivemq.subscriptionName:s\ndestination:*\nid:1");
