@@ -129,6 +129,8 @@ void BrokerFinder::on_opened(Channel& channel, Link& link, const wire::Opened& o
   search.ever_opened = true;
   search.loss_reported = false;
   search.host_answers_left = kHostAnswers;
+  // After a failover, a stream keeps a name from its standby only for a short and fixed time.
+  if (channel.role() == wire::Role::publisher) link.liveness_timer.drop_patience(now_);
   channel.report({.connected = true, .broker = link.broker, .address = link.address, .resumed = opened.resumed});
 }
 

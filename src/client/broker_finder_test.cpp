@@ -96,6 +96,19 @@ TEST_F(Finding, WaitsTwiceAsLongEachTimeThatABrokerWasOnlySlowAndForgetsThatLate
   for (const int ms : {700, 1400}) EXPECT_NEAR(silence_borne(), ms, 20);
 }
 
+TEST_F(Finding, APublisherGrowsNoMorePatientSinceAStandbyCouldTakeItsName) {
+  publisher();
+  open_at_a();
+  for (int silences = 0; silences < 4; ++silences) {
+    const Instant since = harness.now;
+    while (harness.connected("a")) harness.pass(10ms);
+    EXPECT_NEAR((harness.now - since) / 1ms, 700, 20);
+    harness.say("b", welcome("b"), wire::Redirect{1, kLog, "a"});
+    harness.say("a", welcome("a"), wire::Opened{1, kLog});
+    harness.hang_up("b");
+  }
+}
+
 TEST_F(Finding, DoesNotBlameTheBrokerForItsOwnPause) {
   session();
   open_at_a();

@@ -37,6 +37,11 @@ class LivenessTimer {
     checks_ = 0;
     due_ = now + present_limit(now) / 2;
   }
+  /// Call it when the broker has just been heard.
+  void drop_patience(Instant now) {
+    patience_ = {};
+    due_ = std::min(due_, now + present_limit(now) / 2);
+  }
   Instant due() const { return due_; }
   Duration limit() const { return limit_; }
 
