@@ -87,7 +87,6 @@ class OneSite(SiteTest):
         self.lose_first_site()
         wait_until(lambda: weir("drain", "b3", "--retire", "--timeout", 5, *server).returncode == 0, "b3 to be retired")
 
-    @unittest.expectedFailure
     def test_a_drained_brokers_session_takes_a_new_process_while_another_site_is_down(self):
         self.up("--brokers", 9)
         self.await_health()

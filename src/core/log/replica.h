@@ -93,6 +93,9 @@ class Replica {
     on(from, message);
   }
   void work();
+  void note_predecessors_fenced() {
+    if (state_.is_leading()) state_.leading().are_predecessors_fenced = true;
+  }
   MarkKeepers& mark_keepers() { return keepers_; }
   void recover(RecoveryOrder order) { recovery_.recover(std::move(order)); }
   std::string flaw_in_copy() const { return copy_.flaw_in_copy(); }

@@ -14,7 +14,17 @@ void TakeoverFencing::on_leading(SessionGroup& group) {
     takeovers_.note(group.id(), placement.revision);
     group.takeover.fence = upstream_.request_fence();
   }
+  if (placement.is_fenced_handover) {
+    group.when_saved([&group, epoch = placement.epoch] {
+      if (group.log().placement().epoch == epoch) group.takeover.fence = 0;
+    });
+  }
   stop_if_deposed(group.id());  // We may have heard of our own successor already.
+}
+
+void TakeoverFencing::do_housekeeping() {
+  for (const auto& [id, group] : sessions_.groups())
+    if (are_predecessors_fenced(group)) group.log().note_predecessors_fenced();
 }
 
 /// This cannot wait for the edge's turn, since the very next frame may bring events that are delivered at once.

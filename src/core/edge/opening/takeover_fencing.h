@@ -13,12 +13,16 @@ namespace weir {
 /// A new primary adds itself to the Takeovers, and sends a fence. Each stream saves the takeover in its log before it
 /// answers that fence. Only then may a new process open a session. So a later event lies after the takeover in its
 /// stream, every broker that sends the event knows of the takeover, and the deposed primary hears of that first.
+///
+/// After a handover, the one predecessor that is not fenced is the backup. It has heard once it has saved an entry.
 class TakeoverFencing {
  public:
   TakeoverFencing(Takeovers& takeovers, Upstream& upstream, SessionRegistry& sessions);
   TakeoverFencing(const TakeoverFencing&) = delete;
 
   void on_leading(SessionGroup& group);
+  /// Tells the logs whose predecessors are fenced, so that a handover can say so.
+  void do_housekeeping();
   /// Whether the group's earlier primaries will deliver nothing that is published from now on.
   bool are_predecessors_fenced(const SessionGroup& group) const { return upstream_.passed() >= group.takeover.fence; }
 

@@ -20,6 +20,7 @@ class GroupLog {
   // These are as in Replica.
   virtual Bytes receipt() const { return {}; }
   virtual std::optional<LogPosition> read_receipt(Bytes) const { return std::nullopt; }
+  virtual void note_predecessors_fenced() const {}
   virtual bool can_append() const = 0;
   virtual bool is_stuck_without_backup() const = 0;
   virtual bool is_congested() const = 0;
@@ -48,6 +49,7 @@ class ReplicatedGroupLog final : public GroupLog {
   Offset saved() const override { return replica_.local_log().saved(); }
   Bytes receipt() const override { return replica_.receipt(); }
   std::optional<LogPosition> read_receipt(Bytes receipt) const override { return replica_.read_receipt(receipt); }
+  void note_predecessors_fenced() const override { replica_.note_predecessors_fenced(); }
   bool can_append() const override { return replica_.can_append(); }
   bool is_stuck_without_backup() const override { return replica_.is_stuck_without_backup(); }
   bool is_congested() const override { return replica_.is_congested(); }

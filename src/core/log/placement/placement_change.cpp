@@ -237,6 +237,7 @@ void PlacementChange::propose(BrokerId primary, const Replicator& partner) {
   if (context_.cluster.membership.is_stream(storage_.id()))
     next.epoch_ends = epoch_ends_of(local_log_, placement_.epoch_ends);
   next.proposed_by_primary = state_.is_leading() ? self : kNoBroker;
+  next.is_fenced_handover = primary != self && state_.is_leading() && state_.leading().are_predecessors_fenced;
   const bool has_new_primary = placement_.has_holders() && (primary != self || !state_.is_leading());
   if (has_new_primary && !context_.cluster.membership.is_stream(storage_.id()))
     next.deposed_revision = placement_.revision;

@@ -90,6 +90,7 @@ struct Leading {
   std::optional<Handover> handover;
   std::optional<Evacuation> evacuation;
   std::map<BrokerId, SpareCopy> spare_copies;
+  bool are_predecessors_fenced = false;  ///< See TakeoverFencing.
 };
 
 using Any = std::variant<Founding, Waiting, TakingOver, Following, Leading>;
