@@ -1,13 +1,14 @@
-# A broker that joins just before etcd loses writes never founds its groups
+# A broker that joined just before etcd lost writes never founded its groups
 
-**Status: open.**
+**How it showed.** Its groups, and so all new sessions, waited for `weir recover --all --empty`.
 
-**How it shows.** Its groups, and so all new sessions, wait for `weir recover --all --empty`.
+**Cause.** `Standby::found_log` could not tell a group that was never founded from one whose placement etcd had lost.
 
-**Cause.** `Standby::found_log` cannot tell a group that was never founded from one whose placement etcd has lost.
+**Fix.** A group has two holders, so a rebuild that lacks at most one disk puts back some placement of every group. After such a rebuild, a group that has none is founded, unless a keeper has a mark of it, as after
+a restore of both holders. With more disks missing it still waits, since it may have been lost.
 
-**Why it is not fixed.** No fix has been tried. Founding it regardless would replace a lost group in silence. The rebuild would have to show that every disk took part and none knew the group.
+**Test.** `PartialRestore.OfEtcdToBeforeAJoin...`.
 
-**Test.** `RestoreFaults.ABrokerThatJoinsJustBefore...` is expected to fail. If etcd is not emptied, the group is founded.
+**Cost.** None.
 
 **Found by** the developers, while they designed [the listing of names](../names-and-listing.md).

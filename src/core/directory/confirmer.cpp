@@ -162,6 +162,7 @@ void Confirmer::on_root(const Store::Answer& answer, const RootCheck& check) {
     context_.listing.lost_writes_in = root->lost_writes_in;
     context_.listing.emptied_in = root->emptied_in;
     context_.listing.remembered_since = root->generation - root->full_rebuilds;
+    context_.listing.placed_since = root->generation - std::max(root->nearly_full_rebuilds, root->intact_rebuilds);
     // A poll counts only if it was of the witnesses that the root still names afterwards. If not, it goes on.
     if (replacer_.update(root->witnesses)) {
       ends_poll = false;

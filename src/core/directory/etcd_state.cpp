@@ -66,7 +66,7 @@ void EtcdState::tell_peers() {
   context_.names_listed_in = std::max(generation(), local_.header().contributed_to);
   // Until the root has been read, nothing is known to be intact.
   if (std::exchange(context_.listing.generation, generation()) != generation())
-    context_.listing.intact_since = context_.listing.remembered_since = generation();
+    context_.listing.intact_since = context_.listing.placed_since = context_.listing.remembered_since = generation();
   peers_.gossip().set_known_write(local_.header().newest, local_.header().confirmed);
 }
 

@@ -14,7 +14,7 @@ namespace weir::directory {
 /// which brokers are its witnesses.
 struct Root {
   static constexpr const char* kKey = "root";
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 30};
 
   std::uint64_t cluster = 0;  ///< Membership::identity
   std::uint64_t generation = 0;
@@ -25,6 +25,8 @@ struct Root {
   std::uint64_t lost_writes_in = 0, intact_rebuilds = 0;
   std::uint64_t emptied_in = 0;     ///< The latest generation whose rebuild found etcd empty, and not merely old.
   std::uint64_t full_rebuilds = 0;  ///< How many rebuilds in a row every broker has taken part in, with its disk.
+  /// How many in a row have lacked at most one disk, and so have had a holder of every log that was ever placed.
+  std::uint64_t nearly_full_rebuilds = 0;
 };
 
 /// An operator's order to rebuild, which `weir rebuild-etcd --plan` leaves in etcd. It holds for one generation.

@@ -82,6 +82,7 @@ void Rebuild::on_root(const Store::Value& stored) {
     Root begun{cluster, next, false, {}, has_gone_back ? next : root->lost_writes_in, root->intact_rebuilds};
     begun.emptied_in = stored.revision == 0 ? next : root->emptied_in;
     begun.full_rebuilds = has_gone_back ? 0 : root->full_rebuilds;
+    begun.nearly_full_rebuilds = has_gone_back ? 0 : root->nearly_full_rebuilds;
     return swap(Root::kKey, stored.revision, encode_directory_value(begun),
                 [this](const Store::Answer& answer) { on_root(answer.value); });
   }
@@ -248,8 +249,9 @@ void Rebuild::wait_for_others(Membership membership, const Store::Value& stored,
     if (complete.lost_writes_in < attempt.generation) complete.intact_rebuilds = attempt.root.intact_rebuilds + 1;
     complete.emptied_in = attempt.root.emptied_in;
     const auto is_missed = [](const Member& member) { return member.retired && !member.has_handed_on; };
-    if (!attempt.has_an_empty_disk && std::ranges::none_of(membership.members, is_missed))
-      complete.full_rebuilds = attempt.root.full_rebuilds + 1;
+    const std::size_t missed = attempt.empty_disks.size() + std::ranges::count_if(membership.members, is_missed);
+    if (missed <= 1) complete.nearly_full_rebuilds = attempt.root.nearly_full_rebuilds + 1;
+    if (missed == 0) complete.full_rebuilds = attempt.root.full_rebuilds + 1;
     return carry_over(membership, [=, this] {
       swap(Root::kKey, root_revision, encode_directory_value(complete),
            [this](const Store::Answer& answer) { on_root(answer.value); });
@@ -272,7 +274,7 @@ void Rebuild::read_done_key(const std::string& key) {
     attempt_->done.insert(key);
     attempt_->has_lost_writes |= answer.value.bytes != kDoneAndIntact && answer.value.bytes != kDoneAndUnsure;
     attempt_->has_kept_a_write |= answer.value.bytes == kDoneAndIntact;
-    attempt_->has_an_empty_disk |= answer.value.bytes == kDoneAndUnsure;
+    if (answer.value.bytes == kDoneAndUnsure) attempt_->empty_disks.insert(key);
   });
 }
 

@@ -88,7 +88,7 @@ class Rebuild {
     bool has_lost_writes = false;         ///< Some "done" key says so.
     bool has_kept_a_write = false;        ///< Some broker found the newest write that it knew of.
     Store::Revision checked_root = 0;     ///< The root under which check_for_another_history() has found none.
-    bool has_an_empty_disk = false;       ///< Some broker knew of no write, and so may have lost its disk.
+    std::set<std::string> empty_disks;    ///< The "done" keys of brokers that knew of no write.
     std::deque<Entries::value_type> uncarried;
     std::string carried_to;         ///< The last key of the old generation that this broker has queued.
     std::string others_carried_to;  ///< The same for all brokers, when this one last looked.

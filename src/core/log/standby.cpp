@@ -116,12 +116,17 @@ void Standby::take_over(const TakingOver& taking_over) {
     change_.add_replacement_as_learner();
 }
 
+/// Unlike a stream's, a group's placement is known to few brokers. If etcd may have lost it, an operator must decide.
+bool Standby::may_have_been_founded() {
+  const Membership& membership = context_.cluster.membership;
+  if (membership.is_stream(storage_.id())) return false;
+  const std::uint64_t first = membership.first_generation_of(storage_.id());
+  return first < context_.listing.intact_since &&
+         (first < context_.listing.placed_since || copy_.may_have_a_kept_mark());
+}
+
 void Standby::found_log() {
-  // Unlike a stream's, a group's placement is known to few brokers. If etcd may have lost it, an operator must decide.
-  if (const Membership& membership = context_.cluster.membership;
-      !membership.is_stream(storage_.id()) &&
-      membership.first_generation_of(storage_.id()) < context_.listing.intact_since)
-    return change_.drop_learner();
+  if (may_have_been_founded()) return change_.drop_learner();
   const auto& choices = selector_.holders();
   const auto position = std::ranges::find(choices, context_.cluster.self) - choices.begin();
   // If we have real entries but there is no placement, the directory has been lost, and an operator must decide what to

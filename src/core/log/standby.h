@@ -40,6 +40,7 @@ class Standby {
   void refuse_unlisted_names();
   void follow(replica_state::Following& following);
   void take_over(const replica_state::TakingOver& taking_over);
+  bool may_have_been_founded();
   void found_log();
   bool follows_another_than(BrokerId source) const;
   bool may_keep_third_copy(std::uint64_t most_percent_of_memory) const;

@@ -124,5 +124,21 @@ TEST_F(PartialRestore, RefusesTheFolderOfAMemberThatWasLeftOutOfIt) {
   command(broker("a2"), R"({"op":"drain","broker":"b2","state":"active"})");
 }
 
+TEST_F(PartialRestore, OfEtcdToBeforeAJoinLetsTheNewGroupsBeFounded) {
+  begin();
+  const std::string membership = cluster->etcd().keys().at(Membership::kKey).bytes;
+  Machine& added = cluster->join(0);
+  ASSERT_TRUE(
+      world.run_until([&] { return cluster->etcd().keys().at(Membership::kKey).bytes != membership; }, 30s, 1ms));
+  isolate(added);
+  pass(50ms);
+  cluster->etcd().lose_data();
+  release_all();
+  pass(60s);
+  ASSERT_TRUE(added.up());
+  until_replicated();
+  acknowledged(subscriber("desk", added.name()).subscribe(1, everything()));
+}
+
 }  // namespace
 }  // namespace weir::sim

@@ -34,23 +34,5 @@ TEST_F(RestoreFaults, SnapshotsDoNotYetStartUnaidedIfEtcdWasEmptiedBetweenThem) 
   EXPECTED_TO_FAIL(EXPECT_FALSE(waits));
 }
 
-TEST_F(RestoreFaults, ABrokerThatJoinsJustBeforeEtcdIsEmptiedDoesNotYetFoundItsGroups) {
-  begin();
-  const std::string membership = cluster->etcd().keys().at(Membership::kKey).bytes;
-  Machine& added = cluster->join(0);
-  ASSERT_TRUE(
-      world.run_until([&] { return cluster->etcd().keys().at(Membership::kKey).bytes != membership; }, 30s, 1ms));
-  isolate(added);
-  pass(50ms);
-  cluster->etcd().lose_data();
-  release_all();
-  pass(60s);
-  ASSERT_TRUE(added.up());
-  const bool waits = has_a_waiting_log();
-  EXPECTED_TO_FAIL(EXPECT_FALSE(waits));
-  command(added, R"({"op":"recover","log":"sessions-a5-0","empty":true})");
-  until_replicated();
-}
-
 }  // namespace
 }  // namespace weir::sim

@@ -31,6 +31,8 @@ class OwnCopy {
   Offset saved_mark() const { return std::max(mark_reader_.under(placement_).value_or(0), keepers_.mark()); }
   /// True only the first time, so that a log which ends before its mark is reported once.
   bool take_first_report_of_loss() { return mark_reader_.take_first_report(); }
+  /// It asks the keepers, and is true until they have answered.
+  bool may_have_a_kept_mark() { return !keepers_.refresh(1) || keepers_.latest() != LogPosition{}; }
   /// Whether a keeper's mark shows that the log has gone on from this copy, under a placement that is now lost.
   bool was_left_behind() const;
   /// Whether etcd has been restored to before the placement, and this copy's state is whole and has all that the
