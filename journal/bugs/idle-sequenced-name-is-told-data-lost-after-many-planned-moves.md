@@ -4,7 +4,8 @@
 
 **Cause.** A thousand epochs since its last Open were taken for the jump that a recovery makes.
 
-**Fix.** That Open is compared with the epoch of the placement's last order to recover.
+**Fix.** The jump must show in the epoch that an order has reserved, and in that of the last start from disks. At first any later reserved epoch counted, but a rebuild of etcd
+can raise that too, and `weir_sim --keys --seed 92` failed.
 
 **Test.** `Standby.AnIdleNameKeepsItsSequence...`.
 

@@ -1,6 +1,7 @@
 #include "core/transit/stream/publisher_opener.h"
 
 #include "base/check.h"
+#include "core/log/storage/epoch_ends.h"
 
 namespace weir {
 namespace {
@@ -128,8 +129,11 @@ bool PublisherOpener::is_sequence_lost(const wire::Open& open) const {
     return replica_.record_resets() > 0 || history.has_break_after(0) ||
            context_.cluster.membership.has_lost_publishers;
   const PublisherTable::Publisher& known = *publisher_table_.find(open.name);
-  const bool was_recovered = known.claimed_in < replica_.placement().recovery.epoch ||
-                             history.has_break_after(offset_at(known.claimed_in + 1, 0));
+  // A recovery reserves an epoch far ahead, and starts the log beyond that. Moves alone do neither.
+  const Placement& placement = replica_.placement();
+  const bool was_recovered =
+      std::min(placement.recovery.epoch, placement.recovered_in) >= known.claimed_in + kEpochsSkippedByForce ||
+      history.has_break_after(offset_at(known.claimed_in + 1, 0));
   return known.is_sequence_lost || is_before_a_break(known.sequence_given_in) || (was_recovered && !open.resuming);
 }
 
