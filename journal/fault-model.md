@@ -46,7 +46,7 @@ That holds only for bytes that a tear can leave. Other damage that passes for a 
 What could be mended was the number of records that must be destroyed. [Saved marks](saved-marks.md) put one outside the log every five seconds, IDs no longer depend on what a
 restore rewinds, and a client can say that it [expects its session to exist](names-and-listing.md). Two other brokers now keep the marks too, and a running
 client's [receipt or position](histories.md) is a record as well. The argument excuses no case in which a record survives, such as
-[a mark that is ignored](bugs/kept-marks-are-ignored-so-a-group-silently-loses-a-filter.md).
+[a mark that was ignored](bugs/kept-marks-are-ignored-so-a-group-silently-loses-a-filter.md).
 
 ## 3. STOMP promises only what it acknowledges
 
@@ -73,3 +73,20 @@ has no name under which to be resumed. Headers of our own could carry all that, 
 | [A SEND without a receipt is overtaken](bugs/stomp-earlier-sends-are-overtaken.md) | 3 | `StreamWriterTest.ALowerRankWhoseOpenIsHeldUp...` |
 | `ack:auto` loses what is never read | 3 | `Stomp.WithoutAcksAMessageIs...` |
 | A broken STOMP connection ends plain subscriptions, and may repeat messages | 3 | |
+
+## A second look
+
+Each argument was checked again by hand, with two waits that had been put down to the same test.
+
+| Limit | Verdict |
+|---|---|
+| What both copies lose is gone, and some who lost nothing are told | It holds. It had been applied too narrowly: a lost entry may have been a takeover, so [running sessions](bugs/fenced-subscriber-comes-back-after-a-noticed-restore-and-hides-a-lost-filter.md) must be told too |
+| Status exits 0 until a flipped bit is read | It holds. Only the length of that time is a choice |
+| A lost entry ends a stream's open publishers | It holds, and [after a restore too](bugs/fenced-publisher-comes-back-after-a-noticed-restore.md) |
+| Intact events are given up if every record of an epoch's end is lost | It holds. If they were on an abandoned branch, their publisher may have sent them again and been refused, so they must not be delivered. Sessions are told |
+| Damage to the last entry on both disks passes for a torn write | It holds only where a sector of the record reads as blank. It never covered reused files, which are [now erased](bugs/last-entry-taken-for-a-torn-write.md), nor a ruined header, which is an open bug |
+| A restore loses writes in silence | It holds while no record is left, and until the client that has one returns. It did not cover [a quiet subscriber](bugs/quiet-subscriber-has-no-evidence-of-its-last-events.md), which could have been given one |
+| A SEND without a RECEIPT is dropped, or doubled if resent | It holds. A resent frame has the same bytes as a second event of the same content |
+| `ack:auto` loses what is never read, and plain subscriptions end | It holds |
+| One of two hosts waits. So does a restarted holder whose partner is gone, and its logs while etcd is down | It holds. A dead host looks like one that is cut off. A disk may be old, so a restarted holder cannot show that it, or its partner, never went on with a third broker. Only etcd can |
+| Changes and new processes wait for a stream that is out of reach | It holds for a modification or removal, which is owed that stream's earlier events first, and after a failover. It did not for [a handover](bugs/planned-move-during-a-site-outage-locks-sessions-out.md). Nor does it for a session's first subscription without a snapshot, which is owed nothing earlier and could start from the edge's last offset. That wait is a choice |

@@ -4,9 +4,9 @@
 
 **How it shows.** etcd was emptied and a broker wiped between the first snapshot and the last. After the restore, some logs wait for `weir recover`.
 
-**Cause.** It has not been traced. A log goes on by itself only if etcd has gone back without being emptied, and the later snapshots probably make that rule refuse.
+**Cause.** The latest snapshot knows a later generation of etcd. Every other broker takes that for a rebuild that it has missed, and forgets its placements (`EtcdState::on_generation`), though nobody else has them.
 
-**Why it is not fixed.** No fix has been tried.
+**Why it is not fixed.** No fix has been tried. A broker that really was left out must forget them. It could set them aside until the membership shows whether it was retired.
 
 **Test.** `RestoreFaults.SnapshotsDoNotYetStartUnaided...` is expected to fail. If etcd is not emptied, every log starts.
 
