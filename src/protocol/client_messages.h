@@ -422,7 +422,7 @@ struct SnapshotIncomplete {
 };
 
 /// The tenant's entitlement has been widened since that subscription asked for a snapshot and leaves. This follows each
-/// Opened and its answers until the subscription is next changed. The client modifies it to the same selector, to get
+/// Opened and its answers until a new snapshot has been confirmed. The client modifies it to the same selector, to get
 /// the values that it lacks.
 struct SnapshotOutdated {
   static constexpr auto kType = ClientType::snapshot_outdated;

@@ -68,6 +68,22 @@ class EntitledHistory(SecureTest):
                                        "--resume", stdout=subprocess.PIPE))
         self.assertEqual(self.venues_of_next_snapshot(second), ["north", "south"])
 
+    def test_it_is_owed_until_it_has_been_confirmed(self):
+        first = self.desk("--session", "desk", "--snapshot", "--leaves")
+        self.next_of(first, "snapshot_end")
+        first.process.kill()
+        large = json.dumps({"venue": "south", "price": 1, "text": "x" * 500_000})  # No pipe holds it, so it cannot be confirmed unread.
+        self.assertEqual(weir("pub", "--server", self.server, "--name", "quotes", "--json", stdin=large + "\n").returncode, 0)
+        self.tenant("set", "acme", "--entitlement", "venue IN ('north', 'south')")
+        resume = [WEIR, "sub", "--server", self.server, "--credential", self.acme, "--json", "--session", "desk", "--resume"]
+        second = self.spawn(*resume, stdout=subprocess.PIPE)
+        seen = ""
+        while '"type": "snapshot"' not in seen:
+            seen += second.stdout.read(1) or self.fail(seen)
+        second.kill()
+        third = Subscriber(self.spawn(*resume, stdout=subprocess.PIPE))
+        self.assertEqual(self.venues_of_next_snapshot(third), ["north", "south"])
+
 
 if __name__ == "__main__":
     unittest.main()

@@ -359,7 +359,10 @@ void ChangeCommitter::log_batch(Session& session, const OffsetVector& offsets) {
       group.write(SessionTable::FilterPut{number, change.id, change.selector});
     if (!change.wants_leaves || change.refusal) continue;
     using enum SessionTable::Snapshot;
-    group.write(SessionTable::LeavesWanted{number, change.id, change.wants_snapshot ? current : none});
+    // The application does not know that it is owed this one, so it stays owed until it has been handled.
+    const bool is_renewal = change.wants_snapshot && session.record().has_outdated_snapshot(change.id);
+    const SessionTable::Snapshot snapshot = change.wants_snapshot ? current : none;
+    group.write(SessionTable::LeavesWanted{number, change.id, is_renewal ? outdated : snapshot});
   }
   group.write_cost(session, cost);
   const std::uint64_t heard = must_prove_refusals_heard(session) ? changes.answered : changes.client_has;
@@ -431,6 +434,8 @@ void ChangeCommitter::acknowledge(Session& session) {
     if (change.replaces != kNoVersion) retire(session, change.replaces);
     if (change.adds != kNoVersion) filters_.set_phase(change.adds, Phase::steady);
     if (session.is_diverted() && !change.refusal) session.diversion()->set_leaves(change.id, change.wants_leaves);
+    if (change.wants_snapshot && !change.refusal && session.record().has_outdated_snapshot(change.id))
+      checkpoints_.ask_if_renewal_was_handled(session, change.id);  // Its checkpoint is written after the answer.
     pool_.recycle(std::move(changes.pending[index]));
   }
   if (must_prove_refusals_heard(session)) changes.unheard_refusal_bytes = 0;

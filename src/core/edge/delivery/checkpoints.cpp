@@ -124,6 +124,12 @@ void Checkpoints::ask_if_refusals_were_heard(Session& session) {
   queue.must_send = true;
 }
 
+void Checkpoints::ask_if_renewal_was_handled(Session& session, wire::SubscriptionId id) {
+  add(session, Kind::routine, nullptr);
+  session.connection->checkpoints.edit().next.back().renewed = id;
+  insist(*session.connection);
+}
+
 void Checkpoints::forget_refusals(Session& session, std::uint64_t heard) {
   if (session.changes().pending.empty() && session.changes().answered == heard)
     session.group->write(SessionTable::RequestsTaken{session.number(), heard, heard});
@@ -244,6 +250,8 @@ void Checkpoints::act_on(const CheckpointItem& item, Listener& listener) {
       (is_closing || session.group->reserve_allowance().admit_progress(session.number())))
     session.group->write_offsets(session,
                                  has_gap(item.offsets) ? without_gaps(*item.offsets, *session.logged()) : item.offsets);
+  if (item.renewed && session.record().has_outdated_snapshot(*item.renewed))
+    session.group->write(SessionTable::LeavesWanted{session.number(), *item.renewed, SessionTable::Snapshot::current});
   if (item.answered) forget_refusals(session, item.answered);
   // A client may confirm a long backlog at once, and an entry that outgrew a frame could never be copied.
   if (!is_closing) session.group->limit_entry(settings_[setting::chunk_bytes]);

@@ -30,6 +30,8 @@ class Checkpoints {
 
   /// Adds an item to the connection's next checkpoint. The session has been sent all that it is owed up to `offsets`.
   void add(Session& session, CheckpointItem::Kind kind, OffsetVector offsets);
+  /// Call it once the snapshot that replaces an outdated one has been sent, with its answer.
+  void ask_if_renewal_was_handled(Session& session, wire::SubscriptionId id);
   static void prefetch_for_adding(const ClientConnection& connection) {
     prefetch(&connection);
     prefetch(&connection.checkpoints(), sizeof(ClientConnection::CheckpointQueue));

@@ -22,9 +22,10 @@ struct CheckpointItem {
   };
   Kind kind;
   SessionRef session;
-  OffsetVector offsets;           ///< The client has handled every event up to here. May be null if `answered` is set.
+  OffsetVector offsets;           ///< The client has handled every event up to here. It may be null.
   std::uint64_t answered = 0;     ///< If not zero, the client has heard the answers to this many changes.
   MemoryReservation reservation;  ///< Counts the item in its tenant's weight.
+  std::optional<wire::SubscriptionId> renewed = {};  ///< The application has handled that one's new snapshot.
 };
 
 /// A client's connection to this edge, with the sessions that share it. The SessionRegistry creates it for its first

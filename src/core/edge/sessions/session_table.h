@@ -70,6 +70,10 @@ class SessionTable : public StateMachine {
 
     /// The memory that the record takes, at the group's primary and again at its backup.
     std::size_t bytes_held() const;
+    bool has_outdated_snapshot(wire::SubscriptionId id) const {
+      const auto found = wanting_leaves.find(id);
+      return found != wanting_leaves.end() && found->second == Snapshot::outdated;
+    }
     NameHolder holder() const { return {instance, claim, rank}; }
   };
 
