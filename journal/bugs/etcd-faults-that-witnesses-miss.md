@@ -15,7 +15,8 @@ For the second, a witness says if it has not finished a check since it started. 
 **Test.** `ForkedEtcdInTwoSites.*` and `EtcdAndAWitnessGoBack.*`.
 
 **Cost.** With two sites, or two or four witnesses, each broker writes to etcd once after a break in contact, and so cannot use an etcd that refuses writes. If one of five witnesses restarts while two are
-out of reach and have not been replaced, checks wait for one of those, or for `weir rebuild-etcd --without`. A poll has one more purpose, and its reply one more field.
+out of reach and have not been replaced, checks wait for one of those, or for `weir rebuild-etcd --without`. So a stopped cluster may need that order to start without one of three sites: its brokers see just what they see in the second fault.
+A poll has one more purpose, and its reply one more field.
 
 **What failed.** For the first, an exact half was allowed to confirm only if it had the first witness. The survivor of two brokers or two sites then needed an operator, so that was undone.
 
