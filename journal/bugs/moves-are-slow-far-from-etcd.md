@@ -32,7 +32,10 @@ That is lost in the two heartbeats that a step waits anyway, if etcd answers wit
 
 **What failed.** With a rest before a new log's first step too, a new cluster far from etcd became ready and then unready again (`Status.IsHealthyWithSitesASecondApart`).
 
-**What remains.** A broker is still not ready during the seconds in which a step waits for etcd, although the log has two complete copies. `FullDisk.FarFromEtcdStillMakes...` shows that, and is
-expected to fail. No fix has been tried. Moves away from disks that keep filling have no rest, so they could still fill the simulator's 30 s.
+**Later.** A primary was still not ready while a step waited for etcd, although its log had two complete copies. Now it is (`FullDisk.FarFromEtcdLeavesItsPartnersReady...`). `weir status` still reports the log as not in sync.
+
+**What remains.** A plan gives etcd an election timeout of 400 ms, and no election can finish if a round trip takes over twice that. A longer one would delay every failover that
+coincides with the loss of etcd's leader. No fix has been tried, and `Plan.DoesNotYetLetEtcdElect...` is expected to fail.
+Moves away from disks that keep filling have no rest, so they could still fill the simulator's 30 s.
 
 **Found by** the simulator.

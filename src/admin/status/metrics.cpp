@@ -187,7 +187,7 @@ std::string metrics_of(const json::value& report) {
     out.family(name, help);
     out.sample(value, labels);
   };
-  gauge("ready", "1 if this broker's logs are in sync and its edge is attached.", flag(report, "ready"));
+  gauge("ready", "1 if this broker's logs have two copies and its edge is attached.", flag(report, "ready"));
   if (!text(report, "broker").empty()) {
     gauge("broker_info", "Which broker this is.", 1,
           fmt::format("{{broker={},site=\"{}\",site_name={}}}", in_quotes(text(report, "broker")),

@@ -359,7 +359,8 @@ json::object report_of(Roles& roles, HealthCheck::Number check) {
   const Member& self = context.cluster.membership[context.cluster.self];
   const bool logs_are_settled = std::ranges::all_of(roles.logs.replicas(), [](const auto& held) {
     const Replica::Status status = held.second->status();
-    return status.settled || (status.role == "spare" && held.second->placement().has_holders());
+    return status.settled || status.has_complete_backup ||
+           (status.role == "spare" && held.second->placement().has_holders());
   });
   Findings findings = findings_of(roles);
   add_refusing_streams(roles, findings);

@@ -86,9 +86,13 @@ bool Primary::is_checking_after_a_pause() {
   return true;
 }
 
+bool Primary::has_complete_backup() const {
+  return state_.backup() && !state_.backup()->is_gone() && state_.backup()->progress().complete;
+}
+
 bool Primary::has_two_complete_copies() const {
-  return state_.backup() && !state_.backup()->is_gone() && state_.backup()->progress().complete &&
-         !change_.does_learner_count() && !change_.proposal() && !state_.leading().handover && !storage_.is_repairing();
+  return has_complete_backup() && !change_.does_learner_count() && !change_.proposal() && !state_.leading().handover &&
+         !storage_.is_repairing();
 }
 
 void Primary::keep_backup() {

@@ -23,6 +23,7 @@ class Primary {
   SiteLease& lease() { return lease_; }
   /// False also while a change is under way.
   bool has_two_complete_copies() const;
+  bool has_complete_backup() const;
   void note_spare_copy(Link from, std::uint64_t question);
 
  private:

@@ -211,6 +211,7 @@ Replica::Status Replica::status() const {
   status.partner = placement_.partner_of(self);
   if (state_.is_leading()) {
     status.settled = primary_.has_two_complete_copies();
+    status.has_complete_backup = primary_.has_complete_backup();
     status.state = status.settled    ? "leading"
                    : state_.backup() ? "waiting for the backup's copy"
                                      : "looking for a backup";

@@ -113,6 +113,7 @@ class Replica {
     std::string_view role, state;
     BrokerId partner;
     bool complete, settled;
+    bool has_complete_backup = false;  ///< It leads with one, although the log may be on its way to other holders.
   };
   Status status() const;
   /// The broker that we are preparing to become a holder, if any.

@@ -3,7 +3,9 @@
 #include <gmock/gmock.h>
 
 #include "core/cluster/settings.h"
+#include "ports/network.h"
 #include "runtime/os/files.h"
+#include "tests/support/known_issue.h"
 #include "tests/support/scratch_folder.h"
 #include "tools/deploy/broker_file.h"
 #include "tools/deploy/etcd_file.h"
@@ -137,6 +139,19 @@ TEST(Plan, OnlyTheFirstHostsOfEachSiteHaveTheFounders) {
   ASSERT_FALSE(Plan(*inventory_of(three_sites("'w{1..20}'")), folder.path()).write());
   EXPECT_EQ(read_broker_file(folder / "hosts/w8/brokers/west-8.toml")->founders.members.size(), 25);
   EXPECT_TRUE(read_broker_file(folder / "hosts/w9/brokers/west-9.toml")->founders.members.empty());
+}
+
+/// This shows a known issue. A candidate waits for its votes for less than twice the timeout.
+TEST(Plan, DoesNotYetLetEtcdElectALeaderAcrossTheLongestRoundTrip) {
+  const os::ScratchFolder folder;
+  ASSERT_FALSE(Plan(*inventory_of(three_sites("'w1'")), folder.path()).write());
+  const auto member = read_etcd_file(folder / "hosts/w1/etcd/etcd-2.toml");
+  constexpr std::string_view kOption = "--election-timeout=";
+  const auto option =
+      std::ranges::find_if(member->options, [&](const std::string& one) { return one.starts_with(kOption); });
+  ASSERT_NE(option, member->options.end());
+  const Duration timeout = 1ms * std::stoi(option->substr(kOption.size()));
+  EXPECTED_TO_FAIL(EXPECT_GT(2 * timeout, kLongestRoundTrip));
 }
 
 TEST(Plan, AnEtcdMemberReadsItsPlaceAndTheOthers) {

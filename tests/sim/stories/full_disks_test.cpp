@@ -3,7 +3,6 @@
 #include "core/cluster/settings.h"
 #include "core/log/settings.h"
 #include "tests/sim/stories/story.h"
-#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -379,8 +378,8 @@ TEST_F(FarFromEtcd, ALogIsSettledForMostOfItsWayHome) {
   EXPECT_GT(3 * looks_settled, 2 * looks) << looks_settled << " of " << looks;
 }
 
-/// This shows a known issue, so its check is expected to fail. The logs have two complete copies throughout.
-TEST_F(FullDisk, FarFromEtcdStillMakesItsPartnersUnreadyWhileItsLogsMove) {
+/// The logs have two complete copies throughout.
+TEST_F(FullDisk, FarFromEtcdLeavesItsPartnersReadyWhileItsLogsMove) {
   begin();
   cluster->history().disk_was_full = true;
   cluster->etcd().host().distance = 500ms;
@@ -390,7 +389,7 @@ TEST_F(FullDisk, FarFromEtcdStillMakesItsPartnersUnreadyWhileItsLogsMove) {
   int times_unready = 0;
   for (int look = 0; look < 20; ++look, pass(500ms))
     times_unready += std::ranges::count(cluster->report().unready, primary().name()) > 0;
-  EXPECTED_TO_FAIL(EXPECT_EQ(times_unready, 0));
+  EXPECT_EQ(times_unready, 0);
   empty_all();
 }
 
