@@ -109,6 +109,12 @@ class Administration(SecureTest):
         self.tenant("add", "later")  # Its line is written before it is answered, and after any earlier one.
         self.assertRegex("".join(file.read_text() for file in (self.plan / "logs").glob("a*.log")), r"audit.*acme \(credential")
 
+    def test_a_forbidden_recovery_or_rebuild_is_logged_too(self):
+        for name, order in ("one", ("recover", "stream-0", "--on", "a1", "--empty")), ("two", ("rebuild-etcd",)):
+            self.assert_refused(self.run_as(self.tenant("add", name, "--rights", "monitor"), *order), "the right to administer")
+        self.tenant("add", "later")
+        self.assertRegex((self.plan / "logs" / "a1.log").read_text(), r"(?s)audit one \(credential.*audit two \(credential")
+
     def test_each_order_is_logged_with_who_gave_it_and_no_secret(self):
         [deputy] = self.lines(self.operator, "tenant", "add", "deputy", "--rights", "administer")
         self.listen(self.acme, "desk")

@@ -377,7 +377,8 @@ void answer_question(const Caller& caller, std::string_view question, directory:
 
   if (Error error = check_right(caller, request); error.code != Code::ok) {
     // Any tenant can cause this line, so it quotes nothing that was sent.
-    if (Context& context = roles->services.context; is_order(request) || request.contains("before_order"))
+    const bool precedes_an_order = request.contains("before_order") || op == "placement" || op == "rebuild";
+    if (Context& context = roles->services.context; is_order(request) || precedes_an_order)
       context.telemetry.audit.write_unless_recent(caller.describe() + " tries to give an order, and may not administer",
                                                   context.clock.now);
     return reply(outcome(error));
