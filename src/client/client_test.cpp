@@ -342,12 +342,13 @@ TEST_F(Api, ABlockedCallbackHoldsUpNeitherSignsOfLifeNorProgressNorAbandoning) {
 
 TEST_F(Api, SlowCallbacksGoOnSavingProgressWithinOneTurn) {
   for (const bool is_threaded : {false, true}) {
-    broker.bookmarked = 0;
+    EchoBroker own_broker;  // An earlier client's last bookmark may follow its Close.
+    options.servers = {own_broker.address};
     Client client = is_threaded ? Client(options) : Client(loop, options);
     std::uint64_t saved_meanwhile = 0;
     Session session = client.session({.name = "s", .on_event = [&](const Delivery& delivery) {
                                         if (saved_meanwhile < 35) std::this_thread::sleep_for(20ms);
-                                        saved_meanwhile = broker.bookmarked;
+                                        saved_meanwhile = own_broker.bookmarked;
                                         EXPECT_LT(saved_meanwhile, delivery.number);
                                       }});
     Publisher publisher = client.publisher();
@@ -356,7 +357,7 @@ TEST_F(Api, SlowCallbacksGoOnSavingProgressWithinOneTurn) {
     client.pause_reading(false);
     EXPECT_EQ(publisher.close().code, Code::ok);
     EXPECT_GE(saved_meanwhile, 35u);
-    session.close();  // The broker has then had every bookmark.
+    session.close();
   }
 }
 
