@@ -15,3 +15,20 @@ No run had an error. The fixes were not measured one by one, and a few to STOMP,
 | Its longest | 173, 240, 157 | 285, 209, 210 |
 
 The brokers take about 6% more processor time. The latencies' ranges overlap, but most medians are worse. The host withheld 1.1 cores in the run with 285 ms, and at most 0.6 in the others.
+
+## After further fixes
+
+The same method, with 86723c5f. It also erases files before reusing them, and gives subscribers evidence of every event that they confirm.
+
+| | 7fbcd3fa | 86723c5f |
+|---|---|---|
+| p50 | 9.5, 9.0, 8.2 | 9.7, 8.4, 9.0 |
+| p99 | 29.7, 29.7, 22.5 | 34.8, 25.1, 26.6 |
+| Worst second's p99 | 41.0, 57.3, 29.2 | 79.9, 36.9, 34.8 |
+| Longest | 67.0, 93.7, 63.9 | 114, 85.0, 61.2 |
+| Change p99 | 79.9, 77.8, 57.3 | 106, 64.5, 67.6 |
+| Brokers' cores | 13.8, 14.1, 13.5 | 15.2, 14.2, 14.4 |
+| With a broker killed: p99 | 36.9, 26.1, 24.6 | 32.3, 30.7, 31.7 |
+| Its longest | 175, 146, 151 | 265, 191, 217 |
+
+Processor time is still about 6% higher. A failover is slower in every run, by 66 ms at the median. Which fix costs that was not traced.

@@ -73,4 +73,8 @@ Kinds of fault are picked by the highest draw, so a new kind changes only the pi
 This keeps a seed's plan, but not its outcome: any change to the brokers moves the messages. So the four seeds that stood for known issues became stories.
 
 Over seeds 1 to 1,000, each of 131 counted faults and rare paths was reached in as many seeds as at `47954efc`, within three standard deviations. Fewer owed deliveries were checked:
-634,000 against 819,000. That was not traced. All five planted bugs are still caught.
+634,000 against 819,000. All five planted bugs are still caught.
+
+That difference was traced later, with a build of 0.3.0 that counts 632,000. Half of it is two seeds of `47954efc`, with 64,000 and 29,000, which had drawn both an overload and small disks. The next two
+thousands of seeds gave 694,000 against 680,000, and 827,000 against 705,000. The rest goes with shorter runs, which publish fewer events: the median seed has 278 deliveries where it had 329.
+Quicker failovers would explain that, but it was not shown. The counting function is the same, and in the second thousand so are the deliveries for each event (1.06 and 1.10).

@@ -288,37 +288,5 @@ TEST_F(AHeavyTenant, LosesTheConnectionsThatABrokerShortOfMemoryForwardsForIt) {
   EXPECT_FALSE(was_cut(&rival));
 }
 
-TEST(ABurstToManySessions, IsBufferedOnlyWithinTheMemoryLimit) {
-  constexpr std::uint64_t kLimit = 32 << 20;
-  SecureCluster secure(Settings().with(setting::memory_limit, kLimit));
-  secure.add_tenant("acme");
-  std::vector<RawChannel> desks;
-  for (int n = 0; n < 20; ++n) {
-    desks.push_back(secure.open("acme", secure.connect("acme"), Role::subscriber, std::to_string(n)));
-    desks.back().subscribe("n >= 0");
-  }
-  RawChannel pub = secure.open("acme", secure.connect("acme"), Role::publisher, "feed");
-  secure.world().run_for(2s);
-  int left_to_catch_up = 0;
-  secure.cluster().on_notice = [&](Machine&, std::string_view what) {
-    left_to_catch_up += what == "session_fell_behind" || what == "output_overflowed";
-  };
-
-  // Each reader is owed far less than one connection may have unread, and all together more than the limit.
-  for (const RawChannel& desk : desks) desk.connection->pause();
-  for (std::int64_t n = 0; n < 200; ++n) pub.publish({Event().set("n", n).set("s", std::string(10'000, 'a'))});
-  secure.until([&] { return pub.is_answered(); }, "the events to be acknowledged");
-  secure.world().run_for(1s);
-  EXPECT_GE(left_to_catch_up, 20);
-
-  for (const RawChannel& desk : desks) desk.connection->resume();
-  const auto has_all = [](const RawChannel& desk) {
-    std::size_t bytes = 0;
-    for (const std::string& frame : desk.connection->frames()) bytes += frame.size();
-    return bytes > 200 * 10'000;
-  };
-  secure.until([&] { return std::ranges::all_of(desks, has_all); }, "every reader to catch up on its connection");
-}
-
 }  // namespace
 }  // namespace weir::sim

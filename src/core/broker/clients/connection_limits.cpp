@@ -11,7 +11,7 @@ void ConnectionLimits::enforce() {
 
 /// Each connection's buffers have a limit, but a tenant may have many connections, so their total needs one too.
 void ConnectionLimits::close_largest_buffers() {
-  // Deliveries alone never reach this limit, because their sessions are left to catch up first.
+  // Sessions are left to catch up first, so deliveries reach this limit only if many connections have one large event.
   const std::uint64_t most = 2 * settings_[setting::edge_backlog_bytes];
   std::vector<std::pair<std::size_t, ConnectionId>> by_size;
   for (const auto& [connection, client] : connections_.all()) {

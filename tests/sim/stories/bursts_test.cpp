@@ -1,0 +1,58 @@
+// Tests how much of a burst a broker with little memory buffers for its readers.
+
+#include <gtest/gtest.h>
+
+#include "core/cluster/settings.h"
+#include "tests/sim/stories/secure_cluster.h"
+#include "tests/support/known_issue.h"
+
+namespace weir::sim {
+namespace {
+
+using wire::Role;
+
+class ABurstToManySessions : public testing::Test {
+ protected:
+  /// Twenty sessions read nothing meanwhile. Each is owed far less than one connection may have unread, and all
+  /// together more than the memory limit.
+  void publish_two_megabytes(std::int64_t events) {
+    secure.add_tenant("acme");
+    for (int n = 0; n < 20; ++n) {
+      desks.push_back(secure.open("acme", secure.connect("acme"), Role::subscriber, std::to_string(n)));
+      desks.back().subscribe("n >= 0");
+    }
+    RawChannel pub = secure.open("acme", secure.connect("acme"), Role::publisher, "feed");
+    secure.world().run_for(2s);
+    secure.cluster().on_notice = [this](Machine&, std::string_view what) { ++notices[std::string(what)]; };
+    for (const RawChannel& desk : desks) desk.connection->pause();
+    const std::string text(2'000'000 / events, 'a');
+    for (std::int64_t n = 0; n < events; ++n) pub.publish({Event().set("n", n).set("s", "a").set_payload(text)});
+    secure.until([&] { return pub.is_answered(); }, "the events to be acknowledged");
+    secure.world().run_for(1s);
+  }
+
+  std::map<std::string, int> notices;
+  SecureCluster secure{Settings().with(setting::memory_limit, 32 << 20)};
+  std::vector<RawChannel> desks;
+};
+
+TEST_F(ABurstToManySessions, IsBufferedOnlyWithinTheMemoryLimit) {
+  publish_two_megabytes(200);
+  EXPECT_GE(notices["session_fell_behind"] + notices["output_overflowed"], 20);
+
+  for (const RawChannel& desk : desks) desk.connection->resume();
+  const auto has_all = [](const RawChannel& desk) {
+    std::size_t bytes = 0;
+    for (const std::string& frame : desk.connection->frames()) bytes += frame.size();
+    return bytes > 2'000'000;
+  };
+  secure.until([&] { return std::ranges::all_of(desks, has_all); }, "every reader to catch up on its connection");
+}
+
+TEST_F(ABurstToManySessions, StaysWithinItsBuffersEvenIfTheEventsAreLarge) {
+  publish_two_megabytes(2);
+  EXPECTED_TO_FAIL(EXPECT_EQ(notices["client_refused"], 0));
+}
+
+}  // namespace
+}  // namespace weir::sim
