@@ -481,13 +481,14 @@ TEST_F(SmallDisks, AnswerAPublisherThatOpensWhileTheyAreExhausted) {
     ASSERT_LT(second, 60);
     keep_publishing(1s, 50ms);
   }
-  // The first few may fit in what happens to be left.
-  bool is_answered = true;
+  // The first few may fit in what happens to be left. If one takes the last of that, its event is held back.
+  bool is_answered = true, was_one_held = false;
   for (int opened = 0; opened < 200 && is_answered; ++opened) {
     pubs[0]->app().kill();
     pubs[0] = &app_near("a1").publisher(pubs[0]->name());
     const Publication& event = pubs[0]->publish({"red"});
     is_answered = world.run_until([&] { return event.answered != kNotYet; }, 30s, 10ms);
+    if (!is_answered && pubs[0]->opened()) is_answered = !std::exchange(was_one_held, true);
   }
   EXPECT_TRUE(is_answered);
   expect_recovery_once_the_subscriber_is_back();
