@@ -35,11 +35,23 @@ void BindingAudit::work() {
         context_.clock.housekeeping ? replica->state_machine().history().latest_break() : nullptr;
     // An operator gives up holes in a log that etcd has outlived.
     if (latest && latest->loss != LogStart::Loss::holes)
-      membership_watcher_.report_break(log, latest->id,
+      membership_watcher_.report_break(log, may_have_lost_sessions(*replica, *latest) ? latest->id : 0,
                                        directory::revision_of(newest.generation, newest.write.revision));
   }
   if (context_.clock.housekeeping)
     std::erase_if(passes_, [this](const auto& pass) { return !logs_.replicas().contains(pass.first); });
+}
+
+/// A stream's break may be all that shows a restore of everything, but not if another stream has stayed up.
+bool BindingAudit::may_have_lost_sessions(const Replica& replica, const LogStart& broken) const {
+  const Membership& membership = context_.cluster.membership;
+  if (!membership.is_stream(replica.id())) return true;
+  const std::vector<Restart>& restarts = replica.placement().restarts;
+  const auto restart = std::ranges::find(restarts, broken.id, &Restart::id);
+  if (restart == restarts.end()) return false;
+  for (std::uint32_t stream = 0; stream < membership.shape.streams; ++stream)
+    if (placements_.of(LogId{stream}).start.id <= restart->after.start) return false;
+  return true;
 }
 
 void BindingAudit::advance(Replica& replica) {

@@ -267,13 +267,13 @@ void MembershipWatcher::set_names_lost_in(std::uint64_t generation, std::functio
 void MembershipWatcher::report_break(LogId log, std::uint64_t start, Directory::Revision now) {
   const ClusterView& cluster = context_.cluster;
   const bool is_stream = cluster.membership.is_stream(log);
-  if (is_stream ? cluster.membership.has_lost_publishers : cluster.membership.last_reported_break >= start) return;
+  const bool is_reported = cluster.membership.last_reported_break >= start;
+  if (is_reported && (!is_stream || cluster.membership.has_lost_publishers)) return;
   if (!context_.clock.due(next_report_)) return;
   next_report_ = context_.clock.now + context_.settings[setting::heartbeat];
   Membership membership = cluster.membership;
-  if (is_stream) {
-    membership.has_lost_publishers = true;
-  } else {
+  membership.has_lost_publishers |= is_stream;
+  if (!is_reported) {
     membership.last_reported_break = start;
     membership.names_lost_at = std::max(now, cluster.membership_revision);
   }

@@ -201,6 +201,15 @@ TEST_F(Restore, AnAbsentSessionThatWasMadeSinceIsNotMadeAnewInSilence) {
   acknowledged(subscriber("new").subscribe(1, everything()));
 }
 
+TEST_F(Restore, ThatOnlyAPublisherShowsLosesUnknownSessionsToo) {
+  begin();
+  back_up_all();
+  Subscriber& absent = absent_reader();
+  acknowledged(feed().publish({"red"}));
+  restore_all();
+  EXPECT_EQ(ending_of(successor(absent)), Code::data_lost);
+}
+
 TEST_F(Restore, SnapshotsAndReplaysHeedTheBreak) {
   plan.settings[setting::keep] = 1h;
   begin();
@@ -212,6 +221,9 @@ TEST_F(Restore, SnapshotsAndReplaysHeedTheBreak) {
   restore_all();
   EXPECT_EQ(ending_of(pub), Code::data_lost);
   const Publication& later = quote("blue", 8);
+  command(broker("b2"), fmt::format(R"({{"op":"clear_names_lost","revision":{}}})",
+                                    *cluster->report().membership_revisions.rbegin()));
+  pass(1s);
 
   SessionLife& life = cluster->new_session("replay");
   life.may_end_with = Code::data_lost;

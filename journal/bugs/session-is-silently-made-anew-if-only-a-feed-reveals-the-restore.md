@@ -1,0 +1,16 @@
+# A session was silently made anew if only a feed revealed the restore
+
+**How it showed.** A publisher was told `data_lost` after a restore. An absent session that was newer than the backup then started afresh with no error.
+
+**Cause.** Only a session group's break marked names as lost.
+
+**Fix.** A stream's break does too, unless some stream has stayed up, which shows that not everything was restored.
+
+**Still open.** A session that had no filter in the backup, and subscribed after it, is not told. Putting every session of every group in doubt for a stream's break has not been tried.
+`RestoreFaults.ASessionThatHadNoFilter...` is expected to fail.
+
+**Test.** `Restore.ThatOnlyAPublisherShows...`.
+
+**Cost.** As [for a group](session-lost-in-a-noticed-restore-is-silently-made-anew.md).
+
+**Found by** an independent test of the fixes to restores.
