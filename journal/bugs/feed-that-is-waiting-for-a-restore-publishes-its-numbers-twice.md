@@ -9,7 +9,7 @@
 **What no fix can mend.** Numbers that it publishes before the evidence arrives are repeated. Until then the disks are byte for byte those of a power cut at the time of the backup, after which the feed must go on
 unaided, however long a subscriber stays away ([rule 2](../fault-model.md)).
 
-**Test.** `Restore.ASequencedPublisherThatOpenedBefore...`.
+**Test.** `Restore.ASequencedPublisherThatOpenedBefore...`. `RestoreFaults.ANumberIsStill...` shows the repeats, and is expected to fail.
 
 **Cost.** One more number for each name.
 

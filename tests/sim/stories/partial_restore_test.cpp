@@ -140,5 +140,31 @@ TEST_F(PartialRestore, OfEtcdToBeforeAJoinLetsTheNewGroupsBeFounded) {
   acknowledged(subscriber("desk", added.name()).subscribe(1, everything()));
 }
 
+/// The parameter says whether the broker joins again, with an empty folder.
+class RestoreToBeforeAJoin : public Restore, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, RestoreToBeforeAJoin, testing::Bool());
+
+TEST_P(RestoreToBeforeAJoin, TellsThatBrokersSessionOfTheLoss) {
+  begin();
+  back_up_all();
+  Machine& added = cluster->join(0);
+  pass(10s);
+  Subscriber& sub = subscriber("desk", added.name());
+  sub.life().may_end_with = Code::data_lost;
+  acknowledged(sub.subscribe(1, everything()));
+  sub.app().pause_reading(true);
+  kill_for_good(added);
+  restore_all();
+  if (GetParam()) {
+    added.drive().damage(Damage::emptied);
+    added.gone = false;
+    added.start();
+    pass(10s);
+  }
+  sub.app().pause_reading(false);
+  EXPECT_EQ(ending_of(sub), Code::data_lost);
+  EXPECT_EQ(ending_of(successor(sub)), Code::data_lost);
+}
+
 }  // namespace
 }  // namespace weir::sim

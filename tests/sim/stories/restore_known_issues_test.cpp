@@ -49,5 +49,36 @@ TEST_F(RestoreFaults, ASessionThatHadNoFilterIsNotYetToldIfOnlyAStreamShowsTheLo
   sub.life().incarnations.front().changes.clear();  // The restore has undone it.
 }
 
+TEST_F(RestoreFaults, ASessionWhoseProcessRanThroughItIsStillToldTwice) {
+  begin();
+  Subscriber& earlier = absent_reader();
+  back_up_all();
+  Subscriber& running = successor(earlier);
+  until_received(running, publish_once());
+  restore_all();
+  EXPECT_EQ(ending_of(running), Code::data_lost);
+  Subscriber& next = accept_gap(earlier);
+  pass(10s);
+  EXPECTED_TO_FAIL(EXPECT_FALSE(next.ending()));
+}
+
+TEST_F(RestoreFaults, ANumberIsStillPublishedAgainBeforeTheEvidenceComes) {
+  begin();
+  Subscriber& running = reader("running");
+  back_up_all();
+  Publisher& first = feed(Sequencing::sequenced);
+  const Publication& lost = acknowledged(first.publish({.topic = "red", .sequence = 2}));
+  until_received(running, lost);
+  first.app().kill();
+  running.app().pause_reading(true);
+  restore_all();
+  Publisher& second = feed(Sequencing::sequenced);
+  const Publication& again = answered(second.publish({.topic = "red", .sequence = 2}));
+  EXPECTED_TO_FAIL(EXPECT_EQ(again.number, 0u));
+  running.app().pause_reading(false);
+  EXPECT_EQ(ending_of(second), Code::data_lost);
+  cluster->history().events[lost.serial].content.sequence = 1;  // The checkers would report the same.
+}
+
 }  // namespace
 }  // namespace weir::sim
