@@ -28,4 +28,5 @@ The wait counts from the silence and not from the order, so an operator who come
 
 - *A clock that stands still.* Holders that hear nothing cannot tell a second from an hour without one, and the recovery cannot tell them from dead ones. So either each acknowledgement waits for another site,
   which is `copies=two-sites`, or no site can be given up, or a clock is trusted.
-- *Half of every other site is cut off with the holders, and is retired while it runs.* Whatever set of brokers may renew the lease during an outage of etcd can be given up as a whole.
+- *Half of every other site is cut off with the holders, and is retired or replaced while it runs.* Whatever set of brokers may renew the lease during an outage of etcd can be given up as a whole.
+- *The holders know of no third broker.* They are then the whole cluster, and go on without etcd.

@@ -22,8 +22,8 @@ struct Restart {
 
 /// The directory's record of which brokers hold a log.
 struct Placement {
-  static constexpr int kFieldNumbers[] = {1,  2,  3,  4,  5,  6,  7,  8,  9,  10, 11,
-                                          12, 13, 14, 16, 17, 18, 19, 20, 30, 31, 32};
+  static constexpr int kFieldNumbers[] = {1,  2,  3,  4,  5,  6,  7,  8,  9,  10, 11, 12,
+                                          13, 14, 16, 17, 18, 19, 20, 30, 31, 32, 40};
   Directory::Revision revision = 0;  ///< Zero: the directory has no record of the log, as far as we know.
   Epoch epoch = 0;
   BrokerId primary = kNoBroker, backup = kNoBroker;
@@ -58,6 +58,8 @@ struct Placement {
   Directory::Revision deposed_revision = 0;
   /// The backup has handed the session group over, and had fenced all primaries before itself. See TakeoverFencing.
   bool is_fenced_handover = false;
+  /// For a stream, the brokers whose word renews its lease (core/log/placement/site_lease.h).
+  std::vector<BrokerId> grantors = {};
 
   /// False if the log has never been placed, as far as we know. An order to recover it may be recorded all the same.
   bool has_holders() const { return primary != kNoBroker; }

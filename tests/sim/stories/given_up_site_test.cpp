@@ -85,6 +85,22 @@ TEST_F(GivenUpSite, AHolderIsNotTakenForDeadBecauseItHasBeenReplaced) {
   EXPECT_FALSE(late.acknowledged());
 }
 
+TEST_F(GivenUpSite, ABrokerThatJoinsDoesNotOutvoteThoseWhichGrantTheLease) {
+  plan.brokers_in_site = {8};
+  plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
+  begin();
+  Publisher& pub = publisher("feed", "a1");
+  acknowledged(pub.publish({"red"}));
+  std::vector<Host*> rack{&pub.app().host()};
+  for (const char* name : {"a1", "a2", "a6", "a7", "a8"}) rack.push_back(&broker(name).host());
+  cluster->join(0);
+  cut_off(*cluster, rack);
+  pass(60s);
+  EXPECT_THAT(cluster->ask(broker("a3"), R"({"op":"recover","log":"stream-0","empty":true})"),
+              testing::HasSubstr("start or retire a6, a7, a8"));
+  acknowledged(pub.publish({"red"}));
+}
+
 TEST_F(GivenUpSite, APrimaryThatWasOnlyPausedGoesOnWithoutEtcd) {
   begin();
   Publisher& pub = feed();
@@ -146,7 +162,7 @@ TEST_F(GivenUpSite, ARecoveryNamesTheDeadBrokersThatItWouldWaitForInVain) {
   for (Machine* holder : {&primary(), &backup()}) holder->crash();
   pass(50s);
   EXPECT_THAT(cluster->ask(broker("a3"), R"({"op":"recover","log":"stream-0","empty":true})"),
-              testing::HasSubstr("b3, b4, b5"));
+              testing::AllOf(testing::HasSubstr("b3, b4, b5"), testing::HasSubstr("invalid_request")));
 }
 
 TEST_F(GivenUpSite, ARecoveryDoesNotBlameEtcdForItsMissingWitnesses) {

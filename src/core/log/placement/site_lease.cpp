@@ -19,16 +19,17 @@ bool has_a_holder(const Membership& membership, const Placement& placement, std:
 }
 
 Grantors grantors_by_site(const Membership& membership, const Placement& placement) {
+  constexpr std::uint32_t kBesideTheHolders = ~0u;
   Grantors grantors;
-  std::vector<BrokerId> neighbours;
-  for (std::uint32_t id = 0; id < membership.members.size(); ++id) {
-    const Member& member = membership.members[id];
-    if (member.retired || placement.names(BrokerId{id})) continue;
-    auto& few = has_a_holder(membership, placement, member.site) ? neighbours : grantors[member.site];
-    if (few.size() < kMostGrantorsInASite) few.push_back(BrokerId{id});
+  for (const BrokerId broker : placement.grantors) {
+    const bool is_elsewhere = membership.has(broker) && !has_a_holder(membership, placement, membership[broker].site);
+    grantors[is_elsewhere ? membership[broker].site : kBesideTheHolders].push_back(broker);
   }
-  if (grantors.empty() && !neighbours.empty()) grantors[membership[neighbours.front()].site] = neighbours;
   return grantors;
+}
+
+bool is_retired(const Membership& membership, BrokerId broker) {
+  return membership.has(broker) && membership[broker].retired;
 }
 
 bool can_grant(const Grantors& grantors, const std::function<bool(BrokerId)>& agrees) {
@@ -51,6 +52,21 @@ Instant earliest_live_renewal(const Context& context) {
 
 }  // namespace
 
+std::vector<BrokerId> choose_grantors(const Membership& membership, LogId log, const Placement& placement) {
+  std::vector<BrokerId> elsewhere, neighbours;
+  std::map<std::uint32_t, std::size_t> in_site;
+  for (std::uint32_t id = 0; id < membership.members.size() && membership.is_stream(log); ++id) {
+    const Member& member = membership.members[id];
+    if (member.retired || placement.names(BrokerId{id})) continue;
+    if (has_a_holder(membership, placement, member.site)) {
+      if (neighbours.size() < kMostGrantorsInASite) neighbours.push_back(BrokerId{id});
+    } else if (in_site[member.site]++ < kMostGrantorsInASite) {
+      elsewhere.push_back(BrokerId{id});
+    }
+  }
+  return elsewhere.empty() ? neighbours : elsewhere;
+}
+
 bool SiteLease::check(const Placement& placement) {
   const TurnClock& clock = services_.context.clock;
   if (age() < kSiteLease / 4 || !(clock.housekeeping || has_run_out())) return true;
@@ -59,11 +75,12 @@ bool SiteLease::check(const Placement& placement) {
     calling_since_ = clock.now;
   }
   calling_since_ = std::min(calling_since_, clock.now);
+  // Other grantors take a write. The present ones serve until that has succeeded.
+  Placement next = with_recovery(placement, placement.recovery, services_.peers.gossip().known_write());
+  next.grantors = choose_grantors(services_.context.cluster.membership, log_, placement);
   if (call_grantors(placement)) renew_from(calling_since_);
   renew_from(services_.placements.written_at(log_));
-  if (age() > kSiteLease / 3)
-    services_.placements.propose(log_,
-                                 with_recovery(placement, placement.recovery, services_.peers.gossip().known_write()));
+  if (age() > kSiteLease / 3 || next.grantors != placement.grantors) services_.placements.propose(log_, next);
   return !has_run_out();
 }
 
@@ -83,11 +100,13 @@ void SiteLease::note_answer(Link from, const replication::PlacementUpdate& updat
 /// a frame may have waited here through a pause.
 bool SiteLease::call_grantors(const Placement& placement) {
   Peers& peers = services_.peers;
-  const Grantors grantors = grantors_by_site(services_.context.cluster.membership, placement);
+  const Membership& membership = services_.context.cluster.membership;
+  const Grantors grantors = grantors_by_site(membership, placement);
   for (const auto& [site, brokers] : grantors) {
     std::size_t called = 0;
     for (const BrokerId broker : brokers) {
       if (age() <= kSiteLease / 3 && 2 * called >= brokers.size()) break;
+      if (!membership.has(broker) || membership[broker].retired) continue;
       const Link link = peers.reach(broker);
       called += link || !peers.detector().is_down(broker);
       if (link && revival_ && revival_->asked.insert(broker).second)
@@ -95,6 +114,7 @@ bool SiteLease::call_grantors(const Placement& placement) {
     }
   }
   return can_grant(grantors, [&](BrokerId broker) {
+    if (is_retired(membership, broker)) return false;
     return revival_ ? revival_->agreed.contains(broker) : peers.has_heard_from(broker, calling_since_);
   });
 }
@@ -120,22 +140,25 @@ Error check_lease_has_ended(const ReplicaStorage& storage, const Placement& plac
   }
 
   const Grantors grantors = grantors_by_site(membership, placement);
+  const auto is_absent = [&](BrokerId broker) { return !answers.contains(broker) && !is_retired(membership, broker); };
+  const auto is_sure = [&](BrokerId broker) {
+    return answers.contains(broker) && answers.at(broker).is_primary_long_silent;
+  };
   const auto may_have_granted = [&](BrokerId broker) {
-    return !answers.contains(broker) || !answers.at(broker).is_primary_long_silent;
+    return answers.contains(broker) ? !is_sure(broker) : is_absent(broker);
   };
   if (services.placements.learnt_at(storage.id()) >= earliest_live_renewal(services.context))
     return {Code::unavailable, kHoldersMayBeCutOff};
-  if (!may_have_granted(placement.primary) || !can_grant(grantors, may_have_granted)) return {};
-  if (answers.contains(placement.primary) ||
-      !can_grant(grantors, [&](BrokerId broker) { return !answers.contains(broker); }))
+  if (grantors.empty() || is_sure(placement.primary) || !can_grant(grantors, may_have_granted)) return {};
+  if (answers.contains(placement.primary) || !can_grant(grantors, is_absent))
     return {Code::unavailable, kHoldersMayBeCutOff};
 
   std::vector<std::string> absent;
-  for (const auto& [site, brokers] : grantors)
-    for (const BrokerId broker : brokers)
-      if (!answers.contains(broker)) absent.push_back(membership[broker].name);
-  return {Code::unavailable, fmt::format("too few brokers can say that its holders have stopped; start or retire {}",
-                                         fmt::join(absent, ", "))};
+  for (const BrokerId broker : placement.grantors)
+    if (is_absent(broker)) absent.push_back(services.context.cluster.name_of(broker));
+  return {Code::invalid_request,
+          fmt::format("too few brokers can say that its holders have stopped; start or retire {}",
+                      fmt::join(absent, ", "))};
 }
 
 }  // namespace weir

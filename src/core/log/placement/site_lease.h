@@ -19,6 +19,10 @@ namespace weir {
 
 inline constexpr Duration kSiteLease = 40s;
 
+/// The placement names them, so that the primary and a recovery count the same brokers whatever each knows of the
+/// membership.
+std::vector<BrokerId> choose_grantors(const Membership& membership, LogId log, const Placement& placement);
+
 /// The primary's half. Primary owns it.
 class SiteLease {
  public:
