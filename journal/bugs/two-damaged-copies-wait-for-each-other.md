@@ -30,4 +30,4 @@ on both, so it was never acknowledged.
 - Keep the previous snapshot until all that the new one covers is saved, and fall back to it. This looks right, but changes what a restart reads and
   when segments are freed, so it needs its own stories.
 
-The checker and the round are unchanged, and the seed still fails. `weir recover` has not been tried on this state.
+The checker and the round are unchanged, but the seed no longer leads here. `LocalLogTest.StillNeedsADamaged...` shows a3's half, and is expected to fail. `weir recover` has not been tried on this state.

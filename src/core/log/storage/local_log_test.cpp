@@ -10,6 +10,7 @@
 #include "core/log/placement/salvage.h"
 #include "core/log/settings.h"
 #include "core/log/storage/segment_cleaner.h"
+#include "tests/support/known_issue.h"
 #include "tests/support/memory_disk.h"
 
 namespace weir {
@@ -65,6 +66,27 @@ TEST_F(LocalLogTest, TakesTheEndsOfTheEpochsThatItLacksFromThePlacement) {
               ElementsAre(offset_at(1, 10), offset_at(2, 20), offset_at(3, 32), offset_at(4, 33)));
   local_log.trim(offset_at(1, 10));
   EXPECT_THAT(epoch_ends_of(local_log, listed), ElementsAre(offset_at(2, 20), offset_at(3, 32), offset_at(4, 33)));
+}
+
+/// This shows a known issue. Only saved entries are sure to be on another disk.
+TEST_F(LocalLogTest, StillNeedsADamagedUnsavedEntryBelowItsSnapshot) {
+  {
+    Process process(disk);
+    LocalLog& local_log = process.local_log;
+    local_log.append(offset_at(1, 1), "intact");
+    local_log.append(offset_at(1, 2), "ruined, saved");
+    local_log.note_saved(offset_at(1, 2));
+    local_log.append(offset_at(1, 3), "ruined, unsaved");
+    local_log.add_to_draft("state");
+    local_log.end_draft(offset_at(1, 3));
+    process.flush();
+  }
+  for (auto& [segment, bytes] : disk.files)
+    for (std::size_t at = 0; (at = bytes.find("ruined", at)) != std::string::npos;) bytes[at] ^= 1;
+  Process process(disk);
+  process.local_log.fill(offset_at(1, 1), offset_at(1, 2), "ruined, saved");
+  process.local_log.advance();
+  EXPECTED_TO_FAIL(EXPECT_TRUE(process.local_log.is_complete()));
 }
 
 /// A copy is discarded, and a snapshot for the next is begun. A restart takes the first copy up again, and it goes on.
