@@ -8,6 +8,6 @@
 
 **Test.** `test_a_restart_of_the_second_release_is_not_taken_for_that_upgrade`.
 
-**Cost.** Once one of its names has been opened in two epochs, nothing tells the two cases apart. The start is then still refused, which is better than omitting events. That ends when the restart is older than `keep`.
+**Cost.** If 0.2.0 itself opened one of its names in two epochs, nothing tells the two cases apart. The start is then still refused, which is better than omitting events. That ends when the restart is older than `keep`.
 
 **Found by** an independent test of keys and replay.

@@ -213,6 +213,7 @@ class EventsWithoutTimes(UpgradeTest):
             self.send("feed", 1)
             stop(self.process)
         self.up(*options)
+        self.send("feed", 2)
         self.assertRegex(weir("sub", "--server", self.brokers["a1"]["client"], "--json", "--count", "1", "n > 0", "--from", before).stdout, '"n": ?1')
 
     def test_so_it_is_if_the_second_release_has_trimmed_them(self):

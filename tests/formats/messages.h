@@ -95,6 +95,7 @@ void for_each_message(Visit&& visit) {
   visit("weir.stream_log.Takeover", PublisherTable::Takeover{});
   visit("weir.stream_log.TimeFell", PublisherTable::TimeFell{});
   visit("weir.stream_log.ValuesDoubted", PublisherTable::ValuesDoubted{});
+  visit("weir.stream_log.OldNames", PublisherTable::OldNames{});
   visit("weir.stream_log.ReplayBegun", PublisherTable::ReplayBegun{});
   visit("weir.stream_log.Stamp", PublisherTable::Stamp{});
   visit("weir.stream_log.LastValue", PublisherTable::LastValue{});

@@ -79,6 +79,27 @@ TEST_F(Conflating, AQueueThatOverflowsLetsNoOlderValueThrough) {
   EXPECT_EQ(second.received().size(), 401u);
 }
 
+TEST_F(Conflating, ALookAheadInAStreamThatIsOutOfReachHoldsUpNoOther) {
+  plan.settings[setting::client_backlog_bytes] = 64 << 10;
+  begin();
+  Subscriber& first = screen(200ms);
+  acknowledged(first.subscribe(1, everything()));
+  first.app().set_confirming(false);
+  const std::uint64_t last = publish_keys(keyed(), 400, 10'000).back();
+  pass(2s);
+  first.drop();
+  bool is_looking_ahead = false;
+  cluster->on_notice = [&](Machine&, std::string_view what) { is_looking_ahead |= what == "conflation_looks_ahead"; };
+  Subscriber& second = successor(first);
+  ASSERT_TRUE(world.run_until([&] { return is_looking_ahead; }, 5s, 100us));
+  cluster->on_notice = nullptr;
+  for (const char* name : {"a1", "a2", "a3", "a4"}) broker(name).crash();
+  until_received(second, acknowledged(publisher("near", "b2").publish({"red"})));
+  for (const char* name : {"a1", "a2", "a3", "a4"}) broker(name).start();
+  until_received(second, cluster->history().events[last]);
+  EXPECT_EQ(second.received().size(), 401u);
+}
+
 TEST_F(Conflating, WhatWasPublishedDuringAnAbsenceIsReplayedOnce) {
   plan.settings[setting::client_backlog_bytes] = 64 << 10;
   begin();

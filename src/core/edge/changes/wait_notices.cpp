@@ -28,7 +28,7 @@ void WaitNotices::find_silent_streams() {
   const Membership& membership = context_.cluster.membership;
   std::vector<std::string> names;
   for (flow::Stream stream = 0; stream < membership.shape.streams && names.size() <= kMostNamed; ++stream)
-    if (upstream_.awaits(stream, overdue_fence_))
+    if (is_out_of_reach(stream))
       names.push_back(names.size() == kMostNamed ? "others" : membership.name_of(LogId{stream}));
   silent_streams_ = names.empty() ? "" : fmt::format("streams that are out of reach: {}", fmt::join(names, ", "));
 }

@@ -13,6 +13,8 @@ class WaitNotices {
 
   /// Call it in each round of housekeeping. It looks at a share of the sessions.
   void work();
+  /// Whether the stream has left a fence unanswered for a second or two.
+  bool is_out_of_reach(flow::Stream stream) const { return upstream_.awaits(stream, overdue_fence_); }
 
  private:
   void find_silent_streams();

@@ -172,7 +172,8 @@ void DeliveryWriter::note_where_opened(Session& session, LiveOffsets& offsets) {
   }
 }
 
-std::vector<SessionRef> DeliveryWriter::flush_due(LiveOffsets& offsets) {
+std::vector<SessionRef> DeliveryWriter::flush_due(LiveOffsets& offsets,
+                                                  const std::function<bool(flow::Stream)>& is_out_of_reach) {
   // A session that has gone would otherwise keep its queue for the rest of its interval.
   if (context_.clock.housekeeping) std::erase_if(to_flush_, [](const Flush& due) { return !due.session->is_active(); });
   std::vector<SessionRef> going_back;
@@ -184,7 +185,13 @@ std::vector<SessionRef> DeliveryWriter::flush_due(LiveOffsets& offsets) {
       continue;
     }
     note_where_opened(*session, offsets);
-    if (session->diversion()->may_be_outdated_at(*offsets.reached(*session)))
+    // Waiting for such a stream would hold up all the others.
+    std::vector<bool> out_of_reach(offsets.current()->size());
+    for (flow::Stream stream = 0; stream < out_of_reach.size(); ++stream)
+      out_of_reach[stream] = is_out_of_reach(stream);
+    const OffsetVector reached = offsets.reached(*session);
+    if (session->diversion()->may_be_outdated_at(*reached)) session->diversion()->give_back(std::move(out_of_reach));
+    if (session->diversion()->may_be_outdated_at(*reached))
       poll_soon(*session);
     else
       going_back.push_back(session);

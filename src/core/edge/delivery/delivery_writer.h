@@ -36,7 +36,7 @@ class DeliveryWriter {
   /// Sends all of that which is not waiting for its replay. Call it between rounds.
   void flush_ready(Session& session, LiveOffsets& offsets);
   /// Does so for those whose time has come. Returns those that have looked far enough ahead, and must now go back.
-  std::vector<SessionRef> flush_due(LiveOffsets& offsets);
+  std::vector<SessionRef> flush_due(LiveOffsets& offsets, const std::function<bool(flow::Stream)>& is_out_of_reach);
   Instant next_flush() const { return to_flush_.empty() ? kNever : to_flush_.begin()->at; }
 
   // ---- Connections ----

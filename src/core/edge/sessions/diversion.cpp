@@ -165,6 +165,17 @@ bool Diversion::may_be_outdated_at(const Offsets& reached) const {
 
 void Diversion::look_ahead(OffsetVector reached) { looking_from_ = std::move(reached); }
 
+void Diversion::give_back(std::vector<bool> streams) {
+  streams.flip();
+  Offsets from = *looking_from_;
+  for (const Update& update : queue_.take_all_but(streams)) {
+    from[update.stream] = std::min(from[update.stream], (*before_queue_)[update.stream]);
+    auto& last = last_queued_[{std::string(wire::Source(update.source).name()), wire::series_of(update.number)}];
+    last = std::min(last, update.is_leave ? std::pair(update.number, false) : std::pair(update.number - 1, true));
+  }
+  looking_from_ = offset_vector_at(std::move(from));
+}
+
 void Diversion::poll_soon(Instant now) { next_flush_ = now + kPollWhileWaiting; }
 
 OffsetVector Diversion::take_confirmable(OffsetVector reached) {

@@ -79,6 +79,9 @@ class Diversion {
   /// Where the replay must go back to. Null unless it is looking ahead.
   const OffsetVector& looking_from() const { return looking_from_; }
   OffsetVector end_looking() { return std::exchange(looking_from_, nullptr); }
+  /// While it is looking ahead, this drops the updates of the marked streams, and has the replay go back to before
+  /// them.
+  void give_back(std::vector<bool> streams);
   void poll_soon(Instant now);
 
   /// The offsets for a routine checkpoint, which must not pass a queued event. Null if there are no new ones.
