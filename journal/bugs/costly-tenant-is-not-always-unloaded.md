@@ -14,8 +14,8 @@ for as long as it was behind. So it could triple a busy edge's turns, which may 
 **Fix.** A replay whose tenants each take over 10 µs for an event gets a quarter of the time since its last slice, if another tenant has filters at that edge. All such replays together get half. It always gets 0.25 ms or one event,
 so it still uses whatever time the edge has to spare. Beside a replay of 3 ms for each event, another tenant's change took a median of 76 and 71 ms before, and 37 and 40 ms after. Without the replay it takes 2 to 4.
 
-**Test.** `AHeavyTenant.IsReplayedInShortSlices...` count the turns, and failed before. The end-to-end test runs twice, with the same load and limits. With the longer timeout it demands all that it did, and passed
-30 times of 30 on those five cores. Without it, the tenant must be unloaded, or else a broker must have taken the other for dead and have shortened that tenant's replay, and no other's.
+**Test.** `AHeavyTenant.IsReplayedInShortSlices...` count the turns, and failed before. The end-to-end test demands all that it did. Only under ThreadSanitizer has it the longer timeout, with which it passed
+30 times of 30 on those five cores. Two earlier versions excused the unloading after a failed link, and independent readers judged both weaker: they would have passed a tenant that got its broker taken for dead.
 
 **Cost.** Such a tenant catches up more slowly at an edge that has no time to spare. That was not measured.
 

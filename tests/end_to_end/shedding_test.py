@@ -1,11 +1,12 @@
 """A broker sheds the tenant that takes too much of its memory or time, and keeps out a session that brings brokers down."""
 
 import os
+import subprocess
 import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import stop, wait_until, weir
+from harness import WEIR, stop, wait_until, weir
 from load_harness import LoadTest, members, next_status, subscribe_all
 
 
@@ -54,31 +55,20 @@ class Shedding(LoadTest):
         self.assertTrue(0 < self.report("a1")["gauges"]["memory_limit_bytes"] < machine / 2)
 
     def test_a_tenant_whose_filters_only_look_selective_is_unloaded_and_loses_nothing(self):
-        self.check_a_costly_tenant(links_may_fail=True)
-
-    def test_it_is_always_unloaded_if_no_broker_is_taken_for_dead(self):
-        self.check_a_costly_tenant("--set", "heartbeat_timeout=10s", links_may_fail=False)
-
-    def check_a_costly_tenant(self, *settings, links_may_fail):
-        self.up_secure(2, 1, "--set", "failback_delay=8s", *settings)
+        # A turn's limit is in estimated work, which under ThreadSanitizer takes longer than the usual timeout.
+        is_slow = b"libtsan" in subprocess.check_output(["ldd", WEIR])
+        self.up_secure(2, 1, "--set", "failback_delay=8s", *["--set", "heartbeat_timeout=10s"] * is_slow)
         sly = self.tenant("add", "sly")
         modest, dear = self.listen(sly, "modest", "n >= 0"), self.session(sly, "dear")
         self.assert_all_acknowledged(subscribe_all(dear, [f"n > -{n} AND s NOT LIKE '%a_%'" for n in range(1, 5001)]))
         honest = self.listen(self.tenant("add", "honest"), "s")
         events = [{"n": n, "s": "b" * 254 + "aa"} for n in range(1000)]
-
-        def was_held_to_its_share_of_replays():
-            """Once a slow broker has been taken for dead, the events reach the tenant only in replays."""
-            return links_may_fail and self.notices("peer_down") and set(self.notices("replay_shortened")) == {"sly"}
-
         # The finding lasts only for the tenant's pause, which may end before the honest session has its last event.
         finding = self.enterContext(ThreadPoolExecutor()).submit(
-            wait_until, lambda: was_held_to_its_share_of_replays()
-            or "disconnected the sessions of the tenant sly" in self.status().stdout, "a finding")
+            wait_until, lambda: "disconnected the sessions of the tenant sly" in self.status().stdout, "a finding")
         self.publish("a1", events)
         self.assertEqual(honest.events(len(events)), events)
-        wait_until(lambda: was_held_to_its_share_of_replays() or self.notices("tenant_unloaded"), "the tenant to be unloaded")
-        self.assertLessEqual({detail.split(":")[0] for detail in self.notices("tenant_unloaded")}, {"sly"})
+        self.assertEqual({detail.split(":")[0] for detail in self.await_notices("tenant_unloaded")}, {"sly"})
         finding.result()
 
         stop(dear.process)
