@@ -1,6 +1,8 @@
 """Replays and last values show a tenant what it is entitled to, and nothing else."""
 
 import json
+import os
+import signal
 import subprocess
 import unittest
 
@@ -83,6 +85,31 @@ class EntitledHistory(SecureTest):
         second.kill()
         third = Subscriber(self.spawn(*resume, stdout=subprocess.PIPE))
         self.assertEqual(self.venues_of_next_snapshot(third), ["north", "south"])
+
+
+class WideningAndAnOutage(SecureTest):
+    def test_a_new_snapshot_that_waits_for_a_site_does_not_hold_up_a_close(self):
+        def desk(*options):
+            return Subscriber(self.spawn(WEIR, "sub", "--server", self.brokers["a1"]["client"], "--credential", acme, "--json", "--session", "desk",
+                                         *options, stdout=subprocess.PIPE))
+
+        self.up_secure(4, 2, "--set", "copies=one-site")
+        acme = self.tenant("add", "acme", "--entitlement", "n < 100")
+        first = desk("--snapshot", "--leaves", "n > 0")
+        self.assertEqual([first.next()["type"] for _ in range(2)], ["ack", "snapshot_end"])
+        first.process.kill()
+        self.tenant("set", "acme", "--entitlement", "n < 200")
+        self.publish("a1", [{"n": 0}])
+        self.await_health()
+        for name in "b1", "b2":  # Otherwise their streams could move to the other site between the two kills.
+            os.kill(self.brokers[name]["pid"], signal.SIGSTOP)
+        for name in "b1", "b2":
+            self.kill(name)
+        second = desk("--resume")
+        self.publish("a1", [{"n": 1}])
+        self.assertEqual(second.events(1), [{"n": 1}])
+        second.process.terminate()
+        self.assertEqual(second.process.wait(), 0)
 
 
 if __name__ == "__main__":

@@ -307,7 +307,12 @@ void ChangeCommitter::retire(Session& session, Version version) {
 }
 
 void ChangeCommitter::close_if_finished(Session& session) {
-  if (!session.is_active() || !session.changes().wants_to_close || !session.changes().pending.empty()) return;
+  if (!session.is_active() || !session.changes().wants_to_close || session.batch_size()) return;
+  // The next process is owed such a snapshot anyway.
+  const auto is_renewal = [&](const ChangePtr& change) {
+    return change->wants_snapshot && session.record().has_outdated_snapshot(change->id);
+  };
+  if (!std::ranges::all_of(session.changes().pending, is_renewal)) return;
   // No offsets yet describe all that the client has been sent.
   if (session.progress().is_ahead_of_sent || session.is_looking_ahead()) return;
   OffsetVector last = offsets_.reached(session);
