@@ -25,6 +25,6 @@ on a nearly full disk makes clients wait. A STOMP DISCONNECT on a full disk may 
 changes piled up. With those mended, five cases still failed, for the sessions that were opened again.
 
 **What is not covered.** The limit on admitted changes is for each session, since a limit for the group would let one client that does not confirm hold up the others. Many sessions that all
-put off their confirmations could still have more written at once than a small reserve holds. Forty ordinary ones do not, and no story tries that on purpose.
+put off their confirmations could still have more written at once than a small reserve holds. Forty ordinary ones do not. `SmallDisksThatRunOut.StillDoIfManySessionsConfirmTheirChangesAtOnce` shows it with 150, and is expected to fail. No fix has been tried.
 
 **Found by** a story of the simulator. A reviewer of the fix for STOMP's repeats noticed that bookmarks were not paced.

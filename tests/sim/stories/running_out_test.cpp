@@ -494,6 +494,30 @@ TEST_F(SmallDisks, AnswerAPublisherThatOpensWhileTheyAreExhausted) {
   expect_recovery_once_the_subscriber_is_back();
 }
 
+class SmallDisksThatRunOut : public SmallDisks {
+ protected:
+  void TearDown() override { Story::TearDown(); }  // NOLINT(bugprone-parent-virtual-call)
+};
+
+TEST_F(SmallDisksThatRunOut, StillDoIfManySessionsConfirmTheirChangesAtOnce) {
+  begin_filled(50);
+  App& app = app_near("a1");
+  std::vector<Subscriber*> subs;
+  for (int number = 0; number < 150; ++number) {
+    subs.push_back(&app.subscriber(cluster->new_session(fmt::format("late-{}", number))));
+    acknowledged(subs.back()->subscribe(1, topic_is("blue")));
+  }
+  app.set_confirming(false);
+  until_received(*subs.back(), pubs[0]->publish({"blue"}));
+  for (Subscriber* sub : subs) sub->subscribe(2, topic_is(std::string(8000, 'x')));
+  pass(30s);
+  app.set_confirming(true);
+  pass(5s);
+  EXPECTED_TO_FAIL(EXPECT_FALSE(world.counts().contains("disk.ran_out")));
+  for (Machine* machine : cluster->machines()) machine->drive().set_capacity(1 << 30);
+  expect_recovery_once_the_subscriber_is_back();
+}
+
 TEST_F(SmallDisks, EndNoSession) {
   begin_filled(110);
   pass(5min);
