@@ -4,7 +4,7 @@
 
 **Cause.** The refusal that names the brokers had the code `unavailable`, so the command repeated the order until it expired.
 
-**Fix.** The code is `invalid_request`, since it takes an operator to change the answer.
+**Fix.** The code is `invalid_request`, since it takes an operator to change the answer. It advises `weir rebuild-etcd --without`, because a drain would wait for that very stream.
 
 **Test.** `GivenUpSite.ARecoveryNames...`.
 

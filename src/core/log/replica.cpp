@@ -231,7 +231,7 @@ Replica::Status Replica::status() const {
     status.state = "waiting for a recovery; if that was interrupted, run weir recover again";
   if (backfill_.lacks_room()) status.state = "no room for the history";
   if (storage_.is_repairing()) {
-    status.complete = status.settled = false;
+    status.complete = status.settled = status.has_complete_backup = false;
     status.state = storage_.is_repair_stuck() ? "damaged, and no copy in reach can repair it; see weir recover"
                                               : "repairing damage on its disk";
   }

@@ -972,6 +972,7 @@ TEST_F(DamagedDisk, AnEntryThatNoCopyCanSupplyDoesNotHoldUpTheRepairOfOthers) {
   spoil_event(backup(), 5);
   primary().drive().delete_file(lost.location.segment);
   pass(25s);
+  EXPECT_THAT(cluster->report().unready, testing::Contains(primary().name()));
   std::set<Offset> on_disk;
   for (const StoredRecord& record : records_on(primary().drive()))
     if (record.is_entry() && record.log == lost.log) on_disk.insert(record.offset);

@@ -97,7 +97,7 @@ TEST_F(GivenUpSite, ABrokerThatJoinsDoesNotOutvoteThoseWhichGrantTheLease) {
   cut_off(*cluster, rack);
   pass(60s);
   EXPECT_THAT(cluster->ask(broker("a3"), R"({"op":"recover","log":"stream-0","empty":true})"),
-              testing::HasSubstr("start or retire a6, a7, a8"));
+              testing::HasSubstr("start a6, a7, a8"));
   acknowledged(pub.publish({"red"}));
 }
 

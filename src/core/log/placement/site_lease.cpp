@@ -157,7 +157,8 @@ Error check_lease_has_ended(const ReplicaStorage& storage, const Placement& plac
   for (const BrokerId broker : placement.grantors)
     if (is_absent(broker)) absent.push_back(services.context.cluster.name_of(broker));
   return {Code::invalid_request,
-          fmt::format("too few brokers can say that its holders have stopped; start or retire {}",
+          fmt::format("too few brokers can say that its holders have stopped; start {}, or if they are gone for good, "
+                      "run weir rebuild-etcd with --without for every broker that is gone",
                       fmt::join(absent, ", "))};
 }
 
