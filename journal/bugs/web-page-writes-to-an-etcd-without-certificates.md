@@ -10,6 +10,6 @@
 
 **Cost.** Tools that read such an etcd need the certificate that `cluster.json` names.
 
-**What remains.** `weir plan` only says how to do it, since a plan may be copied to just one new machine, which could then not reach etcd. The peer port asks for no certificate.
+**What remains.** `weir plan` only says how to do it, since a plan may be copied to just one new machine, which could then not reach etcd (`Plan.DoesNotYetCloseAnEtcd...` is expected to fail). The peer port asks for no certificate.
 
 **Found by** a review of the documents and the journal.

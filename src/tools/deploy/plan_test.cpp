@@ -154,6 +154,16 @@ TEST(Plan, DoesNotYetLetEtcdElectALeaderAcrossTheLongestRoundTrip) {
   EXPECTED_TO_FAIL(EXPECT_GT(2 * timeout, kLongestRoundTrip));
 }
 
+/// This shows a known issue.
+TEST(Plan, DoesNotYetCloseAnEtcdThatWasPlannedWithoutCertificates) {
+  Inventory earlier = *inventory_of(three_sites("'w1'"));
+  earlier.security = Inventory::Security::none;
+  earlier.etcd_tls = false;
+  Inventory next = earlier;
+  ASSERT_FALSE(deploy::apply({}, earlier, next));
+  EXPECTED_TO_FAIL(EXPECT_TRUE(next.etcd_tls));
+}
+
 TEST(Plan, AnEtcdMemberReadsItsPlaceAndTheOthers) {
   const os::ScratchFolder folder;
   ASSERT_FALSE(Plan(*inventory_of(three_sites("'w1'")), folder.path()).write());
