@@ -31,6 +31,7 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [saved-marks.md](saved-marks.md) | Noticing that both disks are old, and IDs that never repeat | Stands |
 | [orders.md](orders.md) | Recording an operator's order before it acts | Stands |
 | [no-unsafe-modes.md](no-unsafe-modes.md) | Removing the settings that could lose events | Stands |
+| [site-lease.md](site-lease.md) | The lease that stops a stream which has been given up | Stands |
 | [fencing-at-the-source.md](fencing-at-the-source.md) | Fencing a deposed edge without a lease | Stands |
 | [failover-at-peak-load.md](failover-at-peak-load.md) | Losing a broker at peak load | Stands |
 | [third-copy.md](third-copy.md) | A third copy, so that a failover needs no snapshot | Stands |
@@ -91,6 +92,7 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [arithmetic.md](arithmetic.md) | Arithmetic in selectors | Stands |
 | [random-loads.md](random-loads.md) | Loads that are drawn from a seed | Stands |
 | [cliffs.md](cliffs.md) | Cliffs of unseen loads | Record |
+| [self-feeding-overload.md](self-feeding-overload.md) | An overload that feeds itself | Stands |
 | [summary-precision.md](summary-precision.md) | How precise a summary should be | Stands |
 | [relays-follow-the-load.md](relays-follow-the-load.md) | Spreading and packing relays | Stands |
 | [policies-under-overload.md](policies-under-overload.md) | Policies that must hold still in an overload | Stands |

@@ -30,3 +30,9 @@ At equal priority that starved them: one managed 18 runs in its ten seconds. So 
 - **Stories at -O1.** One story file compiles in 5.6 s instead of 7.0, and then runs slower. It was not worth a second set of flags.
 - **The released version at -O0**, for the tests of upgrades. It crashed. The client and the broker each had a `weir::Session`, and without inlining the linker took one's destructor for the
   other's. Optimised builds had hidden that by luck. The client's class is now in an inline namespace.
+
+## Tests that rest on timing
+
+A review named the cases that read memory or processor time once, or sleep in place of waiting for a state: three in `tenant_memory_test.py`, two in `etcd_rejoin_test.py`, and one each in `filter_costs_test.py` and
+`fatal_session_test.py`. At 0e265638 all seven ran side by side on six cores of a busy machine, three times in each of the three builds. All 63 passed, and none was changed.
+[The costly tenant's case](bugs/costly-tenant-is-not-always-unloaded.md) passed 18 times of 18 under AddressSanitizer, six at a time on those cores.

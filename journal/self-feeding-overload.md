@@ -1,6 +1,6 @@
 # An overload that feeds itself
 
-**The rule.** A cluster that carried a load before a pause carries it again afterwards, unaided.
+**Status: stands.** A cluster that carried a load before a pause carries it again afterwards, unaided.
 
 **Problem.** Several runs had never recovered, or never finished: [random seed 760001](cliffs.md#an-overload-that-feeds-itself), seed 503979, `listings`, [30,000 connections](sockets-on-workers.md), and
 [19 brokers on four cores](checking-the-index-and-positions.md). Each was put down to too few cores, which nobody had shown.
