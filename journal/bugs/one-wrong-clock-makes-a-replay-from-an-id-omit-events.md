@@ -9,7 +9,7 @@ If times never fell, one clock that was far ahead would spoil all later ones. An
 
 A start that is over a second ahead of some primary's clock is still refused, since that stream would omit events. A clock that is wrong without a fall cannot be told from a right one.
 
-**Test.** `Keeping.AReplayFromAnIdOutlastsAClockThatWentBack`, `.ATimeThatAClockHasPassedTwiceIsRefused` and `.OneFastClockTrimsNothing`.
+**Test.** `Keeping.AReplayFromAnIdOutlastsAClockThatWentBack`, `.ATimeThatAClockHasPassedTwiceIsRefused` and `.OneFastClockTrimsNothing`. `.AFastClockStillHasAReplayFromANewIdRefused` is expected to fail.
 
 **Cost.** After a clock has been far ahead, replays from the times that it skipped are refused until `keep` has passed.
 

@@ -117,6 +117,14 @@ class Keys(WeirTest):
         self.assertEqual(self.replay_with_filters_of(2000).next()["type"], "ack")
         self.assertIn("too large", self.replay_with_filters_of(5000).next()["message"])
 
+    def test_a_known_key_may_grow_a_little_in_a_table_beyond_a_lowered_limit(self) -> None:
+        self.start()
+        self.quote(*({"symbol": n, "text": "x" * 100_000} for n in range(50)))
+        stop(self.process)
+        self.start("--set", "retention_bytes=16MiB", "--set", "segment_bytes=1MiB")
+        answers = self.quote({"symbol": 0, "text": "x" * 100_001}, {"symbol": 99})
+        self.assertEqual([answer.get("code") for answer in answers], [None, "quota_exceeded"])
+
     def test_each_mistake_is_refused_clearly(self) -> None:
         self.start("--set", "last_value_bytes=2KiB")
         self.assertIn("'symbol' is in the key, but is missing", self.quote({"price": 1})[0]["message"])

@@ -94,6 +94,15 @@ TEST_F(Keeping, ATimeThatAClockHasPassedTwiceIsRefused) {
   expect_replay(later, {acknowledged(feed.publish({"oak"})).serial});
 }
 
+TEST_F(Keeping, AFastClockStillHasAReplayFromANewIdRefused) {
+  begin();
+  cluster->history().clock_was_wrong = true;
+  primary().time_of_day_error = 5s;
+  const Publication& event = acknowledged(publisher().publish({"oak"}));
+  const std::vector<std::uint64_t> replayed = replay_from({.publisher = "feed", .number = event.number});
+  EXPECTED_TO_FAIL(EXPECT_THAT(replayed, testing::ElementsAre(event.serial)));
+}
+
 TEST_F(Keeping, OneFastClockTrimsNothing) {
   begin();
   const Time start = time_now();

@@ -1,5 +1,6 @@
 #include "core/transit/stream/key_writer.h"
 
+#include "core/log/settings.h"
 #include "core/transit/stream/settings.h"
 
 namespace weir {
@@ -80,10 +81,11 @@ Error KeyWriter::check_room(std::uint64_t disk_capacity) const {
   if (growth() <= 0) return {};
   // A disk's capacity falls while another program uses it. That must not stop a feed whose values only vary a little.
   constexpr std::int64_t kLittleGrowth = 64;
-  if (!replaced_.empty() && growth() <= kLittleGrowth + std::ssize(replaced_) / 8) disk_capacity = UINT64_MAX;
+  const bool grows_little = !replaced_.empty() && growth() <= kLittleGrowth + std::ssize(replaced_) / 8;
+  if (grows_little) disk_capacity = UINT64_MAX;
   const std::uint64_t streams = context_.cluster.layout.most_streams_held();
   const std::uint64_t memory = context_.settings[setting::memory_limit];
-  const std::uint64_t retention = context_.settings[setting::retention_bytes];
+  const std::uint64_t retention = grows_little ? UINT64_MAX : context_.settings[setting::retention_bytes];
   using Limit = std::pair<std::uint64_t, std::string_view>;
   auto [limit, remedy] =
       std::min({Limit{context_.settings[setting::last_value_bytes], "raise `last_value_bytes`"},
