@@ -3,7 +3,6 @@
 #include <boost/algorithm/hex.hpp>
 #include <boost/json.hpp>
 
-#include <ranges>
 #include "base/text.h"
 #include "core/broker/explain.h"
 #include "core/broker/order_condition.h"
@@ -100,8 +99,8 @@ void drain(const json::object& request, const Roles& roles, MembershipWatcher& m
     return reply(outcome({Code::invalid_request, "state must be draining, active, retired or stopped"}));
   const auto update = [=, &roles, &membership_watcher](const directory::Guard::Revisions& deletions, bool is_whole) {
     // A key's revision is above every rank that it lists.
-    const auto revisions = deletions | std::views::values;
-    const Directory::Revision newest = revisions.empty() ? 0 : std::ranges::max(revisions);
+    Directory::Revision newest = 0;
+    for (const auto& [key, revision] : deletions) newest = std::max(newest, revision);
     const auto change = [=, &roles](Member& member) {
       if (is_whole && !member.retired) {
         member.deleted_ranks_below = std::max(member.deleted_ranks_below, newest);
