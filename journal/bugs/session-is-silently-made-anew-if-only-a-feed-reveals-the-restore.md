@@ -4,12 +4,12 @@
 
 **Cause.** Only a session group's break marked names as lost.
 
-**Fix.** A stream's break does too, unless some stream has stayed up, which shows that not everything was restored.
+**Fix.** A stream's break does too, unless some stream has stayed up, which shows that not everything was restored. A session that had no filter in the backup
+meets no gap, so it is told when it is next opened, while names are lost.
 
-**Still open.** A session that had no filter in the backup, and subscribed after it, is not told. Putting every session of every group in doubt for a stream's break has not been tried.
-`RestoreFaults.ASessionThatHadNoFilter...` is expected to fail.
+**Still open.** A session that had filters is stopped at the stream's gap, but that notice does not say that it may lack a change too.
 
-**Test.** `Restore.ThatOnlyAPublisherShows...`.
+**Test.** `Restore.ThatOnlyAPublisherShows...` and `Restore.ThatOnlyAStreamShows...`.
 
 **Cost.** As [for a group](session-lost-in-a-noticed-restore-is-silently-made-anew.md).
 

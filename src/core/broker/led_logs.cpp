@@ -61,7 +61,9 @@ void LedLogs::open(LogId log, ChannelKey key, const wire::Open& open, Account* a
     show_receipt(log, open.receipt);
     streams_.at(log).stream_writer.open(key, open, account);
   } else {
-    edge_.open(log, key, open, {binding.revision, binding.predates_loss, binding.may_be_lost});
+    const Membership& membership = context_.cluster.membership;
+    const std::uint64_t lost_at = membership.has_lost_names() ? membership.last_reported_break : 0;
+    edge_.open(log, key, open, {binding.revision, binding.predates_loss, binding.may_be_lost, lost_at});
   }
 }
 

@@ -34,21 +34,6 @@ TEST_F(RestoreFaults, SnapshotsDoNotYetStartUnaidedIfEtcdWasEmptiedBetweenThem) 
   EXPECTED_TO_FAIL(EXPECT_FALSE(waits));
 }
 
-TEST_F(RestoreFaults, ASessionThatHadNoFilterIsNotYetToldIfOnlyAStreamShowsTheLoss) {
-  begin();
-  Subscriber& sub = subscriber();
-  sub.life().over = true;
-  back_up_all();
-  acknowledged(sub.subscribe(1, everything()));
-  sub.app().kill();
-  acknowledged(feed().publish({"red"}));
-  restore_all();
-  Subscriber& back = successor(sub);
-  pass(10s);
-  EXPECTED_TO_FAIL(EXPECT_EQ(back.ending(), Code::data_lost));
-  sub.life().incarnations.front().changes.clear();  // The restore has undone it.
-}
-
 TEST_F(RestoreFaults, ASessionWhoseProcessRanThroughItIsStillToldTwice) {
   begin();
   Subscriber& earlier = absent_reader();

@@ -210,6 +210,22 @@ TEST_F(Restore, ThatOnlyAPublisherShowsLosesUnknownSessionsToo) {
   EXPECT_EQ(ending_of(successor(absent)), Code::data_lost);
 }
 
+TEST_F(Restore, ThatOnlyAStreamShowsIsToldToASessionThatHadNoFilter) {
+  begin();
+  Subscriber& sub = subscriber();
+  sub.life().may_end_with = Code::data_lost;
+  back_up_all();
+  acknowledged(sub.subscribe(1, everything()));
+  sub.app().kill();
+  acknowledged(feed().publish({"red"}));
+  restore_all();
+  Subscriber& back = successor(sub);
+  pass(10s);
+  EXPECT_EQ(back.ending(), Code::data_lost);
+  sub.life().incarnations.front().changes.clear();  // The restore has undone it.
+  acknowledged(accept_gap(sub).subscribe(1, everything()));
+}
+
 TEST_F(Restore, SnapshotsAndReplaysHeedTheBreak) {
   plan.settings[setting::keep] = 1h;
   begin();

@@ -17,6 +17,7 @@ class SessionOpener {
     std::uint64_t revision = 0;
     bool predates_loss = false;  ///< It was made before the group's log was lost and restarted from nothing.
     bool may_be_lost = false;    ///< It is too old to show that the name is free, since names have been lost.
+    std::uint64_t lost_at = 0;   ///< While names are lost, Membership::last_reported_break.
   };
 
   SessionOpener(Telemetry& telemetry, ClaimGenerators& claim_generators, Network& network, SessionRegistry& sessions,
