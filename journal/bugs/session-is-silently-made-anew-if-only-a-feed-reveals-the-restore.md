@@ -7,6 +7,9 @@
 **Fix.** A stream's break does too, unless some stream has stayed up, which shows that not everything was restored. A session that had no filter in the backup
 meets no gap, so it is told when it is next opened, while names are lost.
 
+**What failed.** At first any later start of the other streams counted, so a plain restart after one stream's break marked names as lost (`PartialRestore.OfOneStreamLosesNoNames...`).
+Starts are now paired by their times of day, so this rests on the clocks.
+
 **Still open.** A session that had filters is stopped at the stream's gap, but that notice does not say that it may lack a change too.
 
 **Test.** `Restore.ThatOnlyAPublisherShows...` and `Restore.ThatOnlyAStreamShows...`.

@@ -46,11 +46,11 @@ void BindingAudit::work() {
 bool BindingAudit::may_have_lost_sessions(const Replica& replica, const LogStart& broken) const {
   const Membership& membership = context_.cluster.membership;
   if (!membership.is_stream(replica.id())) return true;
-  const std::vector<Restart>& restarts = replica.placement().restarts;
-  const auto restart = std::ranges::find(restarts, broken.id, &Restart::id);
-  if (restart == restarts.end()) return false;
+  const auto is_simultaneous = [&](const Restart& restart) {
+    return replica.state_machine().history().at_about(restart.id) == &broken;
+  };
   for (std::uint32_t stream = 0; stream < membership.shape.streams; ++stream)
-    if (placements_.of(LogId{stream}).start.id <= restart->after.start) return false;
+    if (std::ranges::none_of(placements_.of(LogId{stream}).restarts, is_simultaneous)) return false;
   return true;
 }
 

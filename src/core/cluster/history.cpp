@@ -1,6 +1,7 @@
 #include "core/cluster/history.h"
 
 #include <algorithm>
+#include <chrono>
 #include <functional>
 
 namespace weir {
@@ -40,6 +41,13 @@ const LogStart* LogHistory::start_that_lacks(LogPosition position) const {
 
 bool LogHistory::has_break_after(Offset offset) const {
   return std::ranges::any_of(starts_, [&](const LogStart& start) { return start.is_break() && start.first > offset; });
+}
+
+const LogStart* LogHistory::at_about(std::uint64_t id) const {
+  constexpr std::uint64_t kMostApartNs = std::chrono::nanoseconds(std::chrono::hours(24)).count();
+  const auto distance = [id](const LogStart& start) { return std::max(start.id, id) - std::min(start.id, id); };
+  const auto nearest = std::ranges::min_element(starts_, {}, distance);
+  return nearest != starts_.end() && distance(*nearest) < kMostApartNs ? &*nearest : nullptr;
 }
 
 const LogStart* LogHistory::latest_break() const {

@@ -59,6 +59,8 @@ class LogHistory {
   /// Returns null if the position is in this history. Otherwise it returns the start before which it was lost.
   const LogStart* start_that_lacks(LogPosition position) const;
   bool has_break_after(Offset offset) const;
+  /// The start that is nearest in time to another log's, if it is near enough to have followed the same outage.
+  const LogStart* at_about(std::uint64_t id) const;
   /// The last one that has an id, or null.
   const LogStart* latest_break() const;
   /// The worst loss before any start that is later than the one with that id.

@@ -166,5 +166,23 @@ TEST_P(RestoreToBeforeAJoin, TellsThatBrokersSessionOfTheLoss) {
   EXPECT_EQ(ending_of(successor(sub)), Code::data_lost);
 }
 
+TEST_F(PartialRestore, OfOneStreamLosesNoNamesAtALaterRestart) {
+  begin();
+  Publisher& pub = feed();
+  pass(11s);
+  acknowledged(pub.publish({"red"}));  // A mark is written now, and then not for five seconds.
+  back_up_all();
+  acknowledged(pub.publish({"red"}));
+  for (Machine* machine : {&primary(), &backup()}) machine->crash();
+  for (Machine* machine : {&primary(), &backup()}) {
+    machine->drive().damage(Damage::rolled_back);
+    machine->start();
+  }
+  EXPECT_EQ(ending_of(pub), Code::data_lost);
+  pass(10s);
+  restart_all();
+  acknowledged(subscriber("new").subscribe(1, everything()));
+}
+
 }  // namespace
 }  // namespace weir::sim
