@@ -1,14 +1,14 @@
-# One restore was told twice
+# One restore must be accepted twice
 
-**How it showed.** A session was told `data_lost` for its group at once, and again for a stream after it had accepted that.
+**Status: open.** Nothing is lost.
 
-**Cause.** Only after a restore of snapshots did a session that was in doubt read on before it was told.
+**How it shows.** A session is told `data_lost` for its group at once, and again for a stream after it has accepted that.
 
-**Fix.** It does after any restore, [as far as its filters are sure](restored-session-gets-events-under-old-filters.md), and so meets the stream's gap in the same notice. Two notices remain if there are events between the two
-points, if the stream's evidence comes later, or if the session's own process was newer than the backup. Accepting the first must not pass over a gap that it did not name.
+**Cause.** They are two gaps, and the backup's events lie between them.
 
-**Test.** `Restore.ASessionIsToldOnce...`. `RestoreFaults.ASessionWhoseProcess...` shows what remains, and is expected to fail.
+**What failed.** Letting the session read on before it is told, as after a restore of snapshots, joined the two notices unless its own process was newer than the backup. But it was then
+neither told nor served while any stream was down, so that was undone.
 
-**Cost.** None.
+**Test.** `RestoreFaults.ASessionWhoseProcess...` is expected to fail.
 
-**Found by** an independent test of restores.
+**Found by** an independent test of restores, which also found the fault of that attempt.

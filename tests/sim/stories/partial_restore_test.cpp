@@ -184,5 +184,20 @@ TEST_F(PartialRestore, OfOneStreamLosesNoNamesAtALaterRestart) {
   acknowledged(subscriber("new").subscribe(1, everything()));
 }
 
+TEST_F(PartialRestore, TellsARunningSessionThatHasRemovedItsLastFilter) {
+  begin();
+  Subscriber& sub = reader("desk");
+  acknowledged(sub.unsubscribe(1));
+  pass(6s);
+  back_up_all();
+  reader("other").app().kill();
+  cluster->history().sessions.back().over = true;
+  pass(6s);
+  for (const char* name : {"a1", "a2", "a3", "a4", "b2", "b3", "b4"}) broker(name).drive().back_up();
+  restore_all();
+  until_replicated();
+  EXPECT_EQ(ending_of(sub), Code::data_lost);
+}
+
 }  // namespace
 }  // namespace weir::sim

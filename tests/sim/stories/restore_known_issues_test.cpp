@@ -65,5 +65,25 @@ TEST_F(RestoreFaults, ANumberIsStillPublishedAgainBeforeTheEvidenceComes) {
   cluster->history().events[lost.serial].content.sequence = 1;  // The checkers would report the same.
 }
 
+TEST_F(RestoreFaults, ASessionInDoubtIsNotYetToldWhileAStreamIsDown) {
+  begin();
+  Subscriber& absent = absent_reader();
+  pass(6s);
+  back_up_all();
+  reader("other").app().kill();
+  cluster->history().sessions.back().over = true;
+  pass(6s);
+  for (const char* name : {"a1", "a2", "a3", "a4", "b2", "b3", "b4"}) broker(name).drive().back_up();
+  restore_all();
+  until_replicated();
+  const std::array holders{&holder(kStream, "primary"), &holder(kStream, "backup")};
+  for (Machine* machine : holders) machine->crash();
+  Subscriber& back = successor(absent);
+  pass(10s);
+  EXPECTED_TO_FAIL(EXPECT_EQ(back.ending(), Code::data_lost));
+  for (Machine* machine : holders) machine->start();
+  EXPECT_EQ(ending_of(back), Code::data_lost);
+}
+
 }  // namespace
 }  // namespace weir::sim

@@ -374,23 +374,6 @@ TEST_F(Restore, AFencedProcessDoesNotHideItsSuccessorsLostChange) {
   EXPECT_EQ(ending_of(successor(fenced)), Code::data_lost);
 }
 
-TEST_F(Restore, ASessionIsToldOnceOfWhatItsGroupAndAStreamHaveLost) {
-  begin();
-  Subscriber &running = reader("running"), &absent = absent_reader();
-  const Publication& kept = publish_once();
-  pass(3s);
-  back_up_all();
-  const Publication& lost = publish_once();
-  until_received(running, lost);
-  acknowledged(running.modify(1, topic_is("red")));
-  restore_all();
-  Subscriber& back = successor(absent);
-  EXPECT_EQ(ending_of(back), Code::data_lost);
-  EXPECT_THAT(back.received(), ElementsAre(kept.serial));
-  excuse(lost);
-  until_received(accept_gap(absent), publish_once());
-}
-
 TEST_F(Restore, AProcessThatHasChangedNothingHasAReceiptToo) {
   begin();
   back_up_all();
