@@ -87,7 +87,26 @@ class StompClients(SecureTest):
     def test_pythons_client_does_not_yet_get_it_with_connect_and_no_acks(self):
         self.check_slow_python_client(with_connect_command=True)
 
+    @unittest.expectedFailure
+    def test_pythons_client_does_not_yet_count_heartbeats_after_two_have_gathered(self):
+        wire, _, may_return = self.gather_two_heartbeats()
+        reads, heartbeats, receive = [], [], wire.transport.receive
+        wire.transport.receive = lambda: (reads.append(None), receive())[1]
+        wire.get_listener("").on_heartbeat = lambda: heartbeats.append(None)
+        may_return.set()
+        wait_until(lambda: len(reads) > 10, "ten more reads")
+        self.assertTrue(heartbeats)
+
     def check_slow_python_client(self, **options):
+        wire, bodies, may_return = self.gather_two_heartbeats(**options)
+        wire.send("/topic/a", "next")
+        wire.send("/topic/a", "last")
+        may_return.set()
+        self.assertEqual(bodies.get(timeout=PATIENCE), "next")
+        self.assertEqual(bodies.get(timeout=PATIENCE), "last")
+
+    def gather_two_heartbeats(self, **options):
+        """They wait in the socket of Python's client, whose handler runs until the event that is returned is set."""
         self.up("--brokers", 2)
         host, port = self.brokers["a1"]["stomp"].split(":")
         wire = stomp.Connection12([(host, int(port))], heartbeats=(0, 100), heart_beat_receive_scale=10 * PATIENCE)
@@ -101,11 +120,7 @@ class StompClients(SecureTest):
         wire.send("/topic/a", "slow")
         self.assertEqual(bodies.get(timeout=PATIENCE), "slow")
         wait_until(lambda: wire.transport.socket.recv(2, socket.MSG_PEEK) == b"\n\n", "two heartbeats")
-        wire.send("/topic/a", "next")
-        wire.send("/topic/a", "last")
-        may_return.set()
-        self.assertEqual(bodies.get(timeout=PATIENCE), "next")
-        self.assertEqual(bodies.get(timeout=PATIENCE), "last")
+        return wire, bodies, may_return
 
     def test_tls_ends_with_close_notify_after_a_receipt_or_an_error(self):
         self.up_secure()
