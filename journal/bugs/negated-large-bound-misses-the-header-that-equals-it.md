@@ -11,4 +11,7 @@ No release had either.
 
 **Cost.** A filter that writes its entitlement's bound in the double's other form can still get a long header that lies between the two forms.
 
+**What is left.** At 2^63, having no place means the exact value, which the least integer needs. So `x >= -(9.223372036854776e18)` misses the header -9223372036854776000, which 0.2.0 accepted.
+`LongWholeHeaders.StillMissAComputedBoundAtTheEdgeOfTheIntegers` is expected to fail.
+
 **Found by** an independent test of that fix.

@@ -364,6 +364,24 @@ class ClientOfTheSecondRelease(ReleasedClient):
     release = SECOND_RELEASE
 
 
+class ReleasedStandby(SecureTest):
+    @unittest.expectedFailure
+    def test_a_released_standby_is_ended_by_a_change_of_public_names(self):
+        self.up_secure()
+        acme = self.tenant("add", "acme", "--rights", "publish")
+        for state in "connected", "standby":
+            process = self.spawn(SECOND_RELEASE, "pub", "--server", self.server, "--credential", acme, "--name", "exchange",
+                                 "--sequence", "tick", "--standby", "--json", stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+            self.addCleanup(process.stdin.close)
+            handler = harness.Subscriber(process)
+            while handler.lines.get(timeout=harness.PATIENCE)["state"] != state:
+                pass
+        self.tenant("set", "acme", "--rights", "publish,public-names")
+        while (line := handler.lines.get(timeout=harness.PATIENCE))["type"] == "status" and line["state"] != "connected":
+            pass
+        self.assertEqual(line.get("code"), "forbidden")
+
+
 if __name__ == "__main__":
     if not (RELEASED.exists() and SECOND_RELEASE.exists()):
         print(f"Skipped, because {RELEASED.parent} lacks a release. Run scripts/build-released in a git clone.")

@@ -77,6 +77,10 @@ TEST(LongWholeHeaders, StillEqualALiteralThatIsOnlyTheirNearestDouble) {
   EXPECTED_TO_FAIL(EXPECT_FALSE(accepts_headers("x = 1e40", '1' + std::string(39, '0') + '1')));
 }
 
+TEST(LongWholeHeaders, StillMissAComputedBoundAtTheEdgeOfTheIntegers) {
+  EXPECTED_TO_FAIL(EXPECT_TRUE(accepts_headers("x >= -(9.223372036854776e18)", "-9223372036854776000")));
+}
+
 TEST(ALargeDouble, EqualsItsLiteralInEveryKindOfTest) {
   for (const std::string text :
        {"1e40", "-1e300", "1.7976931348623157e308", "3.4028234663852886e40", "9.223372036854776e18"}) {
