@@ -107,7 +107,7 @@ class MovingScenarios(StagedScenarios):
             self.record.note("allow", code="data_lost", nodes=brokers)
 
         def give_up() -> bool:
-            done = cluster.order("recover", "--site", str(site), limit=120, retires=brokers)
+            done = cluster.order("recover", "--site", str(site), limit=45 + 40, retires=brokers)
             if advice := re.search(r"weir (rebuild-etcd(?: --without [\w,]+)+)", done.stderr):
                 cluster.order(*advice[1].split(), retires=brokers)
             return done.returncode == 0
