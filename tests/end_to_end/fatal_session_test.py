@@ -102,13 +102,13 @@ class Bugs(Cluster):
     def test_an_abort_while_loading(self):
         self.bring_down("load", "abort")
 
-    @unittest.expectedFailure
     def test_a_second_session_with_the_same_filter_costs_no_further_broker(self):
         self.bring_down("load", "abort")
         twin, dead = self.session(self.acme, "twin", via=self.other), self.dead()
         print(json.dumps({"op": "subscribe", "id": 1, "filter": "s LIKE '%fatal:load:abort%'"}), file=twin.process.stdin, flush=True)
-        self.assert_kept_out(twin, dead)
-        self.assertEqual(self.await_notices("crashed_in_session"), ["acme/fatal"])
+        with self.expected_to_fail("the session was handed on|acme/twin"):
+            self.assert_kept_out(twin, dead)
+            self.assertEqual(self.await_notices("crashed_in_session"), ["acme/fatal"])
 
     def test_a_hang_while_loading(self):
         self.bring_down("load", "hang")

@@ -1,9 +1,11 @@
 """Runs `weir` as its users do. Nothing here waits a fixed time or asserts a speed."""
 
+import contextlib
 import json
 import os
 import queue
 import random
+import re
 import signal
 import socket
 import subprocess
@@ -112,6 +114,17 @@ class WeirTest(unittest.TestCase):
                 return port
             except OSError:
                 continue
+
+    @contextlib.contextmanager
+    def expected_to_fail(self, message):
+        """Marks the check that shows one of the README's known issues. It must fail, and with a message that matches."""
+        try:
+            yield
+        except AssertionError as failure:
+            if not re.search(message, str(failure)):
+                raise
+        else:
+            self.fail("This known issue did not show. If it is fixed, make its check an ordinary one.")
 
     def check_logs(self):
         for log in self.folder.rglob("*.log"):

@@ -31,6 +31,10 @@ MESSAGES += [(b"", b"%d" % n) for n in range(300)]
 GOODBYE = frame("DISCONNECT", {"receipt": "bye"})
 
 
+def unread_by(wire):
+    return wire.transport.socket.recv(4096, socket.MSG_PEEK)
+
+
 class StompClients(SecureTest):
     passcode = ""
 
@@ -81,13 +85,13 @@ class StompClients(SecureTest):
         self.check_clients(CLIENTS[1:])  # Debian builds PHP's client without TLS.
 
     def test_pythons_client_gets_the_message_after_heartbeats_that_gather_while_its_handler_runs(self):
-        self.check_slow_python_client(with_connect_command=False)
+        wire, bodies, may_return = self.gather_two_heartbeats()
+        wire.send("/topic/a", "next")
+        wire.send("/topic/a", "last")
+        may_return.set()
+        self.assertEqual(bodies.get(timeout=PATIENCE), "next")
+        self.assertEqual(bodies.get(timeout=PATIENCE), "last")
 
-    @unittest.expectedFailure
-    def test_pythons_client_does_not_yet_get_it_with_connect_and_no_acks(self):
-        self.check_slow_python_client(with_connect_command=True)
-
-    @unittest.expectedFailure
     def test_pythons_client_does_not_yet_count_heartbeats_after_two_have_gathered(self):
         wire, _, may_return = self.gather_two_heartbeats()
         reads, heartbeats, receive = [], [], wire.transport.receive
@@ -95,32 +99,59 @@ class StompClients(SecureTest):
         wire.get_listener("").on_heartbeat = lambda: heartbeats.append(None)
         may_return.set()
         wait_until(lambda: len(reads) > 10, "ten more reads")
-        self.assertTrue(heartbeats)
+        with self.expected_to_fail("is not true"):
+            self.assertTrue(heartbeats)
 
-    def check_slow_python_client(self, **options):
-        wire, bodies, may_return = self.gather_two_heartbeats(**options)
-        wire.send("/topic/a", "next")
-        wire.send("/topic/a", "last")
-        may_return.set()
-        self.assertEqual(bodies.get(timeout=PATIENCE), "next")
-        self.assertEqual(bodies.get(timeout=PATIENCE), "last")
+    def test_pythons_client_gets_its_first_message_after_a_slow_start(self):
+        self.assertEqual(self.first_after_a_slow_start(subscribes=True), "next")
 
-    def gather_two_heartbeats(self, **options):
-        """They wait in the socket of Python's client, whose handler runs until the event that is returned is set."""
+    def test_pythons_client_does_not_yet_get_it_with_connect_and_no_acks(self):
+        first = self.first_after_a_slow_start(subscribes=True, with_connect_command=True)
+        with self.expected_to_fail("'last' != 'next'"):
+            self.assertEqual(first, "next")
+
+    def test_pythons_client_does_not_yet_get_a_receipt_after_a_slow_start_unless_it_subscribes(self):
+        first = self.first_after_a_slow_start(subscribes=False)
+        with self.expected_to_fail("'last' != 'next'"):
+            self.assertEqual(first, "next")
+
+    def connect_pythons_client(self, listener, **options):
         self.up("--brokers", 2)
         host, port = self.brokers["a1"]["stomp"].split(":")
         wire = stomp.Connection12([(host, int(port))], heartbeats=(0, 100), heart_beat_receive_scale=10 * PATIENCE)
+        wire.set_listener("", listener)
+        wire.connect(wait=True, **options)
+        self.addCleanup(wire.transport.disconnect_socket)
+        return wire
+
+    def gather_two_heartbeats(self):
+        """They wait in the socket of Python's client, whose handler runs until the event that is returned is set."""
         bodies, may_return = queue.Queue(), threading.Event()
         listener = stomp.ConnectionListener()
         listener.on_message = lambda message: (bodies.put(message.body), may_return.wait(PATIENCE))
-        wire.set_listener("", listener)
-        wire.connect(wait=True, **options)
-        self.addCleanup(wire.disconnect)
+        wire = self.connect_pythons_client(listener)
         wire.subscribe("/topic/a", id="1")
         wire.send("/topic/a", "slow")
         self.assertEqual(bodies.get(timeout=PATIENCE), "slow")
-        wait_until(lambda: wire.transport.socket.recv(2, socket.MSG_PEEK) == b"\n\n", "two heartbeats")
+        wait_until(lambda: unread_by(wire).count(b"\n") >= 2, "two heartbeats")
         return wire, bodies, may_return
+
+    def first_after_a_slow_start(self, subscribes, **options):
+        """Heartbeats gather during `on_connected`, and then come two messages, or else two receipts."""
+        seen, may_return = queue.Queue(), threading.Event()
+        listener = stomp.ConnectionListener()
+        listener.on_connected = lambda _: may_return.wait(PATIENCE)
+        listener.on_message = lambda message: seen.put(message.body)
+        listener.on_receipt = lambda receipt: seen.put(receipt.headers["receipt-id"])
+        wire = self.connect_pythons_client(listener, **options)
+        wait_until(lambda: unread_by(wire).startswith(b"\n\n"), "two heartbeats")
+        if subscribes:
+            wire.subscribe("/topic/a", id="1")
+        for word in "next", "last":
+            wire.send("/topic/a", word, headers={} if subscribes else {"receipt": word})
+        wait_until(lambda: b"last" in unread_by(wire), "both frames")
+        may_return.set()
+        return seen.get(timeout=PATIENCE)
 
     def test_tls_ends_with_close_notify_after_a_receipt_or_an_error(self):
         self.up_secure()

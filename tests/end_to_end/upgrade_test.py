@@ -365,7 +365,6 @@ class ClientOfTheSecondRelease(ReleasedClient):
 
 
 class ReleasedStandby(SecureTest):
-    @unittest.expectedFailure
     def test_a_released_standby_is_ended_by_a_change_of_public_names(self):
         self.up_secure()
         acme = self.tenant("add", "acme", "--rights", "publish")
@@ -379,7 +378,8 @@ class ReleasedStandby(SecureTest):
         self.tenant("set", "acme", "--rights", "publish,public-names")
         while (line := handler.lines.get(timeout=harness.PATIENCE))["type"] == "status" and line["state"] != "connected":
             pass
-        self.assertEqual(line.get("code"), "forbidden")
+        with self.expected_to_fail("'connected' != 'forbidden'"):
+            self.assertEqual(line.get("code") or line["state"], "forbidden")
 
 
 if __name__ == "__main__":
