@@ -92,15 +92,14 @@ class StompClients(SecureTest):
         self.assertEqual(bodies.get(timeout=PATIENCE), "next")
         self.assertEqual(bodies.get(timeout=PATIENCE), "last")
 
-    def test_pythons_client_does_not_yet_count_heartbeats_after_two_have_gathered(self):
+    def test_pythons_client_counts_heartbeats_after_two_have_gathered(self):
         wire, _, may_return = self.gather_two_heartbeats()
         reads, heartbeats, receive = [], [], wire.transport.receive
         wire.transport.receive = lambda: (reads.append(None), receive())[1]
         wire.get_listener("").on_heartbeat = lambda: heartbeats.append(None)
         may_return.set()
         wait_until(lambda: len(reads) > 10, "ten more reads")
-        with self.expected_to_fail("is not true"):
-            self.assertTrue(heartbeats)
+        self.assertGreater(len(heartbeats), 5)
 
     def test_pythons_client_gets_its_first_message_after_a_slow_start(self):
         self.assertEqual(self.first_after_a_slow_start(subscribes=True), "next")

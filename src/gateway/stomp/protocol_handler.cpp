@@ -453,8 +453,8 @@ Instant ProtocolHandler::check_timers() {
 
   const bool is_heartbeat_due = now_ >= heartbeats_.send_due();
   if (is_heartbeat_due && transport().written() == written_before_ && transport().backlog() == 0) {
-    transport().send_heartbeat();
     if (python_signs_.are_enough(subscriptions_.expect_acks())) transport().end_heartbeats_with_nul();
+    transport().send_heartbeat();
   }
   if (transport().written() != written_before_ || is_heartbeat_due) heartbeats_.on_sent(now_);
   written_before_ = transport().written();

@@ -83,6 +83,12 @@ class Caller final : private Environment {
     }
     return lines;
   }
+  std::string bytes_after(Duration time) {
+    pass(time);
+    std::string bytes(protocol.transport().output().view());
+    protocol.transport().output().clear();
+    return bytes;
+  }
   /// Takes the output, and acknowledges it as the client's TCP would.
   Lines read() {
     Lines lines = take_output();
@@ -969,27 +975,25 @@ TEST_F(Stomp, InVersionOneAnAckMayCarryAnIdOfItsOwn) {
 }
 
 /// A client may wait for one interval and a half, and some misread two heartbeats that have gathered meanwhile.
-TEST_F(Stomp, OnlyPythonsClientGetsANulAfterARunOfHeartbeats) {
-  const auto after_heartbeats = [this](Bytes command, Bytes connect, Bytes subscribe, int heartbeats = 2) {
+TEST_F(Stomp, OnlyPythonsClientGetsANulAfterEachHeartbeat) {
+  const auto after_heartbeats = [this](Bytes command, Bytes connect, Bytes subscribe) {
     gateway.connect_command = command;
     Caller caller(gateway, connect);
     caller.send(fmt::format("SUBSCRIBE\n{}", subscribe));
     caller.read();
-    for (int count = 0; count < heartbeats; ++count) {
-      caller.pass(4s);
-      caller.protocol.transport().output().clear();
-    }
+    std::string output;
+    for (int count = 0; count < 2; ++count) output += caller.bytes_after(4s);
     caller.protocol.transport().send("RECEIPT");
-    return caller.protocol.transport().output().view().at(0);
+    return output + caller.bytes_after(0s);
   };
   constexpr Bytes kConnect = "accept-version:1.2\nheart-beat:0,4000", kSubscribe = "ack:auto\ndestination:*\nid:1";
-  EXPECT_EQ(after_heartbeats("STOMP", kConnect, kSubscribe), '\0');
-  EXPECT_EQ(after_heartbeats("STOMP", kConnect, kSubscribe, 1), 'R');
-  EXPECT_EQ(after_heartbeats("CONNECT", kConnect, kSubscribe), 'R');
-  EXPECT_EQ(after_heartbeats("STOMP", "accept-version:1.1,1.2\nheart-beat:0,4000", kSubscribe), 'R');
-  EXPECT_EQ(after_heartbeats("STOMP", "heart-beat:0,4000\naccept-version:1.2", kSubscribe), 'R');
-  EXPECT_EQ(after_heartbeats("STOMP", kConnect, "destination:*\nid:1"), 'R');
-  EXPECT_EQ(after_heartbeats("STOMP", kConnect, "id:1\ndestination:*\nack:auto"), 'R');
+  EXPECT_EQ(after_heartbeats("STOMP", kConnect, kSubscribe), Bytes("\n\0\n\0RECEIPT", 11));
+  EXPECT_EQ(after_heartbeats("STOMP", "accept-version:1.2", kSubscribe), "RECEIPT\n");
+  EXPECT_EQ(after_heartbeats("CONNECT", kConnect, kSubscribe), "\n\nRECEIPT");
+  EXPECT_EQ(after_heartbeats("STOMP", "accept-version:1.1,1.2\nheart-beat:0,4000", kSubscribe), "\n\nRECEIPT");
+  EXPECT_EQ(after_heartbeats("STOMP", "heart-beat:0,4000\naccept-version:1.2", kSubscribe), "\n\nRECEIPT");
+  EXPECT_EQ(after_heartbeats("STOMP", kConnect, "destination:*\nid:1"), "\n\nRECEIPT");
+  EXPECT_EQ(after_heartbeats("STOMP", kConnect, "id:1\ndestination:*\nack:auto"), "\n\nRECEIPT");
 }
 
 TEST_F(Stomp, PythonsClientGetsTheNulAfterHeartbeatsThatCameBeforeItSubscribed) {
@@ -1013,12 +1017,9 @@ TEST_F(Stomp, PythonsClientWithConnectGetsTheNulWhileItOwesAnAck) {
   caller.deliver(1, 1);
   caller.read();
   for (int count = 0; count < 2; ++count) {
-    caller.pass(4s);
-    caller.protocol.transport().output().clear();
+    EXPECT_EQ(caller.bytes_after(4s), Bytes("\n\0", 2));
     caller.send("ACK\nid:p:1 1");
   }
-  caller.deliver(1, 2);
-  EXPECT_EQ(caller.protocol.transport().output().view().at(0), '\0');
 }
 
 TEST_F(Stomp, HeartbeatsComeAtTheAgreedRate) {

@@ -69,9 +69,9 @@ void Transport::trim() {
 }
 
 void Transport::send(Bytes frame) {
+  if (std::exchange(ends_heartbeats_, false) && has_bare_heartbeat_) send_message(Bytes("\0", 1));
   if (owes_line_feed_) send_heartbeat();
-  if (std::exchange(owes_nul_, false) && line_feeds_ > 1) send_message(Bytes("\0", 1));
-  line_feeds_ = 0;
+  has_bare_heartbeat_ = false;
   send_message(frame);
   // The standard only allows a line feed here, but PHP's client drops whatever byte follows a frame.
   owes_line_feed_ = kind_ != Kind::websocket;
@@ -80,8 +80,8 @@ void Transport::send(Bytes frame) {
 
 void Transport::send_heartbeat() {
   owes_line_feed_ = false;
-  ++line_feeds_;
-  send_message("\n");
+  has_bare_heartbeat_ = !ends_heartbeats_;
+  send_message(ends_heartbeats_ ? Bytes("\n\0", 2) : "\n");
 }
 
 void Transport::send_message(Bytes message) {
