@@ -15,7 +15,7 @@ Before the first SUBSCRIBE it may be a RECEIPT.
 | A NUL precedes the next frame, with or without a line feed | Gets it, but counts no heartbeat meanwhile | Raises |
 | A spare RECEIPT precedes it | The same, and an idle application is handed the RECEIPT | `receive` returns the RECEIPT in place of the message |
 
-**Why no such rule exists.** Once the library has read two line feeds together, it discards all up to a NUL. The gateway cannot see how a client's reads fell. So after two heartbeats it must send a NUL
+**Why no such rule exists.** Once the library has read two line feeds together, it discards all up to a NUL. The gateway cannot see how a client's reads fell. So after a run of heartbeats it must send a NUL
 that ends no frame, or a frame that nobody asked for, and each breaks a client that follows the standard.
 
 That leaves sending no heartbeats over plain TCP, which CONNECTED may say. It was not built. Both releases send them, and they are the only way for a STOMP client to notice a broker that has frozen, so every such

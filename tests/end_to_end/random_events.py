@@ -11,9 +11,9 @@ EDGES = [-2**63, 2**63 - 1, 2**53 + 1, 0, 1, 1.0, -0.0, 5e-324, 1e21, 2.0**63, m
 
 
 def can_take(door, value):
-    """Java's strings cannot hold other bytes, nor STOMP's headers a NUL, nor JSON or a table an infinity."""
+    """Java's strings cannot hold other bytes, nor STOMP's headers a NUL, nor a table an infinity."""
     if not isinstance(value, bytes):
-        return value != math.inf or door not in ("commands", "csv")
+        return value != math.inf or door != "csv"
     if door == "java":
         return value.decode(errors="ignore").encode() == value
     if door == "csv":

@@ -20,6 +20,7 @@ std::string there_and_back(std::string_view line) {
 TEST(Events, ComeBackAsTheyWentIn) {
   for (const std::string line : {
            R"({})",
+           R"({"a": 1e999, "b": -1e999})",
            R"({"a": 9223372036854775807, "b": -9223372036854775808, "c": -9007199254740993})",
            R"({"a": 0.30000000000000004, "b": -1.5e-300, "c": 5e-324, "d": 100.0, "e": -0.0})",
            R"({"a": true, "b": false, "c": "", "é": "é€😀 \"\\\t\n\u0000\u001f", "$payload": "hello"})",
@@ -63,7 +64,8 @@ TEST(Events, AreRefusedRatherThanAltered) {
                            "null",
                            R"({"$payload": {"b": 1}})",
                            R"({"a": NaN})",
-                           R"({"a": 1e999})",
+                           R"({"a": 1e998})",
+                           R"({"a": -2e999})",
                            R"({"a": 9223372036854775808})",
                            R"({"a": 9007199254740993.0})",
                            R"({"a": 1e-400})",

@@ -4,6 +4,7 @@
 #include <boost/json/basic_parser_impl.hpp>
 #include <boost/json/parse.hpp>
 #include <charconv>
+#include <cmath>
 
 #include "matching/filter/misleading.h"
 
@@ -107,6 +108,8 @@ class EventBuilder {
 
   bool on_number(Text part, Status& status) {
     text_.append(part);
+    if (text_ == kInfinity) return set(HUGE_VAL, status);
+    if (text_ == kMinusInfinity) return set(-HUGE_VAL, status);
     const bool integer = text_.find_first_of(".eE") == std::string::npos;
     return integer ? set_number<std::int64_t>(status, "does not fit a 64-bit integer")
                    : set_number<double>(status, "does not fit a double");

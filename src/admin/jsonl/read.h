@@ -12,6 +12,8 @@ namespace weir::jsonl {
 
 /// JSON cannot hold bytes that are not UTF-8. Such a value is written {"$hex": "e9"}, and such a name "$hex:e9".
 inline constexpr std::string_view kHexKey = "$hex", kHexNamePrefix = "$hex:";
+/// Nor has it infinities. Most readers take these for them.
+inline constexpr std::string_view kInfinity = "1e999", kMinusInfinity = "-1e999";
 
 /// Makes events of JSON objects. A null is an absent attribute, and nested objects give dotted names. No number is
 /// altered: it becomes the nearest double if it is written with a point or an exponent, and otherwise an exact 64-bit

@@ -38,7 +38,7 @@ void write_number(std::string& out, Number number) {
 
 void write_double(std::string& out, double number) {
   if (!std::isfinite(number)) {
-    out += std::isnan(number) ? "null" : number > 0 ? "1e999" : "-1e999";
+    out += std::isnan(number) ? "null" : number > 0 ? kInfinity : kMinusInfinity;
     return;
   }
   const std::size_t start = out.size();

@@ -6,6 +6,7 @@ Under the name "csv" it sends a table, whose columns are named for their types.
 import csv
 import io
 import json
+import math
 import subprocess
 import sys
 
@@ -29,7 +30,8 @@ def decoded(value):
 
 def json_of(attributes, payload):
     members = {encoded(key, "$hex:{}".format): encoded(value, lambda digits: {"$hex": digits}) for key, value in attributes}
-    return json.dumps(members | {"$payload": encoded(payload, lambda digits: {"hex": digits})}) + "\n"
+    members["$payload"] = encoded(payload, lambda digits: {"hex": digits})
+    return "{%s}\n" % ", ".join(f"{json.dumps(key)}: {'1e999' if value == math.inf else json.dumps(value)}" for key, value in members.items())
 
 
 def show(members):
