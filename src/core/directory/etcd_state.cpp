@@ -188,6 +188,7 @@ bool EtcdState::on_empty_etcd() {
 }
 
 void EtcdState::on_rebuild_joined() {
+  has_joined_a_rebuild_ = true;
   is_etcd_foreign_ = false;
   peers_.identities().raise_start(revision_of(generation() + 1, 0));
   context_.telemetry.notice("etcd_rebuilding",

@@ -36,7 +36,7 @@ class EtcdState final : private Rebuild::Owner {
             Names names, WantedMove wanted_move, std::function<void(State)> on_entered);
 
   State state() const { return state_; }
-  bool has_been_in_use() const override { return has_been_in_use_; }
+  bool has_been_in_use() const { return has_been_in_use_; }
   bool is_enrolled() const { return context_.cluster.self != kNoBroker; }
   std::uint64_t generation() const { return local_.header().newest.generation; }
   Store::Writes required() const;
@@ -74,6 +74,7 @@ class EtcdState final : private Rebuild::Owner {
   std::optional<Entries> names() override { return names_(); }
   std::optional<Member> wanted_move(const Membership& membership) override { return wanted_move_(membership); }
   bool is_out_of_reach(const std::string& broker) override;
+  bool is_known_to_share_history() const override { return has_been_in_use_ || has_joined_a_rebuild_; }
   void on_foreign_root() override;
   void on_left_behind() override { lifetime_.stop_as_left_behind(); }
   void on_generation(std::uint64_t generation) override;
@@ -95,7 +96,7 @@ class EtcdState final : private Rebuild::Owner {
 
   State state_ = State::starting;
   std::string refusal_, logged_refusal_;
-  bool has_been_in_use_ = false, is_etcd_foreign_ = false;
+  bool has_been_in_use_ = false, has_joined_a_rebuild_ = false, is_etcd_foreign_ = false;
   Store::WriteId seen_;                         ///< The newest write in any answer since the last interruption.
   std::optional<RebuildOrder> recorded_order_;  ///< As etcd last showed it, until it is obeyed.
   std::uint64_t interruptions_ = 0;             ///< The highest count in any answer so far.

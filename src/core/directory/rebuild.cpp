@@ -76,7 +76,7 @@ void Rebuild::on_root(const Store::Value& stored) {
   const std::optional<Root> root = stored.revision ? decode_directory_value<Root>(stored.bytes) : Root{cluster};
   if (!root || root->cluster != cluster) return owner_.on_foreign_root();
   if (root->generation < next) {
-    if (root->is_complete && !owner_.has_been_in_use() && attempt_->checked_root != stored.revision)
+    if (root->is_complete && !owner_.is_known_to_share_history() && attempt_->checked_root != stored.revision)
       return check_for_another_history(*root, stored);
     const bool has_gone_back = !root->is_complete || root->generation + 1 < next;
     Root begun{cluster, next, false, {}, has_gone_back ? next : root->lost_writes_in, root->intact_rebuilds};

@@ -26,6 +26,12 @@ TEST(Simulation, KeepsEveryPromiseWhileEtcdIsForked) {
   EXPECT_GT(run_batch(options, fail).counts.at("round.etcd_forks").times, 40);
 }
 
+TEST(Simulation, ABrokerThatHasJustRebuiltAForkedEtcdIsNotTakenToHaveMissedARestore) {
+  BatchOptions options = seeds(910'245, 910'245);
+  options.forks_etcd = true;
+  EXPECT_FALSE(run_batch(options, fail).counts.contains("broker.folder_missed_a_restore"));
+}
+
 TEST(Simulation, KeepsEveryPromiseWhileSitesAreLost) {
   BatchOptions options = seeds(1, 80);
   options.loses_sites = true;

@@ -93,6 +93,29 @@ TEST_P(ForkedEtcd, AWriteThatIsReadFromOneBranchIsNotConfirmedBesideANewOneOfThe
   expect_one_session();
 }
 
+/// Like a folder that has missed a restore, it knows of a later generation than etcd, and not of a stream's last start.
+TEST_P(ForkedEtcd, ABrokerThatStartedDuringARebuildStaysIfEtcdLosesThatRebuild) {
+  Machine& late = broker("a4");
+  const auto has_said = [&](std::string_view notice) {
+    bool has = false;
+    cluster->on_notice = [&](Machine& machine, std::string_view what) { has |= &machine == &late && what == notice; };
+    until([&] { return has; }, notice);
+    cluster->on_notice = [](Machine&, std::string_view) {};
+  };
+  for (Machine* machine : cluster->machines()) machine->crash();
+  for (Machine* machine : cluster->machines())
+    if (machine != &late) machine->start();
+  pass(10s);
+  etcd().back_up();
+  command(broker("a1"), R"({"op":"rebuild","replace":0})");
+  pass(2s);
+  late.start();
+  has_said("etcd_rebuilt");
+  etcd().restore();
+  pass(10s);
+  EXPECT_TRUE(late.up());
+}
+
 using Sites = std::vector<std::uint32_t>;
 INSTANTIATE_TEST_SUITE_P(Clusters, ForkedEtcd, testing::Values(Sites{4}, Sites{9}, Sites{4, 5}, Sites{4, 2, 2}));
 

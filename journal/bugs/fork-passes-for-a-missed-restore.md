@@ -1,0 +1,13 @@
+# An etcd that lost a rebuild passed for a missed restore
+
+**How it showed.** In seed 910245 of `weir_sim --forks`, two brokers exited with `folder_missed_a_restore`, and the next rebuild waited for them. It needs no fork: restoring etcd just after a rebuild does the same.
+
+**Cause.** A broker had been down while a stream started. It came back, helped to rebuild etcd, and then read an etcd that was a generation behind. It had not used etcd since its start, so it took its own folder for one of another history.
+
+**Fix.** A process that has joined a rebuild no longer makes that check. It has passed it or had no need of it, and what it knows is in etcd already.
+
+**Test.** `ForkedEtcd.ABrokerThatStartedDuringARebuild...`, and `Simulation.ABrokerThatHasJustRebuiltAForkedEtcd...`, which runs the seed.
+
+**Cost.** None. A broker that also restarts at that moment cannot be told from a folder that missed a restore. It exits, and joins at its next start, once another broker has begun the rebuild.
+
+**Found by** the simulator.
