@@ -14,6 +14,8 @@ namespace {
 /// If their encoding would be longer than this, the older half of the marks are forgotten.
 constexpr std::size_t kMostTextBytes = 2 * wire::kMaxBookmarkBytes;
 constexpr std::size_t kLongTextBytes = 4096;
+/// Nothing ends the doubt, so without a limit such marks would in time leave no room for others.
+constexpr std::size_t kMostDoubtfulBytes = wire::kMaxBookmarkBytes / 2;
 
 std::size_t line_bytes(Bytes publisher, std::uint64_t number) {
   return publisher.size() + fmt::format_int(number).size() + 2;
@@ -28,41 +30,55 @@ std::vector<typename Marks::const_iterator> newest_first(const Marks& marks) {
 }
 }  // namespace
 
-/// The encoding is a line for each mark, with the id of its message. The most recent is last. An empty line
-/// follows the settled ones, if the text is so long that the next process may have to leave some out.
+/// The encoding is a line for each mark, with the id of its message. The most needed is last. If the text is so long
+/// that the next process may have to leave some out, an empty line follows the spare marks, and another the doubtful.
 Bookmark Bookmark::decode(Bytes encoded) {
   Bookmark bookmark;
-  std::uint64_t last_settled = 0;
+  std::optional<std::uint64_t> last_spare;
+  std::uint64_t last_settled = 0, last_without_room = 0;
   for (std::size_t end = 0; (end = encoded.find('\n')) != Bytes::npos; encoded.remove_prefix(end + 1)) {
     bookmark.add(encoded.substr(0, end));
     if (end == 0) last_settled = bookmark.last_added_;
+    if (end == 0 && !last_spare) last_spare = bookmark.last_added_;
+    if (encoded.size() > kMostDoubtfulBytes) last_without_room = bookmark.last_added_;
   }
-  for (auto& [key, mark] : bookmark.marks_)
+  for (auto& [key, mark] : bookmark.marks_) {
     if (mark.added <= last_settled) mark.checkpoint = {};
+    mark.may_await_replay = mark.added > std::max(last_spare.value_or(0), last_without_room);
+  }
   return bookmark;
+}
+
+Bookmark::Need Bookmark::need_of(const Mark& mark) const {
+  if (mark.checkpoint > settled_) return Need::certain;
+  return mark.may_await_replay ? Need::doubtful : Need::spare;
 }
 
 Bookmark::Encoded Bookmark::encode_with(const Bookmark& earlier) const {
   auto marks = newest_first(marks_);
   for (const auto mark : newest_first(earlier.marks_))
     if (!marks_.contains(mark->first)) marks.push_back(mark);
-  const auto is_settled = [this](auto mark) { return mark->second.checkpoint <= settled_; };
-  const std::size_t empty_line_bytes = std::ranges::any_of(marks, is_settled) ? 1 : 0;
+  const auto need = [this](auto mark) { return need_of(mark->second); };
+  std::ranges::stable_sort(marks, std::greater<>(), need);
+  const std::size_t empty_line_bytes = !marks.empty() && need(marks.back()) != Need::certain ? 2 : 0;
   std::size_t fitting = 0;
   for (std::size_t bytes = empty_line_bytes; fitting < marks.size(); ++fitting) {
     bytes += line_bytes(std::get<std::string>(marks[fitting]->first), marks[fitting]->second.number);
     if (bytes > wire::kMaxBookmarkBytes) break;
   }
-  Encoded encoded{.is_whole = forgotten_ <= settled_ && std::all_of(marks.begin() + fitting, marks.end(), is_settled)};
+  Encoded encoded{.is_whole =
+                      forgotten_ <= settled_ && (fitting == marks.size() || need(marks[fitting]) != Need::certain)};
   marks.resize(fitting);
   std::ranges::reverse(marks);
-  std::size_t settled_bytes = 0;
+  std::size_t spare_bytes = 0, settled_bytes = 0;
   for (const auto mark : marks) {
-    const bool are_all_settled = settled_bytes == encoded.text.size() && is_settled(mark);
     encoded.text += fmt::format("{}:{}\n", std::get<std::string>(mark->first), mark->second.number);
-    if (are_all_settled) settled_bytes = encoded.text.size();
+    if (need(mark) == Need::spare) spare_bytes = encoded.text.size();
+    if (need(mark) != Need::certain) settled_bytes = encoded.text.size();
   }
-  if (settled_bytes > 0 && encoded.text.size() > kLongTextBytes) encoded.text.insert(settled_bytes, "\n");
+  if (encoded.text.size() <= kLongTextBytes) return encoded;
+  if (settled_bytes > spare_bytes) encoded.text.insert(settled_bytes, "\n");
+  if (settled_bytes > 0) encoded.text.insert(spare_bytes, "\n");
   return encoded;
 }
 
@@ -81,7 +97,8 @@ void Bookmark::add(Bytes publisher, std::uint64_t number, Checkpoint checkpoint)
   text_bytes_ += line_bytes(publisher, number);
   found->second = {number, ++last_added_, checkpoint};
   if (text_bytes_ <= kMostTextBytes) return;
-  const auto sorted = newest_first(marks_);
+  auto sorted = newest_first(marks_);
+  std::erase_if(sorted, [](auto mark) { return mark->second.may_await_replay; });
   for (std::size_t index = sorted.size() / 2; index < sorted.size(); ++index) {
     text_bytes_ -= line_bytes(std::get<std::string>(sorted[index]->first), sorted[index]->second.number);
     forgotten_ = std::max(forgotten_, sorted[index]->second.checkpoint);

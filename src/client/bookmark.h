@@ -45,14 +45,20 @@ class Bookmark {
   bool empty() const { return marks_.empty(); }
   std::size_t text_bytes() const { return text_bytes_; }
   /// Roughly the memory that it takes.
-  std::size_t bytes() const { return marks_.size() * 96 + text_bytes_; }
+  std::size_t bytes() const { return marks_.size() * 104 + text_bytes_; }
 
  private:
   struct Mark {
     std::uint64_t number = 0;
     std::uint64_t added = 0;  ///< It is higher for a more recent one.
     Checkpoint checkpoint{};
+    /// An earlier process left it unsettled. Later checkpoints do not get past it while its stream is out of reach.
+    bool may_await_replay = false;
   };
+  /// The first two are settled.
+  enum class Need : std::uint8_t { spare, doubtful, certain };
+
+  Need need_of(const Mark& mark) const;
 
   std::map<std::pair<std::string, std::uint16_t>, Mark> marks_;  ///< By publisher and series.
   std::uint64_t last_added_ = 0;

@@ -1,4 +1,5 @@
 #include "tests/support/client_fixture.h"
+#include "tests/support/known_issue.h"
 
 namespace weir::client {
 namespace {
@@ -94,6 +95,34 @@ TEST_F(ConfirmingEachEvent, ABookmarkMayLeaveOutWhatAConfirmedCheckpointCovers) 
   EXPECT_TRUE(next.encode_with({}).is_whole);
   for (int count = 0; count < 3000; ++count) next.add(std::string(200, 'r') + std::to_string(count), 1);
   EXPECT_FALSE(next.encode_with({}).is_whole);
+}
+
+/// The stream of that publisher may be out of reach, so that no checkpoint gets past its events.
+TEST_F(ConfirmingEachEvent, WhereEarlierProcessesStoppedOutlastsAnyNumberOfOtherPublishers) {
+  auto& desk = session();
+  open_with("far:5\n");
+  hear_publishers('p', 8);
+  harness.say("a", wire::Checkpoint{1});
+  hear_publishers('q', 1);
+  EXPECT_EQ(stop(desk), Code::closed);
+
+  Bookmark next = Bookmark::decode(harness.bookmark);
+  EXPECT_TRUE(next.covers("far", 5));
+  next.settle_through(Checkpoint{1});
+  for (int count = 0; count < 12'000; ++count) next.add(std::string(200, 'r') + std::to_string(count), 1);
+  EXPECT_TRUE(Bookmark::decode(next.encode_with({}).text).covers("far", 5));
+}
+
+/// This shows a known issue. The broker has not said that it stored the checkpoint, as on a full disk it may not.
+TEST_F(ConfirmingEachEvent, StoppingStillTrustsThatAConfirmedCheckpointWasStored) {
+  auto& desk = session();
+  open_with("");
+  deliver_all("first", 1, 1);
+  hear_publishers('p', 4);
+  harness.say("a", wire::Checkpoint{1});
+  hear_publishers('q', 1);
+  const bool is_exact = stop(desk) != Code::closed || Bookmark::decode(harness.bookmark).covers("first", 1);
+  EXPECTED_TO_FAIL(EXPECT_TRUE(is_exact));
 }
 
 TEST_F(ConfirmingEachEvent, AnotherSessionDoesNotConfirmWhatAStoppedOneDrops) {
