@@ -8,6 +8,6 @@
 
 **Test.** `LongWholeHeaders.AreComparedWithABoundByAllTheirDigits`.
 
-**Cost.** None. `=` and `IN` with a literal of just 2^63 in size, or of over 2^128, still compare doubles.
+**Cost.** None. Places have since [given way to digits](long-header-equals-a-literal-that-it-only-rounds-to.md).
 
 **Found by** an independent test of that fix.

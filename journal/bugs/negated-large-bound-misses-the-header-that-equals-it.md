@@ -9,9 +9,6 @@ No release had either.
 
 **Test.** `LongWholeHeaders.EqualAComputedBoundInEitherOfItsForms` and `ALargeDouble.EscapesNoRestrictionByBeingWrittenInAnotherForm`.
 
-**Cost.** A filter that writes its entitlement's bound in the double's other form can still get a long header that lies between the two forms.
-
-**What is left.** At 2^63, having no place means the exact value, which the least integer needs. So `x >= -(9.223372036854776e18)` misses the header -9223372036854776000, which 0.2.0 accepted.
-`LongWholeHeaders.StillMissAComputedBoundAtTheEdgeOfTheIntegers` is expected to fail.
+**Cost.** A long header between the two forms could pass an entitlement, and a computed bound was still wrong at 2^63. [Keeping the digits](long-header-equals-a-literal-that-it-only-rounds-to.md) has replaced this fix.
 
 **Found by** an independent test of that fix.

@@ -12,13 +12,20 @@ namespace weir {
 
 /// A step, with nested steps of one kind made into one, and each set or range as a list of spans.
 struct Conclusion::Node {
+  /// A large literal is its double to most values, but its digits to a whole number that came as text. So those
+  /// numbers have a stretch of their own, after all other values.
+  enum class Stretch { below_all, values, between, long_numbers, above_all };
   /// A place between values: just before one, just after one, or beyond them all.
   struct Edge {
-    int beyond = 0;  ///< -1 is below every value, and 1 above.
+    Stretch stretch = Stretch::values;
     Literal value;
     bool is_after = false;
 
-    friend std::partial_ordering operator<=>(const Edge&, const Edge&) = default;
+    friend std::partial_ordering operator<=>(const Edge& a, const Edge& b) {
+      if (a.stretch != b.stretch) return a.stretch <=> b.stretch;
+      const auto order = a.stretch == Stretch::long_numbers ? compare_by_digits(a.value, b.value) : a.value <=> b.value;
+      return order != 0 ? order : a.is_after <=> b.is_after;
+    }
   };
   struct Span {
     Edge from, to;
@@ -33,10 +40,19 @@ namespace {
 
 using Node = Conclusion::Node;
 using Spans = std::vector<Node::Span>;
+using enum Node::Stretch;
 
-constexpr Node::Edge kBelowAll{-1}, kAboveAll{1};
+constexpr Node::Edge kBelowAll{below_all}, kBetween{between}, kAboveAll{above_all};
 
-Node::Span span_of(const Literal& value) { return {{0, value, false}, {0, value, true}}; }
+Node::Edge edge_at(Node::Stretch stretch, const Literal& value, bool is_after) {
+  if (stretch == values) return {values, value.without_digits(), is_after};
+  if (value.is_large() && value.residual == 0) return {long_numbers, value, is_after};
+  return {long_numbers, {Facet::number}};  // No long number lies between two smaller ones.
+}
+
+Node::Span span_of(const Literal& value, Node::Stretch stretch = values) {
+  return {edge_at(stretch, value, false), edge_at(stretch, value, true)};
+}
 
 void sort_and_join(Spans& spans) {
   const auto by_start = [](const Node::Span& a, const Node::Span& b) { return a.from < b.from; };
@@ -66,15 +82,20 @@ Spans spans_of(const Step& test) {
   if (test.op == Op::range) {
     using enum Range::End;
     const Range range = Range::read(test);
-    spans.push_back(
-        {range.low_end == none ? kBelowAll : Node::Edge{0, range.low.without_place(), range.low_end == open},
-         range.high_end == none ? kAboveAll : Node::Edge{0, range.high.without_place(), range.high_end == closed}});
+    const auto add = [&](Node::Stretch stretch, const Node::Edge& first, const Node::Edge& last) {
+      spans.push_back({range.low_end == none ? first : edge_at(stretch, range.low, range.low_end == open),
+                       range.high_end == none ? last : edge_at(stretch, range.high, range.high_end == closed)});
+    };
+    add(values, kBelowAll, test.type == Facet::number ? kBetween : kAboveAll);
+    if (test.type == Facet::number) add(long_numbers, kBetween, kAboveAll);
   } else if (const Members members(test); test.type == Facet::boolean) {
     for (const bool value : {false, true})
       if (members.contains(Literal::of(value)) != test.negated) spans.push_back(span_of(Literal::of(value)));
     return spans;
   } else {
     for (std::size_t index = 0; index < members.size(); ++index) spans.push_back(span_of(members[index]));
+    for (std::size_t index = 0; index < members.size(); ++index)
+      if (members[index].is_large()) spans.push_back(span_of(members[index], long_numbers));
   }
   sort_and_join(spans);
   return test.negated ? gaps_between(spans) : spans;
@@ -188,7 +209,7 @@ class Prover {
     return std::ranges::all_of(premise.spans, [&](const Node::Span& span) {
       if (!spend(1 + span.from.value.text.size() / kBytesComparedAsOne)) return false;
       if (to.op == Op::range) return has_span(conclusion.spans, span);
-      const bool is_one_value = span.from.beyond == span.to.beyond && span.from.value == span.to.value;
+      const bool is_one_value = span.from.stretch == span.to.stretch && span.from.value == span.to.value;
       return is_one_value && like(span.from.value.text, to.operand) != to.negated;
     });
   }

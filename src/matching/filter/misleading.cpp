@@ -87,15 +87,6 @@ Bytes problem_with(char32_t point, Bytes before, Bytes after, bool is_quoted) {
   return {};
 }
 
-/// The digits of a decimal number, from the first that is not zero to the last.
-std::string significant_digits(Bytes number) {
-  std::string digits;
-  for (const char letter : number.substr(0, number.find_first_of("eE")))
-    if (letter >= (digits.empty() ? '1' : '0') && letter <= '9') digits += letter;
-  digits.erase(digits.find_last_not_of('0') + 1);
-  return digits;
-}
-
 /// From here on, not every whole number is a double.
 constexpr double kFirstSparse = 0x1p53;
 
@@ -158,23 +149,21 @@ bool loses_digits(Bytes written, double nearest) {
   return digits != significant_digits({rounded, printed.ptr});
 }
 
-std::strong_ordering compare_close_decimals(Bytes one, Bytes other, double nearest) {
-  const std::string left = significant_digits(one), right = significant_digits(other);
-  const bool is_across_a_power_of_ten = std::abs(left.front() - right.front()) == '9' - '1';
-  return is_across_a_power_of_ten != (nearest < 0) ? right <=> left : left <=> right;
+std::string significant_digits(Bytes number) {
+  std::string digits;
+  for (const char letter : number.substr(0, number.find_first_of("eE")))
+    if (letter >= (digits.empty() ? '1' : '0') && letter <= '9') digits += letter;
+  digits.erase(digits.find_last_not_of('0') + 1);
+  return digits;
 }
 
-int place_beside(Bytes written, double nearest) {
-  char shortest[32], exact[320];
-  const auto of_shortest = std::to_chars(shortest, std::end(shortest), nearest, std::chars_format::scientific);
-  const auto of_exact = std::to_chars(exact, std::end(exact), nearest, std::chars_format::fixed, 0);
-  int place = 0;
-  for (const Bytes form : {Bytes(shortest, of_shortest.ptr), Bytes(exact, of_exact.ptr)})
-    if (const std::strong_ordering order = compare_close_decimals(written, form, nearest); order != 0)
-      place += order > 0 ? 1 : -1;
-  if (std::abs(nearest) != kEdgeOfIntegers) return place;
-  // The places on the side of zero belong to integers.
-  return nearest > 0 ? std::max(place + 1, 0) : std::min(place - 1, 0);
+std::strong_ordering compare_close_decimals(Bytes one, Bytes other, double nearest) {
+  for (Bytes* digits : {&one, &other}) {
+    digits->remove_prefix(std::ranges::find_if(*digits, [](char letter) { return letter > '0'; }) - digits->begin());
+    *digits = digits->substr(0, digits->find_last_not_of('0') + 1);
+  }
+  const bool is_across_a_power_of_ten = std::min(one, other).starts_with('1') && std::max(one, other).starts_with('9');
+  return is_across_a_power_of_ten != (nearest < 0) ? other <=> one : one <=> other;
 }
 
 bool loses_whole_digits(Bytes written, double nearest) {

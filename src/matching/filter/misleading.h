@@ -2,6 +2,7 @@
 
 // Characters and numbers that would give a selector another meaning than its reader sees.
 
+#include <algorithm>
 #include <cmath>
 #include <compare>
 #include <optional>
@@ -34,16 +35,18 @@ bool loses_digits(Bytes written, double nearest);
 /// The same, but only if digits before the point may be among them.
 bool loses_whole_digits(Bytes written, double nearest);
 
-/// Compares decimal numbers exactly, given that they are read as the same double and that its size is at least 1.
+/// The digits of a decimal number, from the first that is not zero to the last.
+std::string significant_digits(Bytes number);
+/// Compares numbers exactly, given that they are read as the same large double. Neither text may have a point between
+/// its digits, or an exponent.
 std::strong_ordering compare_close_decimals(Bytes one, Bytes other, double nearest);
-/// Where a decimal number lies among those that are read as the same double. The two that a bound is
-/// likely to be written as, the double's shortest form and its exact value, each have a place to themselves.
-int place_beside(Bytes written, double nearest);
 
 inline constexpr double kEdgeOfIntegers = 0x1p63;
 /// Untyped text of this kind means just those digits, while any other may be a double that was printed. The limit
-/// on its length bounds the time that a comparison takes.
-inline bool is_written_whole(Bytes number) { return number.size() <= 80 && number.find_first_of(".eE") == Bytes::npos; }
+/// on its length, which the largest double is within, bounds the time that a comparison takes.
+inline bool is_written_whole(Bytes number) {
+  return number.size() <= 320 && std::ranges::none_of(number, [](char c) { return c == '.' || (c | 0x20) == 'e'; });
+}
 
 /// Whether identifiers of 64 to 128 bits are rounded to this double, when untyped text is read as a number.
 inline bool stands_for_many_identifiers(double number) {

@@ -277,9 +277,11 @@ class Parser {
     for (; is_at_sign(); lexer_.advance()) negations += lexer_.token() == Token::minus;
     Operand read = lexer_.token() == Token::open ? parenthesised(negated) : word();
     read.place = place;
+    const Bytes digits = read.value.text;
     // A plus sign too needs a number.
     if (has_sign && negations == 0) apply(Opcode::multiply, read, {Kind::constant, place, {Facet::number, 1}, true});
     for (; negations > 0 && lexer_.is_ok(); --negations) apply(Opcode::negate, read, read);
+    if (has_sign && read.is_constant(Facet::number)) lexer_.keep_digits(read.value, digits);
     return read;
   }
 
@@ -343,6 +345,7 @@ class Parser {
                                                                                                  : Kind::arithmetic;
     } else if (const std::optional<Value> result = evaluate_expression(expression_of(left.code), EventView())) {
       left.value = Literal::of(*result);
+      lexer_.keep_digits(left.value);
       left.is_integer = type_of(*result) == Type::integer;
     } else {
       left.kind = Kind::unknown;

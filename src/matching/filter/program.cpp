@@ -6,27 +6,32 @@
 #include "base/same_bytes.h"
 #include "matching/filter/expression.h"
 #include "matching/filter/like.h"
-#include "matching/filter/misleading.h"
 
 namespace weir {
 namespace {
 
-/// A literal takes this much in a table. The text of strings follows the table.
+/// A literal takes this much in a table. Strings follow the table, and so do digits, with a zero byte at their end.
 constexpr std::size_t kSlotBytes = 12;
+/// A number with digits has no residual. In its place is their offset plus this, which is above any residual.
+constexpr std::int32_t kHasDigits = 1 << 16;
 /// Up to this many strings are quicker to compare in turn than to search.
 constexpr std::size_t kFewTexts = 8;
 
+bool has_digits(const Literal& literal) { return literal.type == Facet::number && !literal.text.empty(); }
+
 void write_table(Buffer& out, std::span<const Literal> literals) {
   std::size_t bytes = literals.size() * kSlotBytes;
-  for (const Literal& literal : literals) bytes += literal.text.size();
+  for (const Literal& literal : literals) bytes += literal.text.size() + has_digits(literal);
   char* const table = out.room(bytes);
   char *slot = table, *text = table + literals.size() * kSlotBytes;
   for (const Literal& literal : literals) {
     const bool is_text = literal.type == Facet::text;
     store<std::uint64_t>(slot, is_text ? text - table : std::bit_cast<std::uint64_t>(literal.nearest));
     store(slot + sizeof(double), is_text ? static_cast<std::int32_t>(literal.text.size()) : literal.residual);
+    if (has_digits(literal)) store<std::int32_t>(slot + sizeof(double), kHasDigits + (text - table));
     slot += kSlotBytes;
     text = store_short_bytes(text, literal.text);
+    if (has_digits(literal)) *text++ = '\0';
   }
   out.commit(bytes);
 }
@@ -35,29 +40,38 @@ Literal read_table(const char* table, Facet type, std::size_t index) {
   const char* slot = table + index * kSlotBytes;
   const auto small = load<std::int32_t>(slot + sizeof(double));
   if (type == Facet::text) return {.text = Bytes(table + load<std::uint64_t>(slot), small)};
+  if (small >= kHasDigits) [[unlikely]]
+    return {type, load<double>(slot), 0, table + (small - kHasDigits)};
   return {type, load<double>(slot), small};
 }
 
-/// A whole number that came as text is compared by its digits, and any other as a double.
-[[gnu::noinline]] bool has_large_number(Step test, double number, const EventView& event) {
-  Range range = Range::read(test);
-  const bool is_tied = number == range.low.nearest || number == range.high.nearest;
-  const auto text = is_tied ? event.find_text(test.attribute) : std::nullopt;
-  const bool has_digits = text && is_written_whole(*text);
-  const int place = has_digits ? place_beside(*text, number) : 0;
-  // A bound that was computed has no place, and so equals both forms of its double.
-  const bool is_a_form = std::abs(place) == 1 && std::abs(number) > kEdgeOfIntegers;
-  for (Literal* bound : {&range.low, &range.high}) {
-    if (!has_digits) *bound = bound->without_place();
-    if (is_a_form && bound->residual == 0) bound->residual = place;
-  }
-  return range.contains({Facet::number, number, place});
+/// order(literal) says how the value compares with it.
+bool is_member(const Members& members, auto order) {
+  std::size_t first = 0;
+  for (std::size_t count = members.size(); count > 1; count -= count / 2)
+    if (order(members[first + count / 2]) >= 0) first += count / 2;
+  return order(members[first]) == 0;
+}
+
+bool is_within(const Range& range, auto order) {
+  using enum Range::End;
+  return (range.low_end == none || (range.low_end == open ? order(range.low) > 0 : order(range.low) >= 0)) &&
+         (range.high_end == none || (range.high_end == open ? order(range.high) < 0 : order(range.high) <= 0));
+}
+
+[[gnu::noinline]] bool holds_for_large_number(Step test, Literal value, const EventView& event) {
+  if (const auto text = event.find_text(test.attribute); text && value.residual == 0 && is_written_whole(*text))
+    value.text = *text;
+  const auto order = [&](const Literal& literal) {
+    return has_digits(value) ? compare_by_digits(value, literal) : value <=> literal.without_digits();
+  };
+  return test.op == Op::member ? is_member(Members(test), order) : is_within(Range::read(test), order);
 }
 
 bool holds(const Step& step, const Literal& value, const EventView& event) {
+  if (value.is_large()) [[unlikely]]
+    return holds_for_large_number(step, value, event);
   if (step.op == Op::member) return Members(step).contains(value);
-  if (value.may_have_place()) [[unlikely]]
-    return has_large_number(step, value.nearest, event);
   return step.op == Op::range ? Range::read(step).contains(value) : like(value.text, step.operand);
 }
 
@@ -110,12 +124,12 @@ std::int64_t Literal::integer() const {
   return nearest < 0x1p63 ? static_cast<std::int64_t>(nearest) + residual : INT64_MAX + (residual + 1);
 }
 
-/// The residual of an integer that rounds to the edge of their range points toward zero.
-bool Literal::may_have_place() const {
-  return std::abs(nearest) > kEdgeOfIntegers || (std::abs(nearest) == kEdgeOfIntegers && residual * nearest >= 0);
+std::partial_ordering compare_by_digits(const Literal& one, const Literal& other) {
+  if (const auto order = one.without_digits() <=> other.without_digits(); order != 0 || !one.is_large()) return order;
+  constexpr Bytes kLeastInteger = "-9223372036854775808";  // The only such number that comes without its digits.
+  return compare_close_decimals(has_digits(one) ? one.text : kLeastInteger,
+                                has_digits(other) ? other.text : kLeastInteger, one.nearest);
 }
-
-Literal Literal::without_place() const { return {type, nearest, may_have_place() ? 0 : residual, text}; }
 
 Key Literal::key() const {
   return type == Facet::text ? text_key(text) : type == Facet::number ? number_key(nearest) : nearest != 0;
@@ -124,8 +138,8 @@ Key Literal::key() const {
 bool Literal::has_own_key() const { return text.size() <= kMaxPlainKeyBytes && std::abs(nearest) < 0x1p53; }
 
 void Members::write(Buffer& out, std::span<Literal> literals) {
-  for (Literal& literal : literals) literal = literal.without_place();
-  std::sort(literals.begin(), literals.end());
+  std::ranges::sort(
+      literals, [](const Literal& a, const Literal& b) { return a.is_large() ? compare_by_digits(a, b) < 0 : a < b; });
   out.append_fixed(static_cast<std::uint32_t>(literals.size()));
   write_table(out, literals);
 }
@@ -140,10 +154,7 @@ bool Members::contains(const Literal& value) const {
       if (same_bytes((*this)[i].text, value.text)) return value.type == type_;
     return false;
   }
-  std::size_t first = 0;
-  for (std::size_t count = size(); count > 1; count -= count / 2)
-    if ((*this)[first + count / 2] <= value) first += count / 2;
-  return (*this)[first] == value;
+  return is_member(*this, [&](const Literal& member) { return value <=> member; });
 }
 
 void Range::write(Buffer& out) const {
@@ -159,8 +170,7 @@ Range Range::read(const Step& step) {
 }
 
 bool Range::contains(const Literal& value) const {
-  return (low_end == End::none || (low_end == End::open ? value > low : value >= low)) &&
-         (high_end == End::none || (high_end == End::open ? value < high : value <= high));
+  return is_within(*this, [&](const Literal& bound) { return value <=> bound; });
 }
 
 bool run_program(Bytes program, EventView event) { return pass(program, false, event); }

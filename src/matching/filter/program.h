@@ -4,11 +4,13 @@
 // for three-valued logic: a test, negated or not, fails when its result is unknown, and AND and OR only ask what is
 // true.
 
+#include <cmath>
 #include <compare>
 #include <span>
 
 #include "base/buffer.h"
 #include "matching/filter/dimension.h"
+#include "matching/filter/misleading.h"
 #include "matching/filter/small_bytes.h"
 #include "weir/event.h"
 
@@ -86,21 +88,25 @@ inline void Step::close(Buffer& out, std::size_t opened) {
 struct Literal {
   Facet type = Facet::text;
   double nearest = 0;         ///< A number's nearest double, or 0 or 1 for a boolean.
-  std::int32_t residual = 0;  ///< An integer minus its nearest double. For a larger decimal, its place_beside().
-  Bytes text;
+  std::int32_t residual = 0;  ///< An integer minus its nearest double.
+  Bytes text;                 ///< A string, or the digits of a large number in a selector.
 
   static Literal of(const Value& value);
   /// The value of one that was made from an integer.
   std::int64_t integer() const;
-  /// Whether `residual` is a place.
-  bool may_have_place() const;
-  Literal without_place() const;
+  /// Whether whole numbers beyond 64 bits have this nearest double. Those that come as text are compared by their
+  /// digits. To any other value, a literal is what it is without them.
+  bool is_large() const { return std::abs(nearest) >= kEdgeOfIntegers; }
+  Literal without_digits() const { return {type, nearest, residual, is_large() ? Bytes() : text}; }
   Key key() const;
   /// Whether no other value has the same key.
   bool has_own_key() const;
 
   friend std::partial_ordering operator<=>(const Literal&, const Literal&) = default;
 };
+
+/// The order of numbers by all their digits.
+std::partial_ordering compare_by_digits(const Literal& one, const Literal& other);
 
 /// The operand of Op::member: sorted literals of one type. It reads them in place, so the program must outlive it.
 class Members {

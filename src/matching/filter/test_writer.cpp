@@ -34,8 +34,10 @@ bool is_boolean(const Operand& operand) {
 constexpr std::string_view kBooleansHaveNoOrder = "booleans have no order: use = or <>";
 constexpr std::string_view kRepeatsTooMuch = "this repeats too much of the selector when it is compiled";
 
-/// The lexer keeps the digits of a whole number beyond 64 bits, if it reads a selector as that was meant.
-bool is_rounded(const Literal& literal) { return literal.type == Facet::number && !literal.text.empty(); }
+/// The lexer keeps a whole number beyond 64 bits as it is written, if it reads a selector as that was meant.
+bool is_rounded(const Literal& literal) {
+  return literal.type == Facet::number && !literal.text.empty() && !literal.text.starts_with('.');
+}
 
 }  // namespace
 
@@ -73,7 +75,7 @@ void TestWriter::compare(const Operand& left, Token comparison, const Operand& r
   } else if (left.kind == OperandKind::condition || right.kind == OperandKind::condition) {
     compare_conditions(left, right, negated != (comparison == Token::unequal));
   } else if (left.kind == OperandKind::constant) {
-    result(compare_constants(left.value.without_place(), comparison, right.value.without_place()), negated);
+    result(compare_constants(left.value.without_digits(), comparison, right.value.without_digits()), negated);
   } else {
     const Opcode opcode = is_equality(comparison) ? Opcode::equality : Opcode::order;
     const Operand zero{OperandKind::constant, right.place, {Facet::number}};
@@ -221,7 +223,7 @@ void TestWriter::members_with_rounded_numbers(Bytes attribute, std::span<Literal
       exact.push_back(number);
       continue;
     }
-    rounded.push_back({Facet::number, number.nearest});
+    lexer_.keep_digits(rounded.emplace_back(number), number.text);
     digits.push_back({.text = number.text});
   }
   Step{negated ? Op::all : Op::any}.write(out_, [&] {

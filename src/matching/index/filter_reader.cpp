@@ -64,6 +64,7 @@ Interval rounded_interval(const Range& range) {
 Key own_key(const Literal& literal) { return literal.has_own_key() ? literal.key() : kAbsentKey; }
 
 Key own_integer_key(const Literal& number) {
+  if (number.is_large()) return kAbsentKey;  // A longer whole number may have the key of the least integer.
   return integer_key(number.residual ? Number::of(number.integer()) : Number::of(number.nearest));
 }
 

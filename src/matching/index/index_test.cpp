@@ -8,7 +8,6 @@
 #include "matching/filter/untyped.h"
 #include "matching/index/kernels.h"
 #include "tests/support/filter_families.h"
-#include "tests/support/known_issue.h"
 #include "tests/support/random_selectors.h"
 
 namespace weir {
@@ -73,12 +72,75 @@ TEST(ALargeDouble, EscapesNoRestrictionByBeingWrittenInAnotherForm) {
   EXPECT_FALSE(restriction.confine("x >= 1e23")->accepts(Event().set("x", 1e23).view()));
 }
 
-TEST(LongWholeHeaders, StillEqualALiteralThatIsOnlyTheirNearestDouble) {
-  EXPECTED_TO_FAIL(EXPECT_FALSE(accepts_headers("x = 1e40", '1' + std::string(39, '0') + '1')));
+TEST(LongWholeHeaders, DoNotEqualALiteralThatIsOnlyTheirNearestDouble) {
+  for (const std::size_t zeros : {40, 100, 308}) {
+    const std::string selector = "x = 1e" + std::to_string(zeros);
+    EXPECT_FALSE(accepts_headers(selector, '1' + std::string(zeros - 1, '0') + '1'));
+    EXPECT_TRUE(accepts_headers(selector, '1' + std::string(zeros, '0')));
+  }
 }
 
-TEST(LongWholeHeaders, StillMissAComputedBoundAtTheEdgeOfTheIntegers) {
-  EXPECTED_TO_FAIL(EXPECT_TRUE(accepts_headers("x >= -(9.223372036854776e18)", "-9223372036854776000")));
+TEST(LongWholeHeaders, MeetAComputedBoundAtTheEdgeOfTheIntegers) {
+  EXPECT_TRUE(accepts_headers("x >= -(9.223372036854776e18)", "-9223372036854776000"));
+}
+
+/// Numbers that crowd around a few doubles, in rising order, each as a header and as a selector may give it.
+const std::vector<std::pair<std::string, std::string>> kCrowdedNumbers{
+    {"-100000000000000000000001", "-1.00000000000000000000001e23"},
+    {"-100000000000000000000000", "-(1e23)"},
+    {"-99999999999999992000000", "-9.9999999999999992e22"},
+    {"-9223372036854776000", "-9.223372036854776e18"},
+    {"-9223372036854775809", "-9223372036854775809"},
+    {"-9223372036854775808", "-9223372036854775808"},
+    {"-9223372036854775807", "-9223372036854775807"},
+    {"7", "7"},
+    {"9223372036854775807", "9223372036854775807"},
+    {"9223372036854775808", "0x1p63"},
+    {"9223372036854775900", "9223372036854775900"},
+    {"9223372036854776000", "9.223372036854776e18"},
+    {"99999999999999991611392", "1e23 * 1"},
+    {"99999999999999991700000", "99999999999999991700000"},
+    {"99999999999999992000000", "9.9999999999999992e22"},
+    {"99999999999999995000000", "0.099999999999999995e24"},
+    {"100000000000000000000000", "+(1e23)"},
+    {"100000000000000000000001", "100000000000000000000001"}};
+
+TEST(LongWholeHeaders, AreComparedExactlyHoweverTheLiteralIsWritten) {
+  const std::size_t count = kCrowdedNumbers.size();
+  std::string odd_ones = "0";
+  for (std::size_t i = 1; i < count; i += 2) odd_ones += ", " + kCrowdedNumbers[i].second;
+  for (std::size_t i = 0; i < count; ++i) {
+    const std::string& header = kCrowdedNumbers[i].first;
+    EXPECT_EQ(accepts_headers("x IN (" + odd_ones + ")", header), i % 2 == 1) << header;
+    for (std::size_t j = 0; j < count; ++j) {
+      const std::string& literal = kCrowdedNumbers[j].second;
+      EXPECT_EQ(accepts_headers("x = " + literal, header), i == j) << header << ' ' << literal;
+      EXPECT_EQ(accepts_headers("x <> " + literal, header), i != j) << header << ' ' << literal;
+      EXPECT_EQ(accepts_headers("x < " + literal, header), i < j) << header << ' ' << literal;
+      EXPECT_EQ(accepts_headers("x <= " + literal, header), i <= j) << header << ' ' << literal;
+    }
+  }
+}
+
+TEST(LongWholeHeaders, EscapeNoRestrictionBetweenTwoSpellingsOfADouble) {
+  std::vector<std::string> selectors;
+  std::vector<Event> events;
+  for (const auto& [header, literal] : kCrowdedNumbers) {
+    for (const char* test : {"x = ", "x <> ", "x < ", "x <= ", "x >= "}) selectors.push_back(test + literal);
+    set_untyped(events.emplace_back(), "x", header);
+    events.push_back(Event().set("x", std::stod(header)));
+  }
+  for (const std::string& entitlement : selectors) {
+    const Restriction restriction = *Restriction::parse(entitlement, SelectorOrigin::stored);
+    EXPECT_TRUE(Restriction::parse("y = 1 OR " + entitlement, SelectorOrigin::stored)->covers(restriction));
+    for (const std::string& selector : selectors) {
+      const Filter alone = *Filter::parse(selector, SelectorOrigin::stored);
+      const Filter confined = *restriction.confine(selector, SelectorOrigin::stored);
+      for (const Event& event : events)
+        ASSERT_EQ(confined.accepts(event.view()), alone.accepts(event.view()) && restriction.accepts(event.view()))
+            << selector << " within " << entitlement;
+    }
+  }
 }
 
 TEST(ALargeDouble, EqualsItsLiteralInEveryKindOfTest) {

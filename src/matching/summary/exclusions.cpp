@@ -38,7 +38,7 @@ void write_exclusions(Buffer& out, const Filter& filter) {
     bool are_exact = true;
     for (std::size_t index = 0; index < members.size(); ++index) {
       const Literal value = members[index];
-      are_exact &= value.residual == 0;
+      are_exact &= value.residual == 0 && !value.is_large();
       if (step.type == Facet::text)
         encode(out, value.text);
       else

@@ -258,6 +258,13 @@ TEST(UnmergedSummary, ExcludesValuesAndIsNotCoveredByAnEntryThatDoes) {
   EXPECT_TRUE(link.admits(Event().set("room", "lab").set("size", 3.0)));
 }
 
+TEST(UnmergedSummary, ExcludesNoLongNumberThatOnlyRoundsToAnExcludedOne) {
+  Link link(make_summary("unmerged"));
+  link.add("x <> 1e40");
+  link.send();
+  EXPECT_TRUE(link.admits(Event().set("x", '1' + std::string(39, '0') + '1').set_second_value("x", 1e40)));
+}
+
 TEST(UnmergedSummary, SendsSeveralTermsAsOneEntryThatAdmitsNoMoreThanTheyDo) {
   Link link(make_summary("unmerged"));
   link.add("room = 'lab' AND kind = 1 AND (x < 10 OR x > 20 OR y = 5)");
