@@ -4,10 +4,12 @@
 
 **Cause.** [The fix](standby-publishes-twice-when-public-names-are-given.md) needs the client to quote its name's spelling, which that client does not.
 
-**Fix.** None yet. A broker could refuse the instances that stood by when the right changed, but would miss one that was reconnecting.
+**Fix.** That client does quote the last claim that a Redirect gave it. So it is redirected once before it may stand by, and its claim then says which name it stood by for.
+If the name that it would open is unknown or has another life, it is refused with `forbidden`. A failover can give a new name another life too, so this applies only to a tenant whose record says that the right has changed.
+Two other ways were weighed. Remembering the instances that stood by misses one that was reconnecting. Refusing all of that tenant's old standbys would refuse new processes for ever.
 
-**Test.** `test_a_released_standby_is_ended_by_a_change_of_public_names` is expected to fail.
+**Test.** `test_a_released_standby_is_ended_by_a_change_of_public_names`.
 
-**Cost.** None.
+**Cost.** A new field in the tenant's record, and one more round trip when such a standby starts.
 
 **Found by** an independent test of that fix.

@@ -8,6 +8,6 @@
 
 **Test.** `test_a_change_of_public_names_ends_a_standby_as_it_does_the_holder`.
 
-**Cost.** A new field in each of the two frames. A standby with the library of 0.2.0 quotes nothing, and so still goes on.
+**Cost.** A new field in each of the two frames. A standby with the library of 0.2.0 quotes nothing, and needed [another fix](released-standby-still-publishes-twice.md).
 
 **Found by** an independent test of the clients and tenants.

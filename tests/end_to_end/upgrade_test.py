@@ -365,21 +365,32 @@ class ClientOfTheSecondRelease(ReleasedClient):
 
 
 class ReleasedStandby(SecureTest):
+    def start_publisher(self, credential: str, state: str) -> harness.Subscriber:
+        process = self.spawn(SECOND_RELEASE, "pub", "--server", self.server, "--credential", credential, "--name", "exchange",
+                             "--sequence", "tick", "--standby", "--json", stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        self.addCleanup(process.stdin.close)
+        handler = harness.Subscriber(process)
+        while handler.lines.get(timeout=harness.PATIENCE)["state"] != state:
+            pass
+        return handler
+
+    def outcome_of(self, standby: harness.Subscriber) -> str:
+        while (line := standby.lines.get(timeout=harness.PATIENCE))["type"] == "status" and line["state"] != "connected":
+            pass
+        return line.get("code") or line["state"]
+
     def test_a_released_standby_is_ended_by_a_change_of_public_names(self):
         self.up_secure()
         acme = self.tenant("add", "acme", "--rights", "publish")
-        for state in "connected", "standby":
-            process = self.spawn(SECOND_RELEASE, "pub", "--server", self.server, "--credential", acme, "--name", "exchange",
-                                 "--sequence", "tick", "--standby", "--json", stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-            self.addCleanup(process.stdin.close)
-            handler = harness.Subscriber(process)
-            while handler.lines.get(timeout=harness.PATIENCE)["state"] != state:
-                pass
-        self.tenant("set", "acme", "--rights", "publish,public-names")
-        while (line := handler.lines.get(timeout=harness.PATIENCE))["type"] == "status" and line["state"] != "connected":
-            pass
-        with self.expected_to_fail("'connected' != 'forbidden'"):
-            self.assertEqual(line.get("code") or line["state"], "forbidden")
+        # The second change goes back to a name that exists.
+        for rights in "publish,public-names", "publish":
+            self.start_publisher(acme, "connected")
+            standby = self.start_publisher(acme, "standby")
+            self.tenant("set", "acme", "--rights", rights)
+            self.assertEqual(self.outcome_of(standby), "forbidden")
+        holder, standby = (self.start_publisher(acme, state) for state in ("connected", "standby"))
+        holder.process.kill()
+        self.assertEqual(self.outcome_of(standby), "connected")
 
 
 if __name__ == "__main__":

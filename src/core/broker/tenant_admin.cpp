@@ -89,7 +89,9 @@ Error set_terms(Tenant& tenant, const json::object& request) {
 /// No method recognises every wider selector, so sessions are ended only if the order says so.
 Error change_terms(Tenant& tenant, const json::object& request) {
   const std::string before = tenant.entitlement;
+  const bool had_public_names = tenant.rights.public_names;
   if (Error error = set_terms(tenant, request); error.code != Code::ok) return error;
+  tenant.has_renamed_publishers |= tenant.rights.public_names != had_public_names;
   const json::value* ends_sessions = request.if_contains("end_sessions");
   if (tenant.entitlement == before || (ends_sessions && *ends_sessions == true)) return {};
   if (const auto parsed = Restriction::parse(tenant.entitlement); !parsed) return parsed.error();

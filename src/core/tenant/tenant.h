@@ -65,7 +65,7 @@ struct Widening {
 
 /// What the directory holds about a tenant.
 struct Tenant {
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12};
   std::vector<std::string> hashes;  ///< Of its credentials, oldest first. None once it is revoked.
   std::string pseudonym_key;        ///< Never changes, since event IDs depend on it.
   Rights rights;
@@ -77,6 +77,7 @@ struct Tenant {
   std::uint64_t widenings_in_a_row = 0;  ///< So many of the last changes of entitlement were widenings.
   std::vector<Widening> widenings;       ///< Oldest first. A change that ends the sessions keeps them too.
   std::uint64_t deletions = 0;           ///< How many tenants of this name have been deleted.
+  bool has_renamed_publishers = false;   ///< `public_names` has been given or taken since it was added.
 
   /// Whether the entitlement may have become narrower since that version.
   bool has_narrowed_since(std::uint64_t version) const { return version + widenings_in_a_row < entitlement_version; }

@@ -4,6 +4,7 @@
 #include "core/broker/clients/metrics.h"
 #include "core/broker/clients/open_checks.h"
 #include "core/edge/sessions/time_limit.h"
+#include "core/tenant/renaming.h"
 
 namespace weir {
 namespace {
@@ -62,8 +63,7 @@ void NameResolver::open(ConnectionId connection, const wire::Open& open) {
   if (!account) return route(key, open);
   const auto name = cluster_name(*account, open);
   if (!name) return refuse(key, name.error());
-  if (has_been_renamed(*account, open, *name))
-    return refuse(key, {Code::forbidden, "the right to public names has changed, and with it this publisher's name"});
+  if (has_been_renamed(*account, open, *name)) return refuse(key, kRenamed);
   wire::Open renamed = open;
   renamed.name = *name;
   route(key, renamed);
@@ -127,6 +127,8 @@ void NameResolver::route(ChannelKey key, const wire::Open& open, bool is_rank_ch
   // The directory might bind a standby's lost name to another stream, which could not read its receipt.
   if (log != kNoLog && open.role == wire::Role::publisher && logs_.show_receipt(log, open.receipt))
     return refuse(key, {Code::data_lost, "the stream has lost this publisher's name and its last sequence number"});
+  if (log != kNoLog && has_stood_by_for_another_name(connections_.account_of(key.connection), open, wire::kUnclaimed))
+    return refuse(key, kRenamed);
   if (log != kNoLog && accept_invitation(key, open)) return;
   // The name has been deleted since the client heard of it, so only a client that is still there may create it again.
   if (log != kNoLog && !open.erase && !open.resuming && wire::is_held(open.claim))

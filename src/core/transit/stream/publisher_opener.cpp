@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "core/log/storage/epoch_ends.h"
+#include "core/tenant/renaming.h"
 
 namespace weir {
 namespace {
@@ -59,9 +60,14 @@ void PublisherOpener::open(ChannelKey key, const wire::Open& open, Account* acco
   const PublisherTable::Publisher* known = record_of(open.name);
   const NameHolder present = known ? known->holder() : NameHolder{};
   const NameHolder::Verdict verdict = known ? present.judge(open) : NameHolder::Verdict::obey;
+  if (has_stood_by_for_another_name(account, open, known ? present.claim() : wire::kUnclaimed))
+    return refuse_once_saved(key, kRenamed);
   if (open.is_standby && !open.resuming && known && known->instance != open.instance &&
-      standby_service_.is_held(open.name))
+      standby_service_.is_held(open.name)) {
+    if (verdict == NameHolder::Verdict::outdated && is_known_only_by_its_claim(account, open))
+      return channels_.send(key, wire::Redirect{key.channel, replica_.id(), {}, present.claim()});
     return standby_service_.stand_by(key, open.name, account ? account->tenant.entitlement : Bytes());
+  }
   if (!open.resuming && !channels_.handovers().may_take(open.name, open.rank, {present.rank, active_until(open.name)},
                                                         context_.clock.now)) {
     if (const auto holder = channels_.holder_of(open.name)) channels_.at(*holder).is_awaited = true;
