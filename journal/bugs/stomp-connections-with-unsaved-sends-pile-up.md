@@ -1,6 +1,7 @@
 # Connections with unsaved SENDs pile up
 
 **How it showed.** During an outage, closed STOMP connections with unsaved SENDs pile up until CONNECT is refused.
+With one of two brokers paused and `stomp_bytes=32MiB`, the 257th got `quota_exceeded`. Afterwards all 256 events arrived, and CONNECT worked again.
 
 **Cause.** Ending one would drop its SENDs.
 
