@@ -113,6 +113,47 @@ TEST_F(GivenUpSite, APrimaryThatWasOnlyPausedGoesOnWithoutEtcd) {
   cluster->etcd().set_down(false);
 }
 
+TEST_F(GivenUpSite, HoldersThatWereSuspendedMeanwhileAcknowledgeNothing) {
+  begin();
+  Publisher& pub = feed();
+  acknowledged(pub.publish({"red"}));
+  const std::array holders{&primary(), &backup()};
+  cut_off(*cluster, {&primary().host(), &backup().host(), &pub.app().host()});
+  const auto suspended_at = world.now();
+  for (Machine* machine : holders) machine->process().pause();
+  pass(8s);
+  command(broker("b2"), R"({"op":"recover","log":"stream-0","empty":true})");
+  for (Machine* machine : holders) machine->process().resume_from_suspension(world.now() - suspended_at);
+  const Publication& late = pub.publish({"red"});
+  pass(20s);
+  pub.app().kill();
+  EXPECT_FALSE(late.acknowledged());
+}
+
+TEST_F(GivenUpSite, HoldersThatNeedNobodysWordKeepTheirStreamUntilTheyAreRetired) {
+  plan.brokers_in_site = {2};
+  plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
+  cluster.emplace(world, plan);
+  until_replicated();
+  Publisher& pub = publisher("feed", "a1");
+  acknowledged(pub.publish({"red"}));
+  for (int added = 0; added < 3; ++added) cluster->join(0);
+  pass(5s);
+  cut_off(*cluster, {&broker("a1").host(), &broker("a2").host(), &pub.app().host()});
+  const char* const order = R"({"op":"recover","log":"stream-0","empty":true})";
+  pass(60s);
+  EXPECT_THAT(cluster->ask(broker("a3"), order), testing::HasSubstr("start a1, a2"));
+  acknowledged(pub.publish({"red"}));
+  pub.app().kill();
+  for (const char* name : {"a1", "a2"}) kill_for_good(broker(name));
+  command(broker("a3"), R"({"op":"rebuild","replace":0,"without":["a1","a2"]})");
+  pass(60s);
+  for (const char* log : {kStream, "sessions-a1-0", "sessions-a2-0"})
+    if (!cluster->report().find(log, "primary"))
+      command(broker("a3"), fmt::format(R"({{"op":"recover","log":"{}","empty":true}})", log));
+  until_replicated();
+}
+
 /// The parameter is the number of brokers in each site.
 class GivenUpHolders : public Story, public testing::WithParamInterface<std::vector<std::uint32_t>> {};
 
@@ -179,6 +220,25 @@ TEST_F(GivenUpSite, ARecoveryDoesNotBlameEtcdForItsMissingWitnesses) {
                              [&](std::string answer) { reply = std::move(answer); });
   until([&] { return !reply.empty(); }, "an answer");
   EXPECT_THAT(reply, testing::HasSubstr("weir rebuild-etcd --without a1 --without a2"));
+}
+
+/// This shows a known issue. The holders cannot tell that from being cut off.
+TEST_F(GivenUpSite, OfThreeBrokersTwoDoNotYetGoOnWithoutEtcd) {
+  plan.brokers_in_site = {3};
+  plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
+  begin();
+  Publisher& pub = publisher("feed", "a1");
+  cluster->etcd().set_down(true);
+  pass(2min);
+  acknowledged(pub.publish({"red"}));
+  broker("a3").crash();
+  pass(1min);
+  const Publication& late = pub.publish({"red"});
+  pass(10s);
+  EXPECTED_TO_FAIL(EXPECT_TRUE(late.acknowledged()));
+  broker("a3").start();
+  cluster->etcd().set_down(false);
+  acknowledged(late);
 }
 
 /// This shows a known issue. No lease can be timed by such a clock.

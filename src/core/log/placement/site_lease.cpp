@@ -67,7 +67,27 @@ std::vector<BrokerId> choose_grantors(const Membership& membership, LogId log, c
   return elsewhere.empty() ? neighbours : elsewhere;
 }
 
+void SiteLease::renew() {
+  count_suspension();
+  renew_from(services_.context.clock.now);
+}
+
+/// The turn's clock stands still while the machine is suspended, and those of the other brokers do not.
+void SiteLease::count_suspension() {
+  constexpr Duration kLongTurn = 1s;
+  const Context& context = services_.context;
+  if (!context.read_boot_clock || !context.cluster.membership.is_stream(log_)) return;
+  const Duration lead = context.read_boot_clock() - context.clock.now;
+  boot_clocks_lead_ = std::min(boot_clocks_lead_.value_or(lead), lead);
+  if (lead - *boot_clocks_lead_ < kLongTurn) return;
+  renewed_at_ -= lead - *std::exchange(boot_clocks_lead_, lead);
+  woke_at_ = context.clock.now;
+  calling_since_ = kNever;
+  revival_.reset();
+}
+
 bool SiteLease::check(const Placement& placement) {
+  count_suspension();
   const TurnClock& clock = services_.context.clock;
   if (age() < kSiteLease / 4 || !(clock.housekeeping || has_run_out())) return true;
   if (has_run_out() && (!revival_ || clock.now - calling_since_ > kSiteLease / 4)) {
@@ -85,7 +105,7 @@ bool SiteLease::check(const Placement& placement) {
 }
 
 void SiteLease::renew_from(Instant start) {
-  if (start <= renewed_at_) return;
+  if (start <= renewed_at_ || start < woke_at_) return;
   renewed_at_ = start;
   calling_since_ = kNever;
   revival_.reset();
@@ -149,13 +169,14 @@ Error check_lease_has_ended(const ReplicaStorage& storage, const Placement& plac
   };
   if (services.placements.learnt_at(storage.id()) >= earliest_live_renewal(services.context))
     return {Code::unavailable, kHoldersMayBeCutOff};
-  if (grantors.empty() || is_sure(placement.primary) || !can_grant(grantors, may_have_granted)) return {};
-  if (answers.contains(placement.primary) || !can_grant(grantors, is_absent))
-    return {Code::unavailable, kHoldersMayBeCutOff};
-
+  // Holders that knew of no other broker need nobody's word, so only an operator can say that they have stopped.
   std::vector<std::string> absent;
-  for (const BrokerId broker : placement.grantors)
-    if (is_absent(broker)) absent.push_back(services.context.cluster.name_of(broker));
+  for (const BrokerId broker : grantors.empty() ? std::vector{placement.primary, placement.backup} : placement.grantors)
+    if (membership.has(broker) && is_absent(broker)) absent.push_back(services.context.cluster.name_of(broker));
+  if (grantors.empty() ? absent.empty() : is_sure(placement.primary) || !can_grant(grantors, may_have_granted))
+    return {};
+  if (!grantors.empty() && (answers.contains(placement.primary) || !can_grant(grantors, is_absent)))
+    return {Code::unavailable, kHoldersMayBeCutOff};
   return {Code::invalid_request,
           fmt::format("too few brokers can say that its holders have stopped; start {}, or if they are gone for good, "
                       "run weir rebuild-etcd with --without for every broker that is gone",

@@ -29,7 +29,7 @@ class SiteLease {
   explicit SiteLease(const ReplicaStorage& storage) : services_(storage.services()), log_(storage.id()) {}
 
   /// Call it when an epoch begins, since its placement has just been written.
-  void renew() { renew_from(services_.context.clock.now); }
+  void renew();
   /// Tries to renew it, if that is due. Returns whether entries may be committed.
   bool check(const Placement& placement);
   void note_answer(Link from, const replication::PlacementUpdate& update);
@@ -38,12 +38,15 @@ class SiteLease {
  private:
   Duration age() const { return services_.context.clock.now - renewed_at_; }
   void renew_from(Instant start);
+  void count_suspension();
   bool call_grantors(const Placement& placement);
 
   LogServices& services_;
   const LogId log_;
   Instant renewed_at_;
   Instant calling_since_ = kNever;
+  Instant woke_at_;                           ///< When a suspension of the machine was last noticed.
+  std::optional<Duration> boot_clocks_lead_;  ///< Over the turn's clock, as far as that has been counted.
 
   /// A lease that has run out is renewed only by grantors which say that no recovery has asked them meanwhile.
   struct Revival {
