@@ -61,7 +61,8 @@ bool SessionTable::would_change(const Session& session, const SessionOpened& not
     return std::tie(either.instance, either.entitlement, either.claim, either.rank, either.log_start, either.sure_since,
                     either.opened_in);
   };
-  return fields_of(session) != fields_of(note) || session.is_stopped_at_gap || !session.widening_points.empty();
+  return fields_of(session) != fields_of(note) || session.is_stopped_at_gap || session.has_holder_left ||
+         !session.widening_points.empty();
 }
 
 SessionTable::Session* SessionTable::find_number(Number number) const {

@@ -42,6 +42,16 @@ TEST(SessionTable, TellsAnEntryThatMakesASessionFromOneThatReopensIt) {
   EXPECT_TRUE(table.adds_a_name(entry(SessionTable::Erased{1}, SessionTable::SessionOpened{1, "a", 8, 21})));
 }
 
+/// Otherwise a full disk leaves it unlogged, and the next process trusts a limit that this one has since passed.
+TEST(SessionTable, IsChangedByTheReturnOfAConflatingProcessThatHadLeft) {
+  SessionTable table;
+  const SessionTable::SessionOpened opened{1, "a", 7};
+  table.apply(1, entry(opened, SessionTable::SentThrough{1, {3, 4}, /*has_holder_left=*/true}));
+  EXPECT_TRUE(SessionTable::would_change(table.at(1), opened));
+  table.apply(2, entry(opened));
+  EXPECT_FALSE(SessionTable::would_change(table.at(1), opened));
+}
+
 TEST(SessionTable, ReadsOneLargeSessionFromASnapshotALittleAtATime) {
   SessionTable source, copy;
   source.apply(1, entry(SessionTable::SessionOpened{1, "a", 7}));
