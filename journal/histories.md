@@ -67,4 +67,4 @@ Delivering a returning site's events would put them behind later ones of the sam
 ## What remains
 
 - A restore of snapshots between which etcd was emptied may need `weir recover`. [Its cause is known](bugs/snapshots-around-an-emptied-etcd-leave-logs-waiting.md).
-- Clients of earlier releases have no receipts, so they show a loss only for their own names, or by a position.
+- Clients of earlier releases have no receipts, so [a tenant's](bugs/released-feed-is-told-of-a-restore-but-absent-sessions-are-not.md) shows a loss only for its own name, or by a position.

@@ -11,6 +11,6 @@ event beyond those, and gets the rest once it accepts the gap. Telling it at onc
 **Test.** `PartialRestore.TellsASessionBefore...` and `PartialRestore.GivesASession...`.
 
 **Cost.** One small entry for each such group and `watermark_interval`, while events flow. Events of the last moments before the snapshot come after the notice. If a stream has lost
-events beyond them, the session is told of that separately. The notice waits for every stream (`RestoreFaults.ASessionInDoubt...` is expected to fail).
+events beyond them, the session is told of that separately.
 
 **Found by** the developers, while they wrote [the design](../histories.md).

@@ -10,7 +10,7 @@ meets no gap, so it is told when it is next opened, while names are lost.
 **What failed.** At first any later start of the other streams counted, so a plain restart after one stream's break marked names as lost (`PartialRestore.OfOneStreamLosesNoNames...`).
 Starts are now paired by their times of day, so this rests on the clocks.
 
-**Still open.** A session that had filters is stopped at the stream's gap, but that notice does not say that it may lack a change too.
+**Later.** [Every group now logs a break](noticed-restore-is-hidden-by-the-logs-that-no-running-client-used.md), which tells sessions with filters too.
 
 **Test.** `Restore.ThatOnlyAPublisherShows...` and `Restore.ThatOnlyAStreamShows...`.
 

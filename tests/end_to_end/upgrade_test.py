@@ -340,6 +340,58 @@ class ReleasedClient(UpgradeTest):
         self.use(is_secure=True)
 
 
+class ReleasedClientThroughARestore(UpgradeTest):
+    """It has no receipt, so the brokers have only its word for the loss."""
+    release = SECOND_RELEASE
+
+    def told_to_an_absent_session(self, command, request, is_secure=False):
+        cluster, backup = self.folder / "cluster", self.folder / "backup"
+        self.start(is_secure)
+        if is_secure:
+            self.add_tenant()
+        with acting_as(self.credential):
+            stop(self.subscribe("a2", "absent", "n > 0").process)
+            running = harness.Subscriber(self.spawn(self.release, *command, "--json", "--server", self.brokers["a1"]["client"],
+                                                    stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+
+        def ask(number):
+            print(json.dumps(request | {"id": number}), file=running.process.stdin, flush=True)
+            self.assertEqual(running.next()["type"], "ack")
+
+        ask(1)
+        stop(self.process)
+        subprocess.run(["cp", "-a", "--sparse=always", cluster, backup], check=True)
+        self.start(is_secure)
+        ask(2)
+        self.send("feed-1", 1)
+        stop(self.process)
+        cluster.rename(self.folder / "replaced")
+        backup.rename(cluster)
+        self.start(is_secure)
+        self.assert_fatal(running, "data_lost")
+        if not is_secure:
+            wait_until(lambda: "names_lost" in weir("status", "--json", "--server", self.brokers["a2"]["client"]).stdout,
+                       "the restore to be noticed")
+        self.send("feed-1", 2)
+        with acting_as(self.credential):
+            absent = self.resume("a2", "absent")
+        while (line := absent.next())["type"] not in ("event", "fatal"):
+            pass
+        return line.get("code")
+
+    def test_a_publisher_has_absent_sessions_told(self):
+        self.assertEqual(self.told_to_an_absent_session(["pub", "--name", "running"], {"n": 0}), "data_lost")
+
+    def test_so_has_a_subscriber(self):
+        change = {"op": "subscribe", "filter": "n < 0"}
+        self.assertEqual(self.told_to_an_absent_session(["sub", "--session", "running", "--stdin"], change), "data_lost")
+
+    def test_a_tenants_released_client_does_not_yet_reveal_it(self):
+        told = self.told_to_an_absent_session(["pub", "--name", "running"], {"n": 0}, is_secure=True)
+        with self.expected_to_fail("None != 'data_lost'"):
+            self.assertEqual(told, "data_lost")
+
+
 class ReleasedBrokers(UpgradeTest):
     release = SECOND_RELEASE
 

@@ -34,24 +34,20 @@ void BindingAudit::work() {
     const LogStart* const latest =
         context_.clock.housekeeping ? replica->state_machine().history().latest_break() : nullptr;
     // An operator gives up holes in a log that etcd has outlived.
-    if (latest && latest->loss != LogStart::Loss::holes)
-      membership_watcher_.report_break(log, may_have_lost_sessions(*replica, *latest) ? latest->id : 0,
+    if (latest && latest->loss != LogStart::Loss::holes && !latest->is_inferred)
+      membership_watcher_.report_break(log, latest->id, restore_shown_by(replica->state_machine().history(), *latest),
                                        directory::revision_of(newest.generation, newest.write.revision));
   }
   if (context_.clock.housekeeping)
     std::erase_if(passes_, [this](const auto& pass) { return !logs_.replicas().contains(pass.first); });
 }
 
-/// A stream's break may be all that shows a restore of everything, but not if another stream has stayed up.
-bool BindingAudit::may_have_lost_sessions(const Replica& replica, const LogStart& broken) const {
-  const Membership& membership = context_.cluster.membership;
-  if (!membership.is_stream(replica.id())) return true;
-  const auto is_simultaneous = [&](const Restart& restart) {
-    return replica.state_machine().history().at_about(restart.id) == &broken;
-  };
-  for (std::uint32_t stream = 0; stream < membership.shape.streams; ++stream)
-    if (std::ranges::none_of(placements_.of(LogId{stream}).restarts, is_simultaneous)) return false;
-  return true;
+/// One log's break may be all that shows a restore of everything, but not if some stream has stayed up.
+WholeRestore BindingAudit::restore_shown_by(const LogHistory& history, const LogStart& broken) const {
+  const auto is_simultaneous = [&](const Restart& restart) { return history.at_about(restart.id) == &broken; };
+  for (std::uint32_t stream = 0; stream < context_.cluster.membership.shape.streams; ++stream)
+    if (std::ranges::none_of(placements_.of(LogId{stream}).restarts, is_simultaneous)) return {};
+  return {broken.id, &broken == history.starts().data() ? 0 : std::prev(&broken)->id};
 }
 
 void BindingAudit::advance(Replica& replica) {

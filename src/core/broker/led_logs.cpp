@@ -3,6 +3,27 @@
 #include "core/cluster/settings.h"
 
 namespace weir {
+namespace {
+
+/// Whether a publisher that has no receipt says that it has had more than the stream has, and no known loss explains
+/// it.
+bool reports_a_new_loss(const PublisherTable& table, const wire::Open& open, bool is_secure) {
+  if (!open.resuming || open.takes_receipts) return false;
+  const PublisherTable::Publisher* const known = table.find(open.name);
+  // With security, a name may be unknown because its spelling has changed.
+  const bool is_ahead = known ? known->holder().has_forgotten(open) ||
+                                    (known->holder().is_unbroken_for(open) && open.answered > known->outcomes.taken)
+                              : !is_secure && open.answered > 0;
+  bool has_started_since = false;
+  for (const LogStart& start : table.history().starts()) {
+    if (known && epoch_of(start.first) <= known->claimed_in) continue;
+    if (start.is_break() || start.is_afresh) return false;
+    has_started_since = true;
+  }
+  return is_ahead && has_started_since;
+}
+
+}  // namespace
 
 bool LedLogs::leads(LogId log) const { return streams_.contains(log) || edge_.groups().contains(log); }
 
@@ -59,11 +80,13 @@ bool LedLogs::show_receipt(LogId stream, Bytes receipt) {
 void LedLogs::open(LogId log, ChannelKey key, const wire::Open& open, Account* account, NameResolver::Binding binding) {
   if (streams_.contains(log)) {
     show_receipt(log, open.receipt);
+    // A tenant could make that up, and so stop everybody's sessions.
+    const PublisherTable& table = streams_.at(log).stream_writer.publisher_table();
+    if ((!account || account->tenant.rights.administer) && reports_a_new_loss(table, open, account != nullptr))
+      streams_.at(log).stream_sender.breaks().note({.start = table.history().latest_id() - 1});
     streams_.at(log).stream_writer.open(key, open, account);
   } else {
-    const Membership& membership = context_.cluster.membership;
-    const std::uint64_t lost_at = membership.has_lost_names() ? membership.last_reported_break : 0;
-    edge_.open(log, key, open, {binding.revision, binding.predates_loss, binding.may_be_lost, lost_at});
+    edge_.open(log, key, open, {binding.revision, binding.predates_loss, binding.may_be_lost});
   }
 }
 

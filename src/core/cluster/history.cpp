@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <functional>
+#include <numeric>
 
 namespace weir {
 
@@ -48,6 +49,11 @@ const LogStart* LogHistory::at_about(std::uint64_t id) const {
   const auto distance = [id](const LogStart& start) { return std::max(start.id, id) - std::min(start.id, id); };
   const auto nearest = std::ranges::min_element(starts_, {}, distance);
   return nearest != starts_.end() && distance(*nearest) < kMostApartNs ? &*nearest : nullptr;
+}
+
+const LogStart* LogHistory::after(const WholeRestore& restore) const {
+  const LogStart* const nearest = restore.start != 0 ? at_about(restore.start) : nullptr;
+  return nearest && nearest->id > std::midpoint(restore.start_before, restore.start) ? nearest : nullptr;
 }
 
 const LogStart* LogHistory::latest_break() const {

@@ -30,7 +30,7 @@ struct LogStart {
     holes,         ///< A session group has gone on without some entries before `previous`.
   };
 
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7};
   /// About the time of day, which no restore takes back. It rises from one start to the next. It is zero for a break at
   /// a start that an earlier release made.
   std::uint64_t id = 0;
@@ -38,8 +38,17 @@ struct LogStart {
   bool is_afresh = false;          ///< An operator has given up the log's state here, with its list of starts.
   Offset previous = 0, first = 0;  ///< The entries just before and after it.
   Offset found_at = 0;             ///< The entry that recorded the loss, if that is not `first`.
+  bool is_inferred = false;        ///< Only a WholeRestore says that there may be a loss.
 
   bool is_break() const { return loss != Loss::none; }
+};
+
+/// A break at which every stream started from disks too. All disks may then have gone back, though only one log shows
+/// it.
+struct WholeRestore {
+  static constexpr int kFieldNumbers[] = {1, 2};
+  /// The ids of that log's broken start and of the one before it. Zero means that there is none.
+  std::uint64_t start = 0, start_before = 0;
 };
 
 /// The starts that lead to a log's present state. Its state machine owns it, so it goes back with the disks. Whoever
@@ -61,6 +70,8 @@ class LogHistory {
   bool has_break_after(Offset offset) const;
   /// The start that is nearest in time to another log's, if it is near enough to have followed the same outage.
   const LogStart* at_about(std::uint64_t id) const;
+  /// The start that followed it, or null.
+  const LogStart* after(const WholeRestore& restore) const;
   /// The last one that has an id, or null.
   const LogStart* latest_break() const;
   /// The worst loss before any start that is later than the one with that id.

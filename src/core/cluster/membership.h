@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "core/cluster/history.h"
 
 namespace weir {
 
@@ -78,7 +79,7 @@ struct Shape {
 /// Who is in the cluster. A BrokerId is an index into `members`, which only grows.
 struct Membership {
   static constexpr const char* kKey = "membership";  ///< In the directory.
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 10, 30, 31, 32};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 10, 30, 31, 32, 33};
 
   Shape shape;
   std::vector<Member> members;
@@ -94,6 +95,7 @@ struct Membership {
   std::uint64_t names_lost_at = 0;
   std::uint64_t last_reported_break = 0;  ///< The highest LogStart::id of those breaks. Clearing leaves it.
   bool has_lost_publishers = false;  ///< Some stream has a break, so an unknown name may have had sequence numbers.
+  WholeRestore last_restore = {};
 
   bool has_lost_names() const { return names_lost_in != 0 || names_lost_at != 0; }
 

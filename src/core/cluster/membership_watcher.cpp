@@ -264,16 +264,18 @@ void MembershipWatcher::set_names_lost_in(std::uint64_t generation, std::functio
                   encode_directory_value(membership, cluster.membership_bytes), finish);
 }
 
-void MembershipWatcher::report_break(LogId log, std::uint64_t start, Directory::Revision now) {
+void MembershipWatcher::report_break(LogId log, std::uint64_t start, WholeRestore restore, Directory::Revision now) {
   const ClusterView& cluster = context_.cluster;
   const bool is_stream = cluster.membership.is_stream(log);
-  const bool is_reported = cluster.membership.last_reported_break >= start;
-  if (is_reported && (!is_stream || cluster.membership.has_lost_publishers)) return;
+  const bool is_new_restore = restore.start > cluster.membership.last_restore.start;
+  const bool loses_names = (!is_stream || restore.start != 0) && start > cluster.membership.last_reported_break;
+  if (!loses_names && !is_new_restore && (!is_stream || cluster.membership.has_lost_publishers)) return;
   if (!context_.clock.due(next_report_)) return;
   next_report_ = context_.clock.now + context_.settings[setting::heartbeat];
   Membership membership = cluster.membership;
-  membership.has_lost_publishers |= is_stream;
-  if (!is_reported) {
+  membership.has_lost_publishers |= is_stream || is_new_restore;
+  if (is_new_restore) membership.last_restore = restore;
+  if (loses_names) {
     membership.last_reported_break = start;
     membership.names_lost_at = std::max(now, cluster.membership_revision);
   }

@@ -52,9 +52,8 @@ class MembershipWatcher {
   /// Changes one member's entry, unless `change` returns an error. The ClusterView is up to date when that is called.
   void update(std::string name, std::function<Error(Member&)> change, std::function<void(Error)> done);
   /// Has the membership say that the log has that break, since the directory may have gone back with it. Call it again
-  /// and again.
-  /// If `start` is zero, no session is taken to be lost.
-  void report_break(LogId log, std::uint64_t start, Directory::Revision now);
+  /// and again. A stream's break loses no session's name unless it shows a restore.
+  void report_break(LogId log, std::uint64_t start, WholeRestore restore, Directory::Revision now);
   /// Sets Membership::names_lost_in. It fails unless the directory still has the membership of the ClusterView.
   void set_names_lost_in(std::uint64_t generation, std::function<void(bool is_set)> done,
                          Directory::Revision cleared_at = 0);

@@ -15,9 +15,10 @@ namespace weir {
 
 /// A start of a log from its disks, with the start and the epoch of the placement before it.
 struct Restart {
-  static constexpr int kFieldNumbers[] = {1, 2};
+  static constexpr int kFieldNumbers[] = {1, 2, 3};
   std::uint64_t id = 0;
   LogPosition after;
+  bool is_ordered = false;  ///< By an operator.
 };
 
 /// The directory's record of which brokers hold a log.
@@ -52,7 +53,7 @@ struct Placement {
   /// Earlier releases put IDs two series ahead of the floor for each rebuild of etcd and each reset. For a stream, this
   /// is one more than the count of those at the upgrade, by which IDs must stay ahead. It is zero until the upgrade.
   std::uint64_t id_lead = 0;
-  /// For a stream, its latest starts that no operator ordered, oldest first.
+  /// For a stream, its latest starts, oldest first.
   std::vector<Restart> restarts = {};
   /// For a session group, the revision of the last placement that an earlier primary led under. See Takeovers.
   Directory::Revision deposed_revision = 0;

@@ -18,9 +18,17 @@ void BrokerLifetime::stop_as_replaced(const std::string& by) {
 }
 
 void BrokerLifetime::stop_as_left_behind() {
-  if (std::exchange(must_restart_, true)) return;
-  context_.telemetry.notice("folder_missed_a_restore");
-  runtime_.on_left_behind();
+  left_behind_mark_ = local_.set_left_behind(true);
+  context_.clock.wake_at(context_.clock.now);
+}
+
+bool BrokerLifetime::finish_stopping() {
+  if (!left_behind_mark_) return false;
+  if (local_.is_on_disk(*left_behind_mark_) && !std::exchange(must_restart_, true)) {
+    context_.telemetry.notice("folder_missed_a_restore");
+    runtime_.on_left_behind();
+  }
+  return true;
 }
 
 void BrokerLifetime::step_aside() {

@@ -38,7 +38,10 @@ class BrokerLifetime {
   void restart_broker(std::string_view why);
   /// `by` finishes the sentence "This broker has been replaced by ...".
   void stop_as_replaced(const std::string& by);
+  /// The broker first records that on its disk, since an etcd that is emptied could not show it again.
   void stop_as_left_behind();
+  /// Stops the broker once its disk says so. Returns whether it has been left behind.
+  bool finish_stopping();
   /// Another process seems to run as this broker, in the same tenure. This one records that on its disk and starts
   /// again, as a challenger (see MembershipWatcher).
   void step_aside();
@@ -57,6 +60,7 @@ class BrokerLifetime {
   bool must_restart_ = false, has_reported_joining_ = false;
   /// It starts again only once its disk says so. A process that did not know would take the name from its rival.
   bool is_stepping_aside_ = false;
+  std::optional<Journal::Mark> left_behind_mark_;
 };
 
 }  // namespace weir::directory

@@ -125,6 +125,7 @@ void EtcdState::enter(State state) {
 
 void EtcdState::begin_using() {
   has_been_in_use_ = true;
+  local_.set_left_behind(false);
   peers_.identities().settle_start();
   // The membership with which this broker enrolled was read before any check, and so was not remembered then.
   local_.remember(Membership::kKey, {context_.cluster.membership_bytes, context_.cluster.membership_revision});

@@ -39,7 +39,8 @@ void FolderCheck::check_stream(std::uint64_t generation, std::size_t stream, boo
   read(generation, key_of_stream(stream), [=, this](Bytes stored) {
     const Placement placement = decode_directory_value<Placement>(stored).value_or(Placement{});
     for (const Restart& restart : placement.restarts)
-      if (restart.id > known.start && (restart.after < known || !is_member)) return lifetime_.stop_as_left_behind();
+      if (!restart.is_ordered && restart.id > known.start && (restart.after < known || !is_member))
+        return lifetime_.stop_as_left_behind();
     check_stream(generation, stream + 1, is_member);
   });
 }

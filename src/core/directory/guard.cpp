@@ -50,7 +50,7 @@ void Guard::work() {
     store_.set_pace(pace_at_start(local_));
     etcd_.start();
   }
-  if (lifetime_.finish_stepping_aside()) return;
+  if (lifetime_.finish_stopping() || lifetime_.finish_stepping_aside()) return;
   for (const auto& callback : std::exchange(next_turn_, {})) callback();
   if (context_.clock.housekeeping) {
     if (etcd_.is_enrolled()) store_.set_pace(routine_interval(context_.cluster.membership, {}));

@@ -51,6 +51,11 @@ void LocalCopy::set_unchecked_streams(std::vector<LogPosition> streams) {
   write({.header = header_});
 }
 
+Journal::Mark LocalCopy::set_left_behind(bool is_left_behind) {
+  if (std::exchange(header_.is_left_behind, is_left_behind) != is_left_behind) write({.header = header_});
+  return journal_.written();
+}
+
 void LocalCopy::set_enrolment(Enrolment enrolment) {
   if (header_.enrolment == enrolment) return;
   header_.enrolment = enrolment;

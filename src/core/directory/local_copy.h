@@ -21,7 +21,7 @@ class LocalCopy {
   static constexpr LogId kLog{raw(kNoLog) - 1};
 
   struct Header {
-    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 10, 11, 30};
+    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 10, 11, 30, 31};
     bool has_cluster = false;
     std::uint64_t identity = 0;
     KnownWrite newest;
@@ -33,6 +33,7 @@ class LocalCopy {
     /// After a rebuild without this broker, Placement::beginning() of each stream as it last knew that. See
     /// FolderCheck.
     std::vector<LogPosition> unchecked_streams = {};
+    bool is_left_behind = false;  ///< etcd has shown that this folder missed a restore, and has not accepted it since.
   };
   /// The body of one journal record.
   struct Update {
@@ -69,6 +70,8 @@ class LocalCopy {
   /// Makes this the copy of a broker that has never seen a cluster.
   void forget_cluster();
   void set_unchecked_streams(std::vector<LogPosition> streams);
+  /// Returns the mark at which the journal has that.
+  Journal::Mark set_left_behind(bool is_left_behind);
   void set_enrolment(Enrolment enrolment);
   bool is_enrolment_on_disk() const { return is_on_disk(enrolment_mark_); }
   void set_newest(const KnownWrite& newest);

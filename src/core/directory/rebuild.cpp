@@ -75,6 +75,8 @@ void Rebuild::on_root(const Store::Value& stored) {
   const std::uint64_t cluster = local_.header().identity, next = local_.header().newest.generation + 1;
   const std::optional<Root> root = stored.revision ? decode_directory_value<Root>(stored.bytes) : Root{cluster};
   if (!root || root->cluster != cluster) return owner_.on_foreign_root();
+  // Only a whole etcd can show that the cluster has been restored once more.
+  if (local_.header().is_left_behind && (stored.revision == 0 || !root->is_complete)) return owner_.on_left_behind();
   if (root->generation < next) {
     if (root->is_complete && !owner_.is_known_to_share_history() && attempt_->checked_root != stored.revision)
       return check_for_another_history(*root, stored);
@@ -106,6 +108,7 @@ void Rebuild::check_for_another_history(const Root& root, const Store::Value& st
 
   const auto go_on = [this, stored] {
     attempt_->checked_root = stored.revision;
+    if (local_.header().unchecked_streams.empty()) local_.set_left_behind(false);
     on_root(stored);
   };
   const auto on_confirmed_write = [=, this, weak = std::weak_ptr(attempt_)](const Store::Answer& answer) {

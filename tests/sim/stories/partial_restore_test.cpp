@@ -97,6 +97,72 @@ TEST_F(PartialRestore, RefusesAFolderThatMissedItAfterARebuildOfEtcdToo) {
   until_received(successor(absent), later);
 }
 
+TEST_F(PartialRestore, KeepsAFolderThatItHasRefusedOutOfALaterRebuild) {
+  begin();
+  back_up_all();
+  Machine& added = cluster->join(0);
+  pass(10s);
+  for (int round = 0; round < 3; ++round) fail_over_and_back(primary());
+  kill_for_good(added);
+  restore_all();
+  added.start();
+  pass(5s);
+  ASSERT_FALSE(added.up());
+  Subscriber& absent = absent_reader();
+  absent.life().may_end_with.reset();
+  const Publication& later = publish_once();
+  restart_all([&] {
+    cluster->etcd().lose_data();
+    added.start();
+    pass(5s);
+    EXPECT_FALSE(added.up());
+  });
+  until_received(successor(absent), later);
+}
+
+TEST_F(PartialRestore, AcceptsAFolderThatItHasRefusedIfAllOthersAreRestoredAgain) {
+  begin();
+  back_up_all();
+  for (int round = 0; round < 3; ++round) fail_over_and_back(primary());
+  Machine& late = broker("b2");
+  kill_for_good(late);
+  restore_all();
+  late.start();
+  pass(10s);
+  ASSERT_FALSE(late.up());
+  restart_all([&] {
+    for (Machine* machine : cluster->machines())
+      if (machine != &late) machine->drive().damage(Damage::rolled_back);
+    cluster->etcd().restore();
+    late.start();
+    pass(2s);
+  });
+  late.gone = false;
+  pass(20s);
+  EXPECT_TRUE(late.up());
+  publish_once();
+}
+
+TEST_F(PartialRestore, WithADeadMachineLosesUnknownSessionsToo) {
+  begin();
+  back_up_all();
+  Subscriber& absent = absent_reader();
+  Publisher& pub = feed();
+  acknowledged(pub.publish({"red"}));
+  Machine& dead = backup();
+  restart_all([&] {
+    for (Machine* machine : cluster->machines()) machine->drive().damage(Damage::rolled_back);
+    cluster->etcd().restore();
+    dead.gone = true;
+  });
+  recover_stuck_logs(/*empty=*/false);
+  EXPECT_EQ(ending_of(pub), Code::data_lost);
+  pass(2s);
+  Subscriber& back = successor(absent);
+  pass(10s);
+  EXPECT_EQ(back.ending(), Code::data_lost);
+}
+
 TEST_F(PartialRestore, RefusesTheFolderOfAMemberThatWasLeftOutOfIt) {
   begin();
   back_up_all();
@@ -197,6 +263,27 @@ TEST_F(PartialRestore, TellsARunningSessionThatHasRemovedItsLastFilter) {
   restore_all();
   until_replicated();
   EXPECT_EQ(ending_of(sub), Code::data_lost);
+}
+
+TEST_F(PartialRestore, TellsASessionInDoubtWhileAStreamIsDown) {
+  begin();
+  Subscriber& absent = absent_reader();
+  const Publication& owed = publish_once();
+  pass(6s);
+  back_up_all();
+  reader("other").app().kill();
+  cluster->history().sessions.back().over = true;
+  pass(6s);
+  for (const char* name : {"a1", "a2", "a3", "a4", "b2", "b3", "b4"}) broker(name).drive().back_up();
+  restore_all();
+  until_replicated();
+  const std::array holders{&holder(kStream, "primary"), &holder(kStream, "backup")};
+  for (Machine* machine : holders) machine->crash();
+  Subscriber& back = successor(absent);
+  pass(10s);
+  EXPECT_EQ(back.ending(), Code::data_lost);
+  for (Machine* machine : holders) machine->start();
+  until_received(accept_gap(absent), owed);
 }
 
 }  // namespace

@@ -34,6 +34,22 @@ TEST_F(RestoreFaults, SnapshotsDoNotYetStartUnaidedIfEtcdWasEmptiedBetweenThem) 
   EXPECTED_TO_FAIL(EXPECT_FALSE(waits));
 }
 
+TEST_F(RestoreFaults, AFolderThatMissedItIsNotYetRefusedIfItFirstMeetsAnEmptyEtcd) {
+  begin();
+  back_up_all();
+  Machine& added = cluster->join(0);
+  pass(10s);
+  kill_for_good(added);
+  restore_all();
+  restart_all([&] {
+    cluster->etcd().lose_data();
+    added.gone = false;
+  });
+  pass(20s);
+  EXPECTED_TO_FAIL(EXPECT_FALSE(added.up()));
+  recover_stuck_logs(/*empty=*/false);
+}
+
 TEST_F(RestoreFaults, ASessionWhoseProcessRanThroughItIsStillToldTwice) {
   begin();
   Subscriber& earlier = absent_reader();
@@ -63,26 +79,6 @@ TEST_F(RestoreFaults, ANumberIsStillPublishedAgainBeforeTheEvidenceComes) {
   running.app().pause_reading(false);
   EXPECT_EQ(ending_of(second), Code::data_lost);
   cluster->history().events[lost.serial].content.sequence = 1;  // The checkers would report the same.
-}
-
-TEST_F(RestoreFaults, ASessionInDoubtIsNotYetToldWhileAStreamIsDown) {
-  begin();
-  Subscriber& absent = absent_reader();
-  pass(6s);
-  back_up_all();
-  reader("other").app().kill();
-  cluster->history().sessions.back().over = true;
-  pass(6s);
-  for (const char* name : {"a1", "a2", "a3", "a4", "b2", "b3", "b4"}) broker(name).drive().back_up();
-  restore_all();
-  until_replicated();
-  const std::array holders{&holder(kStream, "primary"), &holder(kStream, "backup")};
-  for (Machine* machine : holders) machine->crash();
-  Subscriber& back = successor(absent);
-  pass(10s);
-  EXPECTED_TO_FAIL(EXPECT_EQ(back.ending(), Code::data_lost));
-  for (Machine* machine : holders) machine->start();
-  EXPECT_EQ(ending_of(back), Code::data_lost);
 }
 
 }  // namespace

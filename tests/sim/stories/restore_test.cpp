@@ -84,7 +84,8 @@ TEST_F(Restore, APublishersReceiptHasEachSessionToldOnceAndNoLaterSession) {
   pub.app().pause_reading(true);
   restore_all();
 
-  Subscriber &past_it = successor(early), &fresh = subscriber("fresh");
+  Subscriber &past_it = successor(early),
+             &fresh = app_near("b5").subscriber(cluster->new_session("fresh"), OpenMode::create);
   acknowledged(fresh.subscribe(1, everything()));
   Publisher& other = publisher("other");
   const Publication& between = acknowledged(other.publish({"red"}));
@@ -224,6 +225,107 @@ TEST_F(Restore, ThatOnlyAStreamShowsIsToldToASessionThatHadNoFilter) {
   EXPECT_EQ(back.ending(), Code::data_lost);
   sub.life().incarnations.front().changes.clear();  // The restore has undone it.
   acknowledged(accept_gap(sub).subscribe(1, everything()));
+}
+
+TEST_F(Restore, ThatOnlyAStreamShowsStopsASessionBeforeItsOldFilterYieldsAnEvent) {
+  begin();
+  Subscriber& sub = reader("desk", topic_is("red"));
+  back_up_all();
+  acknowledged(sub.modify(1, topic_is("blue")));
+  sub.app().kill();
+  acknowledged(feed().publish({"green"}));
+  restore_all();
+  acknowledged(publisher("other", "b1").publish({"red"}));
+  Subscriber& back = successor(sub);
+  EXPECT_EQ(ending_of(back), Code::data_lost);
+  EXPECT_THAT(back.received(), IsEmpty());
+  sub.life().incarnations.front().changes.pop_back();  // The restore has undone it.
+}
+
+TEST_F(Restore, ThatOnlyAnotherGroupShowsIsToldToAnAbsentSession) {
+  begin();
+  Subscriber& absent = absent_reader();
+  back_up_all();
+  Subscriber& running = subscriber("running", "a4");
+  running.life().may_end_with = Code::data_lost;
+  Subscriber& second = successor(absent);
+  acknowledged(second.subscribe(2, topic_is("red")));
+  second.app().kill();
+  restore_all();
+  EXPECT_EQ(ending_of(running), Code::data_lost);
+  Subscriber& back = successor(absent);
+  pass(10s);
+  EXPECT_EQ(back.ending(), Code::data_lost);
+}
+
+TEST_F(Restore, ThatOnlyAnotherStreamShowsIsToldToASequencedPublishersSuccessor) {
+  begin();
+  const auto sequenced = [this](const std::string& name) -> Publisher& {
+    return app_near("b1").publisher(name, {}, Sequencing::sequenced);
+  };
+  cluster->history().lost_publishers.insert("quotes");
+  Publisher &first = sequenced("quotes"), &running = sequenced("running");
+  for (Publisher* pub : {&first, &running}) acknowledged(pub->publish({.topic = "red", .sequence = 1}));
+  back_up_all();
+  acknowledged(first.publish({.topic = "red", .sequence = 2}));
+  first.app().kill();
+  Publisher& witness = feed();
+  acknowledged(witness.publish({"red"}));
+  witness.app().pause_reading(true);
+  restore_all();
+  Publisher& early = sequenced("quotes");
+  pass(2s);
+  witness.app().pause_reading(false);
+  pass(10s);
+  Publisher& late = sequenced("quotes");
+  pass(2s);
+  for (Publisher* pub : {&early, &late}) EXPECT_EQ(pub->ending(), Code::data_lost);
+  acknowledged(running.publish({.topic = "red", .sequence = 2}));
+}
+
+TEST_F(Restore, ThatComesToLightLateIsToldToASessionThatWasMadeAnewMeanwhile) {
+  begin();
+  back_up_all();
+  Subscriber& lost = absent_reader();
+  lost.life().over = true;
+  Publisher& pub = feed();
+  acknowledged(pub.publish({"red"}));
+  pub.app().pause_reading(true);
+  restore_all();
+  Subscriber& anew = reader(lost.name());
+  pub.app().pause_reading(false);
+  pass(10s);
+  EXPECT_EQ(anew.ending(), Code::data_lost);
+  until_received(accept_gap(anew), publish_once());
+}
+
+TEST_F(Restore, ThatOnlyAGroupShowsIsHeededBySnapshotsAndReplays) {
+  plan.settings[setting::keep] = 1h;
+  begin();
+  const Time start(1'800'000'000s + world.now());
+  const Publication& kept = quote("red", 6);
+  pass(6s);
+  back_up_all();
+  excuse(quote("red", 7));
+  Subscriber& running = subscriber("running");
+  running.life().may_end_with = Code::data_lost;
+  restore_all();
+  EXPECT_EQ(ending_of(running), Code::data_lost);
+  command(broker("b2"), fmt::format(R"({{"op":"clear_names_lost","revision":{}}})",
+                                    *cluster->report().membership_revisions.rbegin()));
+  const std::string added = cluster->join(0).name();
+  pass(10s);
+  const Publication& later = quote("blue", 8);
+  for (const std::string& edge : {std::string("b5"), added}) {
+    SessionLife& life = cluster->new_session("replay-" + edge);
+    life.may_end_with = Code::data_lost;
+    Subscriber& replay = app_near(edge).subscriber(life, SessionOptions{.from = ReplayStart{start}});
+    replay.subscribe(1, everything());
+    pass(10s);
+    ASSERT_EQ(replay.ending(), Code::data_lost) << edge;
+    until_received(accept_gap(replay), later);
+  }
+  EXPECT_EQ(incomplete_snapshot(), (std::set{kept.serial, later.serial}));
 }
 
 TEST_F(Restore, SnapshotsAndReplaysHeedTheBreak) {

@@ -101,7 +101,8 @@ void CatchUp::join(Session& session) {
 
 bool CatchUp::join_early(Session& session) {
   if (!needs_replay(session)) return false;
-  if (!session.is_borrowing() && offsets_.passed_anywhere() < session.join_fence()) return false;
+  if (!session.is_borrowing() && !session.progress().has_gap && offsets_.passed_anywhere() < session.join_fence())
+    return false;
   session.progress.edit().has_joined_early = true;
   join(session);
   return true;
@@ -247,6 +248,26 @@ OffsetVector CatchUp::check_barrier(Session& session, flow::FenceNumber fence) {
   if (progress.is_ahead_of_sent) flows_.context.telemetry.notice("barrier_reached", session.record().name);
   progress.is_ahead_of_sent = false;
   return reached;
+}
+
+OffsetVector CatchUp::check_streams_in_reach(Session& session, flow::FenceNumber fence) {
+  if (fence > overdue_fence_ || session.is_looking_ahead()) return nullptr;
+  Session::Progress& progress = session.progress.edit();
+  Offsets until = progress.last_in_reach ? *progress.last_in_reach : *offsets_.current();
+  bool are_all_in_reach = true;
+  for (flow::Stream stream = 0; stream < until.size(); ++stream) {
+    if (upstream_.awaits(stream, overdue_fence_)) {
+      until[stream] = 0;
+      are_all_in_reach = false;
+    } else if (offsets_.passed(stream) < fence) {
+      return nullptr;
+    }
+  }
+  if (are_all_in_reach) return nullptr;
+  progress.last_in_reach = offset_vector_at(until);
+  OffsetVector reached = offsets_.reached(session);
+  if (is_short_of(*reached, until) || may_gap_grow(progress, until)) return nullptr;
+  return session.is_diverted() && session.diversion()->may_be_outdated_at(*reached) ? nullptr : reached;
 }
 
 void CatchUp::prepare_for_change(Session& session) {

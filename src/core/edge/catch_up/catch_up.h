@@ -39,7 +39,7 @@ class CatchUp {
   void join(Session& session);
   /// The same while that fence is held up on some stream. The session is replayed the others, and each of the rest once
   /// the fence has passed there. Returns false, and does nothing, if it is owed no events, or the fence has passed
-  /// nowhere and it does not borrow its filters.
+  /// nowhere and it neither borrows its filters nor has a gap.
   bool join_early(Session& session);
   void on_stopping(Session& session) { leave_replay_group(session); }
 
@@ -68,6 +68,11 @@ class CatchUp {
   /// gap is waiting for the barrier and the replay is beyond it, this returns the offsets that the session has reached.
   /// The client then has nothing from beyond those. Otherwise it returns null.
   OffsetVector check_barrier(Session& session, flow::FenceNumber fence);
+  /// The same for a session that has a gap, but without the streams that are out of reach. The process that accepts the
+  /// gap is sent those, from the offsets that are returned.
+  OffsetVector check_streams_in_reach(Session& session, flow::FenceNumber fence);
+  /// A stream is out of reach if it has yet to answer this fence.
+  void set_overdue_fence(flow::FenceNumber fence) { overdue_fence_ = fence; }
 
   /// A change batch is about to open at those offsets. The session keeps its place in its replay group.
   void prepare_for_change(Session& session);
@@ -148,6 +153,7 @@ class CatchUp {
   Instant next_start_, worked_at_;
   CatchUpBuffer catch_up_buffer_;
   std::size_t newly_buffered_bytes_ = 0;
+  flow::FenceNumber overdue_fence_ = 0;
 };
 
 }  // namespace weir

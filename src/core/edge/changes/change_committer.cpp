@@ -83,6 +83,15 @@ void redirect_those_slow_to_prove(SessionRegistry& sessions, Instant now) {
   for (const SessionRef& session : slow) sessions.redirect(*session);
 }
 
+/// No stream need have a gap at a restore. A group that is newer than the restore has no break either.
+void log_start_of_replay(const Session& session, const WholeRestore& restore) {
+  const ExactStart& start = *session.changes().exact_start;
+  const bool spans_it = restore.start != 0 && std::cmp_less(start.time, restore.start);
+  session.group->write(SessionTable::ReplayStarted::of(session.number(), start, spans_it));
+  const LogStart* const restart = session.group->session_table().history().after(restore);
+  if (spans_it && !(restart && restart->is_break())) session.group->write(SessionTable::StoppedAtGap{session.number()});
+}
+
 }  // namespace
 
 ChangeCommitter::ChangeCommitter(Context& context, Network& network, Upstream& upstream, SessionRegistry& sessions,
@@ -331,7 +340,8 @@ void ChangeCommitter::close_if_finished(Session& session) {
 void ChangeCommitter::end_after_gap(Session& session) {
   Session::Changes& changes = changes_of(session);
   if (!changes.last_fence) changes.last_fence = upstream_.request_fence();
-  const OffsetVector last = catch_up_.check_barrier(session, changes.last_fence);
+  OffsetVector last = catch_up_.check_barrier(session, changes.last_fence);
+  if (!last) last = catch_up_.check_streams_in_reach(session, changes.last_fence);
   if (!last) return;
   sessions_.stop(session);
   checkpoints_.add(session, CheckpointItem::Kind::gap, last);
@@ -349,7 +359,7 @@ void ChangeCommitter::log_batch(Session& session, const OffsetVector& offsets) {
                                                               batch.size());
   std::uint64_t request = changes.answered + changes.logged;
   if (changes.may_need_queries && StreamQueries::starts_replay(session, request))
-    group.write(SessionTable::ReplayStarted::of(number, *changes.exact_start));
+    log_start_of_replay(session, context_.cluster.membership.last_restore);
   changes.logged += batch.size();
   Cost cost = session.logged_cost();
   for (const ChangePtr& logged : batch) {

@@ -15,6 +15,7 @@ class WaitNotices {
   void work();
   /// Whether the stream has left a fence unanswered for a second or two.
   bool is_out_of_reach(flow::Stream stream) const { return upstream_.awaits(stream, overdue_fence_); }
+  flow::FenceNumber overdue_fence() const { return overdue_fence_; }
 
  private:
   void find_silent_streams();

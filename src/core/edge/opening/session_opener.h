@@ -17,7 +17,6 @@ class SessionOpener {
     std::uint64_t revision = 0;
     bool predates_loss = false;  ///< It was made before the group's log was lost and restarted from nothing.
     bool may_be_lost = false;    ///< It is too old to show that the name is free, since names have been lost.
-    std::uint64_t lost_at = 0;   ///< While names are lost, Membership::last_reported_break.
   };
 
   SessionOpener(Telemetry& telemetry, ClaimGenerators& claim_generators, Network& network, SessionRegistry& sessions,
@@ -27,6 +26,8 @@ class SessionOpener {
   /// The group must be accepting. The binding matters only for a name that the group does not know. A request on a
   /// channel that is in use is ignored.
   void open(LogId group, ChannelKey channel_key, const wire::Open& open, NameBinding binding);
+  /// Logs a break at the group's start after that restore, unless it has one there already.
+  void note_restore(SessionGroup& group, const WholeRestore& restore);
 
  private:
   /// An Open that has been saved.

@@ -107,8 +107,9 @@ struct alignas(64) Session {
     bool is_ahead_of_sent = false;  ///< The client may also have some events beyond `sent`, up to the barrier.
     /// Its replay has sent it part of a batch of events, which `replayed` does not show.
     bool is_within_batch = false;
-    bool has_gap = false;      ///< `sent` has kStoppedAtGap in it. It will not be live until it is opened again.
-    OffsetVector beyond_gaps;  ///< For each stream at which it has stopped, where the lost events end.
+    bool has_gap = false;        ///< `sent` has kStoppedAtGap in it. It will not be live until it is opened again.
+    OffsetVector beyond_gaps;    ///< For each stream at which it has stopped, where the lost events end.
+    OffsetVector last_in_reach;  ///< See CatchUp::check_streams_in_reach().
   };
   struct Addressing {
     Route* route = nullptr;  ///< It has one while it has `versions` that are not retired.

@@ -34,16 +34,19 @@ Error gap_reason(const Offsets& sent) {
   for (std::size_t stream = 0; stream < sent.size(); ++stream)
     if (sent[stream] == kStoppedAtGap)
       streams += (streams.empty() ? ", all from the publishers of stream-" : ", stream-") + std::to_string(stream);
-  return {Code::data_lost, "both copies of some events that the session may have been owed were lost" + streams +
-                               "; to go on after them with the same filters, open it with accept_gap (weir sub "
-                               "--accept-gap, or accept-gap:true in STOMP)"};
+  return {Code::data_lost,
+          "both copies of some events that the session may have been owed were lost" + streams +
+              "; to go on after them with the same filters, open it with accept_gap (weir sub "
+              "--accept-gap, or accept-gap:true in STOMP); after a restore it may lack changes to them, so check them"};
 }
 
 Error doubt_reason() {
-  return {Code::data_lost,
-          "both copies of the session's log have lost entries, so it may lack some changes to its filters; to go on "
-          "with those that it has, open it with accept_gap (weir sub --accept-gap, or accept-gap:true in STOMP), and "
-          "check them"};
+  return {
+      Code::data_lost,
+      "saved entries have been lost, so the session may lack some changes to its filters, and after a restore some "
+      "events; to go on "
+      "with the filters that it has, open it with accept_gap (weir sub --accept-gap, or accept-gap:true in STOMP), and "
+      "check them"};
 }
 
 SessionRegistry::SessionRegistry(Tenancy& tenants, Telemetry& telemetry, Network& network, OnStopping on_stopping,

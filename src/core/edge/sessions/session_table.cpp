@@ -94,6 +94,8 @@ void SessionTable::apply(Session& session, const ReadSince& note) {
 void SessionTable::apply(Session& session, const ReplayStarted& note) {
   session.exact_start = std::make_shared<const ExactStart>(
       ExactStart{note.time, std::string(note.publisher), note.number, note.early_through});
+  if (note.spans_a_restore)
+    session.sure_since = std::min<std::uint64_t>(session.sure_since, std::max<wire::EventTime>(note.time, 0));
 }
 
 void SessionTable::apply(Session& session, const SentThrough& note) {

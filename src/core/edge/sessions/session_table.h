@@ -176,15 +176,16 @@ class SessionTable : public StateMachine {
   /// See ExactStart. It is written in the same entry as the replay's filters.
   struct ReplayStarted {
     static constexpr auto kType = Note::replay_started;
-    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
+    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 20};
     Number session;
     wire::EventTime time;
     Bytes publisher;
     std::uint64_t number;
     Offsets early_through;
+    bool spans_a_restore = false;  ///< The session is then in doubt, like those that existed at that time.
 
-    static ReplayStarted of(Number session, const ExactStart& start) {
-      return {session, start.time, start.publisher, start.number, start.early_through};
+    static ReplayStarted of(Number session, const ExactStart& start, bool spans_a_restore = false) {
+      return {session, start.time, start.publisher, start.number, start.early_through, spans_a_restore};
     }
   };
   /// Does what a FilterPut for each of many filters would. See Selectors::Run.

@@ -254,11 +254,11 @@ void PlacementChange::propose(BrokerId primary, const Replicator& partner) {
     next.recovered_in = next.epoch;
     ++next.recovery_count;
     next.start = next_start(next);
-    const bool is_unaided = !state_.forced_reset_count() || placement_.recovery.is_of_a_restore;
-    if (is_unaided && context_.cluster.membership.is_stream(storage_.id())) {
+    const bool is_ordered = state_.forced_reset_count() && !placement_.recovery.is_of_a_restore;
+    if (context_.cluster.membership.is_stream(storage_.id())) {
       constexpr std::size_t kMostRestarts = 16;
       if (next.restarts.size() >= kMostRestarts) next.restarts.erase(next.restarts.begin());
-      next.restarts.push_back({next.start.id, placement_.beginning()});
+      next.restarts.push_back({next.start.id, placement_.beginning(), is_ordered});
     }
     if (context_.cluster.membership.is_stream(storage_.id()))
       next.id_floor = next_id_floor(next, placements_.highest_id_floor(), context_.read_time_of_day());

@@ -140,7 +140,12 @@ bool PublisherOpener::is_sequence_lost(const wire::Open& open) const {
   const bool was_recovered =
       std::min(placement.recovery.epoch, placement.recovered_in) >= known.claimed_in + kEpochsSkippedByForce ||
       history.has_break_after(offset_at(known.claimed_in + 1, 0));
-  return known.is_sequence_lost || is_before_a_break(known.sequence_given_in) || (was_recovered && !open.resuming);
+  // A process that has had the name since before a restore would itself show this stream's loss.
+  const LogStart* const restart = history.after(context_.cluster.membership.last_restore);
+  const bool was_restored = restart && known.sequence_given_in < epoch_of(restart->first) &&
+                            (!open.resuming || known.taken_in >= epoch_of(restart->first));
+  return known.is_sequence_lost || is_before_a_break(known.sequence_given_in) || was_restored ||
+         (was_recovered && !open.resuming);
 }
 
 bool PublisherOpener::is_before_a_break(Epoch epoch) const {
@@ -150,6 +155,8 @@ bool PublisherOpener::is_before_a_break(Epoch epoch) const {
 
 void PublisherOpener::work() {
   const LogStart* const latest = publisher_table_.history().latest_break();
+  const std::uint64_t restore = context_.cluster.membership.last_restore.start;
+  if (std::exchange(judged_restore_, restore) != restore) channels_.redirect_all();
   if (!latest || latest->found_at <= judged_through_) return;
   judged_through_ = latest->found_at;
   channels_.redirect_all();

@@ -25,7 +25,7 @@ class PublisherOpener {
   }
   void open(ChannelKey key, const wire::Open& open, Account* account);
   void give_up(std::string_view name);
-  /// When a break is found late, this makes the publishers open their names again, so that each is judged by it.
+  /// When a loss is found late, this makes the publishers open their names again, so that each is judged by it.
   void work();
 
  private:
@@ -49,6 +49,7 @@ class PublisherOpener {
   EntryBuilder& entry_;
   StandbyService& standby_service_;
   Offset judged_through_ = replica_.local_log().head();
+  std::uint64_t judged_restore_ = context_.cluster.membership.last_restore.start;
 };
 
 }  // namespace weir

@@ -121,11 +121,12 @@ QueryServer::Outcome QueryServer::advance_scan(Query& query, std::int64_t& budge
   const std::size_t page_bytes = context_.settings[setting::chunk_bytes] / 2;
   const bool is_last = query.scan->run(table_.last_values(), query.rows, page_bytes, budget);
   if (!is_last && query.rows.size() < page_bytes) return Outcome::has_more;
-  peers_.send(query.link, flow::QueryAnswer{.flow = query.flow,
-                                            .is_last = is_last,
-                                            .rows = query.rows.view(),
-                                            .may_lack_values = replica_.placement().reset_count > 0 ||
-                                                               table_.history().has_break_after(0)});
+  const bool may_lack_values = replica_.placement().reset_count > 0 || table_.history().has_break_after(0) ||
+                               context_.cluster.membership.last_restore.start != 0;
+  peers_.send(
+      query.link,
+      flow::QueryAnswer{
+          .flow = query.flow, .is_last = is_last, .rows = query.rows.view(), .may_lack_values = may_lack_values});
   budget -= query.rows.size();
   query.rows.clear();
   --query.credit;
