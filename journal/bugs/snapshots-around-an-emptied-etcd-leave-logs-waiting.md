@@ -6,7 +6,9 @@
 
 **Cause.** The latest snapshot knows a later generation of etcd. Every other broker takes that for a rebuild that it has missed, and forgets its placements (`EtcdState::on_generation`), though nobody else has them.
 
-**Why it is not fixed.** No fix has been tried. A broker that really was left out must forget them. It could set them aside until the membership shows whether it was retired.
+**What was tried.** With the placements kept, every log starts. But then a broker that really was left out keeps them too, and the log of `Recovered.AGroupGoesOnFromHolders...` went on without the operator's order.
+Such a placement may be one that the cluster has gone on without. Keeping them unless the broker is retired was not built, since one that was left out may have been returned to service while it was down.
+So the choice is between a wait and a possible loss, and the wait stays.
 
 **Test.** `RestoreFaults.SnapshotsDoNotYetStartUnaided...` is expected to fail. If etcd is not emptied, every log starts.
 

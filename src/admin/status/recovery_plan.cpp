@@ -37,9 +37,13 @@ std::vector<PlannedRecovery> plan_recoveries(const Health& health) {
     const auto whole_to = [saved](const LogCopy& copy) {
       return copy.recoverable && copy.head >= saved ? copy.head : 0;
     };
+    // After a restore, the log can go on from such a copy though a mark shows that it had gone further.
+    const auto older_to = [saved](const LogCopy& copy) {
+      return copy.holds_role() && copy.head >= saved ? copy.head : 0;
+    };
     const Candidate best = std::ranges::max(candidates, {}, [&](const Candidate& one) {
-      return std::tuple(whole_to(one.copy), !one.broker->draining, one.copy.history_bytes, one.copy.holds_role(),
-                        !one.copy.log.empty(), -given[one.broker]);
+      return std::tuple(whole_to(one.copy), !one.broker->draining, older_to(one.copy), one.copy.history_bytes,
+                        one.copy.holds_role(), !one.copy.log.empty(), -given[one.broker]);
     });
     ++given[best.broker];
     plan.push_back({log, best.broker->name, whole_to(best.copy) == 0, best.copy.holds_role()});

@@ -206,6 +206,37 @@ TEST_F(PartialRestore, OfEtcdToBeforeAJoinLetsTheNewGroupsBeFounded) {
   acknowledged(subscriber("desk", added.name()).subscribe(1, everything()));
 }
 
+/// The parameter says whether the brokers get new addresses.
+class RestoreOfSnapshotsWithoutEtcd : public Restore, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, RestoreOfSnapshotsWithoutEtcd, testing::Bool());
+
+TEST_P(RestoreOfSnapshotsWithoutEtcd, KeepsTheSessionsOfTheEarlierOnes) {
+  begin();
+  Subscriber& absent = absent_reader();
+  const Publication& kept = publish_once();
+  pass(6s);
+  back_up_all();
+  absent_reader("other").life().over = true;
+  pass(6s);
+  for (const char* name : {"a1", "a2", "a3", "a4", "b2", "b3", "b4"}) broker(name).drive().back_up();
+  for (Machine* machine : cluster->machines()) machine->crash();
+  cluster->etcd().lose_data();
+  for (Machine* machine : cluster->machines()) {
+    Machine& next = GetParam() ? cluster->replace(*machine) : *machine;
+    next.crash();
+    next.drive().restore_backup_of(machine->drive());
+    next.start();
+  }
+  pass(20s);
+  // At the old addresses, nothing shows that newer disks are not to be had.
+  if (!GetParam()) command(broker("b5"), R"({"op":"recover","log":"sessions-b5-0"})");
+  until_replicated();
+  Subscriber& back = successor(absent);
+  EXPECT_EQ(ending_of(back), Code::data_lost);
+  EXPECT_THAT(back.received(), ElementsAre(kept.serial));
+  until_received(accept_gap(absent), publish_once());
+}
+
 /// The parameter says whether the broker joins again, with an empty folder.
 class RestoreToBeforeAJoin : public Restore, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(, RestoreToBeforeAJoin, testing::Bool());

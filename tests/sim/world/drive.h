@@ -50,6 +50,8 @@ class Drive : public Disk {
   void make_roomy() { capacity_.reset(); }
   /// Takes the copy that Damage::rolled_back restores.
   void back_up() { backup_ = files_; }
+  /// No process may have the disk mounted.
+  void restore_backup_of(const Drive& other) { files_ = other.backup_; }
   /// Damages the files. No process may have the disk mounted.
   void damage(Damage damage);
   /// These three may be used while a process has the disk mounted. What it goes on writing to a deleted file is lost.

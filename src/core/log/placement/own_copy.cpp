@@ -86,10 +86,8 @@ bool OwnCopy::was_left_behind() const {
 }
 
 bool OwnCopy::is_whole_as_of_a_restore() {
-  const NameListing& listing = context_.listing;
   const RecoveryRecord& recovery = placement_.recovery;
-  const bool has_etcd_gone_back =
-      listing.lost_writes_in > std::max(listing.emptied_in, generation_of(placement_.revision));
+  const bool has_etcd_gone_back = context_.listing.lost_writes_in > generation_of(placement_.revision);
   if (!recovery.is_of_a_restore && (recovery.is_pending || !has_etcd_gone_back)) return false;
   const LocalLog& ours = local_log_;
   if (ours.withdrawn() || has_unfinished_recovery() ||

@@ -11,6 +11,13 @@ namespace weir {
 using namespace replica_state;
 using namespace replication;
 
+/// An etcd that is empty does not show that the disks are a backup, unless every broker has changed its address too.
+static bool looks_restored(const Context& context) {
+  const auto has_moved = [](const Member& member) { return member.retired || member.tenure > 0; };
+  return context.listing.lost_writes_in > context.listing.emptied_in ||
+         std::ranges::all_of(context.cluster.membership.members, has_moved);
+}
+
 Recovery::Recovery(ReplicaStorage& storage, ReplicaState& state, Backfill& backfill, OwnCopy& copy,
                    PlacementChange& change)
     : state_(state),
@@ -83,10 +90,18 @@ Error Recovery::objection_to(UnrecordedOrder& waiting) {
   const bool empty = waiting.order.empty;
   storage_.services().consulted_by_recovery_at = context_.clock.now;
   if (is_stranded_learner()) waiting.copies.note_fetching_in_vain(state_.follower()->link().peer);
-  if (waiting.order.is_of_a_restore) {
-    const bool is_all_that_is_left = state_.is<Waiting>() && copy_.is_whole_as_of_a_restore() &&
-                                     waiting.copies.shows_nothing_beyond(copy_.copy_state(), placement_);
-    return is_all_that_is_left ? Error{} : Error{Code::conflict, "another broker may have more of this log"};
+  // Only an operator gives up a retired holder's copy.
+  const bool is_operators = !waiting.order.is_of_a_restore || placement_.recovery.is_pending;
+  const auto is_all_that_is_left = [&] {
+    return state_.is<Waiting>() && copy_.is_whole_as_of_a_restore() &&
+           waiting.copies.shows_nothing_beyond(copy_.copy_state(), is_operators ? Placement{} : placement_);
+  };
+  if (waiting.order.is_of_a_restore)
+    return is_all_that_is_left() ? Error{} : Error{Code::conflict, "another broker may have more of this log"};
+  const bool has_gone_back = placement_.names(context_.cluster.self) && local_log_.head() < copy_.last_needed();
+  if (!empty && !waiting.record && has_gone_back && is_all_that_is_left()) {
+    waiting.order.is_of_a_restore = true;
+    return check_lease_has_ended(storage_, placement_, all_copies(waiting.copies));
   }
   Error objection = waiting.copies.judge(copy_.copy_state(), empty);
   if (objection.code == Code::unavailable && state_.is_passing_log_on() && change_.has_learner()) {
@@ -253,6 +268,7 @@ void Recovery::attend_to_recorded_order() {
   // A spare copy is soon discarded if the log is working, and a holder's that lacks nothing is compared as usual.
   const Duration timeout = context_.settings[setting::heartbeat_timeout];
   const bool is_of_a_restore = state_.is<Waiting>() && context_.clock.now > state_.changed_at + 2 * timeout &&
+                               (recovery.is_of_a_restore || looks_restored(context_)) &&
                                copy_.is_whole_as_of_a_restore() &&
                                (!placement_.names(self) || local_log_.head() < copy_.last_needed());
   if ((is_ours || (is_of_a_restore && !recovery.is_pending)) && orders_.empty() &&
