@@ -25,13 +25,17 @@ std::vector<Candidate> candidates_for(const Health& health, const std::string& l
 
 }  // namespace
 
+bool is_working(const Health& health, const std::string& log) {
+  return std::ranges::any_of(candidates_for(health, log),
+                             [](const Candidate& one) { return one.copy.holds_role() && one.copy.complete; });
+}
+
 std::vector<PlannedRecovery> plan_recoveries(const Health& health) {
   std::vector<PlannedRecovery> plan;
   std::map<const BrokerHealth*, int> given;
   for (const std::string& log : health.log_names) {
     const std::vector<Candidate> candidates = candidates_for(health, log);
-    const auto is_working = [](const Candidate& one) { return one.copy.holds_role() && one.copy.complete; };
-    if (candidates.empty() || std::ranges::any_of(candidates, is_working)) continue;
+    if (candidates.empty() || is_working(health, log)) continue;
     std::uint64_t saved = 0;
     for (const Candidate& one : candidates) saved = std::max(saved, one.copy.saved);
     const auto whole_to = [saved](const LogCopy& copy) {

@@ -13,6 +13,9 @@ struct PlannedRecovery {
   friend bool operator==(const PlannedRecovery&, const PlannedRecovery&) = default;
 };
 
+/// Whether some broker in reach can go on with the log by itself.
+bool is_working(const Health& health, const std::string& log);
+
 /// Finds every log that no broker in reach can go on with by itself. Each is given to the broker with its best copy, or
 /// else to the one that has the most of it. Those of which nothing is left are spread over the brokers in service.
 std::vector<PlannedRecovery> plan_recoveries(const Health& health);

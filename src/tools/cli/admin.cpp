@@ -201,7 +201,7 @@ Result<std::string> recover_all(const RecoverFlags& flags) {
   if (health.brokers.empty()) return Error{Code::unavailable, health.problems.front().text};
   std::deque<std::pair<std::string, std::future<Result<std::string>>>> under_way;
   std::vector<std::string> recovered, lost;
-  Error failure;
+  std::vector<std::pair<std::string, Error>> failures;
   const auto finish_one = [&] {
     const std::string log = under_way.front().first;
     const Result<std::string> outcome = under_way.front().second.get();
@@ -209,12 +209,11 @@ Result<std::string> recover_all(const RecoverFlags& flags) {
     print_note(outcome ? *outcome : fmt::format("{}: {}", log, outcome.error().message));
     if (outcome) std::erase(lost, log);
     if (outcome) return recovered.push_back(log);
-    if (std::ranges::count(lost, log) == 0)
-      failure = {outcome.error().code, fmt::format("recovering {}: {}", log, outcome.error().message)};
+    if (std::ranges::count(lost, log) == 0) failures.emplace_back(log, outcome.error());
   };
   for (const auto& [log, broker, empty, is_holder] : admin::plan_recoveries(health)) {
     const Result<bool> is_meant = is_named_by(flags, health, log);
-    if (!is_meant) failure = {is_meant.error().code, fmt::format("recovering {}: {}", log, is_meant.error().message)};
+    if (!is_meant) failures.emplace_back(log, is_meant.error());
     if (!is_meant || !*is_meant) continue;
     if (empty && !flags.empty) {
       lost.push_back(log);
@@ -228,7 +227,16 @@ Result<std::string> recover_all(const RecoverFlags& flags) {
     under_way.emplace_back(log, std::async(std::launch::async, recover, one));
   }
   while (!under_way.empty()) finish_one();
-  if (failure.code != Code::ok) return failure;
+  if (!failures.empty() || !lost.empty()) {
+    // An order is also refused if its log has gone on by itself meanwhile.
+    const admin::Health later = admin::check_cluster(flags.options(), kRecoveryCheckTimeout);
+    std::erase_if(failures, [&](const auto& failure) { return admin::is_working(later, failure.first); });
+    std::erase_if(lost, [&](const std::string& log) { return admin::is_working(later, log); });
+  }
+  if (!failures.empty()) {
+    const auto& [log, error] = failures.back();
+    return Error{error.code, fmt::format("recovering {}: {}", log, error.message)};
+  }
   if (!lost.empty())
     return Error{Code::data_lost, fmt::format("no whole copy of {} is in reach; bring a holder back, or add --empty",
                                               fmt::join(lost, ", "))};
@@ -239,7 +247,11 @@ Result<std::string> recover_all(const RecoverFlags& flags) {
 /// It may be repeated if it was interrupted.
 Result<std::string> give_up_site(RecoverFlags flags) {
   const admin::Health health = admin::check_cluster(flags.options(), kRecoveryCheckTimeout);
-  if (health.brokers.empty()) return Error{Code::unavailable, health.problems.front().text};
+  if (health.brokers.empty())
+    return Error{Code::unavailable,
+                 health.problems.front().text +
+                     ". A secure broker that has started admits nobody while too few witnesses answer. If its log says "
+                     "so, first run weir rebuild-etcd --plan DIR, with --without for each broker of the site"};
   const auto brokers = admin::brokers_to_give_up(health, flags.site);
   if (!brokers) return brokers.error();
   DrainFlags drain_flags{flags};
