@@ -22,4 +22,7 @@ a session in quarantine was let in early. Now silence does not undo a refused ca
 For the same reason a session could be handed on once too often, which `shedding_test.py` showed under ThreadSanitizer. So a session with two
 unfinished loads now waits up to ten times `heartbeat_timeout` after a failover for a silent broker to answer.
 
+**Later.** Those certain deaths were logged without their brokers, so a quarantine outlasted the firewall that had caused it. They keep their names now, and one that proves to be running is struck out
+(`InterruptedLoads.CountNoLongerOnceTheFirewallHasGone`). The note has one more field.
+
 **Found by** the independent review of `6f17164`.

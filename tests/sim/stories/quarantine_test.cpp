@@ -49,6 +49,17 @@ class InterruptedLoads : public Story {
     }
   }
 
+  void interrupt_two_loads_by_a_firewall() {
+    interrupt_two_loads(
+        [this](Machine& loader) {
+          for (const Host* other : cluster->hosts_other_than(loader.host())) {
+            cluster->network().refuse(*other, loader.host());
+            cluster->network().refuse(loader.host(), *other);
+          }
+        },
+        /*mend=*/nullptr);
+  }
+
   void expect_to_be_let_in() {
     Subscriber& sub = successor(*first);
     ASSERT_EQ(sub.ending(), std::nullopt);
@@ -72,18 +83,21 @@ TEST_F(InterruptedLoads, DoNotCountIfTheBrokerWasCutOff) {
 /// This shows a known issue, so its last check is expected to fail. A firewall that refuses calls gives the same answer
 /// as the machine of a broker that has been killed.
 TEST_F(InterruptedLoads, StillCountIfAFirewallRefusesCallsToTheBroker) {
-  interrupt_two_loads(
-      [this](Machine& loader) {
-        for (const Host* other : cluster->hosts_other_than(loader.host())) {
-          cluster->network().refuse(*other, loader.host());
-          cluster->network().refuse(loader.host(), *other);
-        }
-      },
-      /*mend=*/nullptr);
+  interrupt_two_loads_by_a_firewall();
   first->life().may_end_with = Code::quota_exceeded;
   const std::optional<Code> ending = successor(*first).ending();
   cluster->network().stop_refusing();
   EXPECTED_TO_FAIL(EXPECT_EQ(ending, std::nullopt));
+}
+
+TEST_F(InterruptedLoads, CountNoLongerOnceTheFirewallHasGone) {
+  interrupt_two_loads_by_a_firewall();
+  first->life().may_end_with = Code::quota_exceeded;
+  ASSERT_EQ(ending_of(successor(*first)), Code::quota_exceeded);
+  cluster->network().stop_refusing();
+  until_replicated();
+  pass(3s);
+  expect_to_be_let_in();
 }
 
 TEST_F(InterruptedLoads, DoNotCountIfTheBrokerWasCutOffAndIsKilledOnlyLater) {

@@ -11,7 +11,7 @@ constexpr std::size_t kMostUnfinishedLoads = 8;
 
 constexpr int kTimeoutsForARestart = 10;
 
-/// Stands for a loader whose death has led to a quarantine. The next primary might not be able to confirm that death.
+/// Stands for a loader whose death led to an earlier quarantine.
 constexpr Incarnation kKnownToHaveDied{};
 
 Error reason_after_report() {
@@ -49,8 +49,10 @@ CrashGuard::Losses CrashGuard::losses_of(const SessionTable::Session& record) {
     const Fate fate = loader == kKnownToHaveDied ? Fate::died : peers_.fate_of(loader);
     if (fate == Fate::running || fate == Fate::stopped) continue;
     losses.possible.push_back(loader);
-    losses.certain += fate == Fate::died;
-    losses.pending += fate == Fate::pending;
+    if (fate == Fate::died || record.are_loads_blamed)
+      losses.certain.push_back(loader);
+    else
+      losses.pending += fate == Fate::pending;
   }
   return losses;
 }
@@ -60,27 +62,27 @@ bool CrashGuard::admit(Session& session, const SessionTable::Session& record) {
   if (session.group->attached(record.number)) return true;
   const Instant now = context_.clock.now;
   const Losses losses = losses_of(record);
+  const std::uint32_t certain = losses.certain.size();
   // A silent broker may have been killed and be slow to start again, so it is given a while to answer.
   const auto review = under_review_.find({session.group->id(), record.number});
   const bool awaits_the_silent =
       review != under_review_.end() &&
       now - review->second < kTimeoutsForARestart * context_.settings[setting::heartbeat_timeout];
-  const std::size_t at_most = awaits_the_silent ? losses.possible.size() : losses.certain + losses.pending;
-  const bool is_undecided = losses.certain < Quarantine::kFailedLoads && at_most >= Quarantine::kFailedLoads;
+  const std::size_t at_most = awaits_the_silent ? losses.possible.size() : certain + losses.pending;
+  const bool is_undecided = certain < Quarantine::kFailedLoads && at_most >= Quarantine::kFailedLoads;
   if (is_undecided || quarantine_.is_stall_unresolved(record.name, now)) {
     sessions_.redirect(session);  // The client will try again.
     return false;
   }
   const bool was_held = quarantine_.holds(record.name, now);
-  if (quarantine_.admits(record.name, losses.certain, now, record.reported_by.has_value())) {
+  if (quarantine_.admits(record.name, certain, now, record.reported_by.has_value())) {
     if (record.reported_by) session.group->write(SessionTable::CrashReported{record.number, false});
     return true;
   }
   if (!was_held) context_.telemetry.notice("session_quarantined", record.name);
-  if (const std::vector settled(losses.certain, kKnownToHaveDied);
-      losses.certain >= Quarantine::kFailedLoads && settled != record.unfinished_loads)
-    session.group->write(SessionTable::LoadAttempts{record.number, settled});
-  sessions_.end(session, record.reported_by ? reason_after_report() : reason_after_losses(losses.certain));
+  if (certain >= Quarantine::kFailedLoads && !record.are_loads_blamed)
+    session.group->write(SessionTable::LoadAttempts{record.number, losses.certain, /*are_blamed=*/true});
+  sessions_.end(session, record.reported_by ? reason_after_report() : reason_after_losses(certain));
   return false;
 }
 
@@ -89,7 +91,7 @@ void CrashGuard::on_load_begun(Session& session, const SessionTable::Session& re
   const Losses losses = losses_of(record);
   std::vector<Incarnation> loads = losses.possible;
   // Its quarantine has ended. It takes one more death to begin another, and not just any interruption of this load.
-  if (losses.certain >= Quarantine::kFailedLoads) loads.assign(Quarantine::kFailedLoads - 1, kKnownToHaveDied);
+  if (losses.certain.size() >= Quarantine::kFailedLoads) loads.assign(Quarantine::kFailedLoads - 1, kKnownToHaveDied);
   if (loads.size() >= kMostUnfinishedLoads) loads.erase(loads.begin());
   session.earlier_loads.edit() = loads;
   loads.push_back(self());
@@ -179,7 +181,7 @@ bool CrashGuard::review(SessionGroup& group, const SessionTable::Session& record
   // If the session is open, the end of its load will correct the list.
   if (!group.attached(record.number))
     if (Losses losses = losses_of(record); losses.possible != record.unfinished_loads)
-      group.write(SessionTable::LoadAttempts{record.number, std::move(losses.possible)});
+      group.write(SessionTable::LoadAttempts{record.number, std::move(losses.possible), record.are_loads_blamed});
   return has_evidence(record);
 }
 

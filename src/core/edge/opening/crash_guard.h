@@ -47,7 +47,8 @@ class CrashGuard {
   /// The unfinished loads of one session, by what became of their brokers.
   struct Losses {
     std::vector<Incarnation> possible;  ///< All but those whose brokers are known to have survived.
-    std::uint32_t certain = 0, pending = 0;
+    std::vector<Incarnation> certain;
+    std::uint32_t pending = 0;
   };
 
   Incarnation self() const { return {context_.cluster.self, peers_.incarnation()}; }

@@ -286,7 +286,8 @@ void SessionTable::restate(Buffer& out, const Session& session) {
   wire::write(out, RequestsTaken{number, session.outcomes.taken, 0});
   for (const Refusal& refusal : session.outcomes.refusals) wire::write(out, Refused{number, refusal});
   wire::write(out, FilterCost{number, session.cost});
-  if (!session.unfinished_loads.empty()) wire::write(out, LoadAttempts{number, session.unfinished_loads});
+  if (!session.unfinished_loads.empty())
+    wire::write(out, LoadAttempts{number, session.unfinished_loads, session.are_loads_blamed});
   if (session.reported_by) wire::write(out, CrashReported{number, true, *session.reported_by});
   if (session.is_stopped_at_gap) wire::write(out, StoppedAtGap{number, session.lacks_changes});
   for (const auto& [version, until] : session.widening_points) wire::write(out, Widened{number, version, until});

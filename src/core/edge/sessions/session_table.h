@@ -47,6 +47,7 @@ class SessionTable : public StateMachine {
     Code ended = Code::ok;           ///< If not ok, this is a tombstone, kept so that its client is told of the loss.
     bool is_stopped_at_gap = false;  ///< `cursor` is beyond lost events, which its next process must accept.
     bool lacks_changes = false;      ///< See StoppedAtGap.
+    bool are_loads_blamed = false;   ///< See LoadAttempts.
     /// The brokers that have begun to load it since that last succeeded, and are not known to have survived.
     std::vector<Incarnation> unfinished_loads;
     std::optional<Incarnation> reported_by;  ///< The broker that has crashed or hung in one of its filters.
@@ -235,9 +236,12 @@ class SessionTable : public StateMachine {
   };
   struct LoadAttempts {
     static constexpr auto kType = Note::load_attempts;
-    static constexpr int kFieldNumbers[] = {1, 3};
+    static constexpr int kFieldNumbers[] = {1, 3, 4};
     Number session;
     std::vector<Incarnation> unfinished;
+    /// Their deaths have led to a quarantine. The next primary might not be able to confirm those, so each counts until
+    /// it is disproved.
+    bool are_blamed = false;
   };
   struct CrashReported {
     static constexpr auto kType = Note::crash_reported;
@@ -350,7 +354,10 @@ class SessionTable : public StateMachine {
   void apply(Session& session, const Refused& note) { session.outcomes.refusals.push_back(note.refusal); }
   void apply(Session& session, const RequestsTaken& note);
   void apply(Session& session, const FilterCost& note);
-  void apply(Session& session, const LoadAttempts& note) { session.unfinished_loads = note.unfinished; }
+  void apply(Session& session, const LoadAttempts& note) {
+    session.unfinished_loads = note.unfinished;
+    session.are_loads_blamed = note.are_blamed;
+  }
   void apply(Session& session, const CrashReported& note) {
     session.reported_by = note.is_reported ? std::optional(note.by) : std::nullopt;
   }
