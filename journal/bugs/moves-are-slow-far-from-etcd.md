@@ -34,8 +34,6 @@ That is lost in the two heartbeats that a step waits anyway, if etcd answers wit
 
 **Later.** A primary was still not ready while a step waited for etcd, although its log had two complete copies. Now it is (`FullDisk.FarFromEtcdLeavesItsPartnersReady...`). `weir status` still reports the log as not in sync.
 
-**What remains.** A plan gives etcd an election timeout of 400 ms, and no election can finish if a round trip takes over twice that. A longer one would delay every failover that
-coincides with the loss of etcd's leader. No fix has been tried, and `Plan.DoesNotYetLetEtcdElect...` is expected to fail.
-Moves away from disks that keep filling have no rest, so they could still fill the simulator's 30 s.
+**What remains.** Moves away from disks that keep filling have no rest, so they could still fill the simulator's 30 s.
 
 **Found by** the simulator.

@@ -133,7 +133,7 @@ class WhileItRuns(EtcdTest):
         wait_until(lambda: replies.append(self.ask(name, "maintenance/status")) or replies[-1], f"the status of {name}")
         return replies[-1]
 
-    def test_it_rejoins_when_the_others_have_gone_back_without_it(self):
+    def fork_while_the_first_is_paused(self):
         self.found()
         self.crash(*ALL)
         for name in ALL[1:]:
@@ -158,6 +158,19 @@ class WhileItRuns(EtcdTest):
 
         wait_until(is_in_a_later_term, "a later term")
         self.write("etcd-2", "since", 1)
+
+    def test_it_does_not_yet_withhold_its_vote(self):
+        """This shows a known issue. Its vote elects a leader, whose entries it then does not take."""
+        self.fork_while_the_first_is_paused()
+        self.crash("etcd-3")
+        wait_until(lambda: "leader" not in self.status_of("etcd-2"), "etcd-2 to have no leader")
+        self.processes["etcd-1"].send_signal(signal.SIGCONT)
+        wait_until(lambda: "leader" in self.status_of("etcd-2") or "have forked" in self.output("etcd-1"), "a vote or a verdict")
+        with self.expected_to_fail("it has voted"):
+            self.assertTrue("have forked" in self.output("etcd-1"), "it has voted")
+
+    def test_it_rejoins_when_the_others_have_gone_back_without_it(self):
+        self.fork_while_the_first_is_paused()
         self.processes["etcd-1"].send_signal(signal.SIGCONT)
         self.await_output("etcd-1", "etcd_rejoined")
         self.assert_is_back("etcd-1")

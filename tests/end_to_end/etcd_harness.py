@@ -19,6 +19,7 @@ def encode(text):
 
 class EtcdTest(WeirTest):
     secure = False
+    source = None  # The address from which ask() calls.
     hosts = ["127.8.0.{1..3}"]
 
     def setUp(self):
@@ -89,7 +90,7 @@ class EtcdTest(WeirTest):
         """None if the member does not answer, or refuses."""
         host, port = self.members[name]["client"].split(":")
         if self.etcd_tls:
-            connection = http.client.HTTPSConnection(host, port, timeout=2, context=self.etcd_tls)
+            connection = http.client.HTTPSConnection(host, port, timeout=2, context=self.etcd_tls, source_address=self.source)
         else:
             connection = http.client.HTTPConnection(host, port, timeout=2)
         try:

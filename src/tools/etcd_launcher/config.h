@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/time.h"
 #include "runtime/os/socket.h"
 #include "runtime/tls/context.h"
 
@@ -40,6 +41,15 @@ struct Config {
   bool insecure = false;
   /// Only the client port has `security`. This is for members whose data lists each other's addresses as plain HTTP.
   bool plain_peers = false;
+  Duration election_timeout{};  ///< The launcher sets it, and it then overrides the one in `options`.
+
+  /// `option` ends with its equals sign.
+  std::optional<std::uint64_t> number_in_option(std::string_view option) const {
+    std::optional<std::uint64_t> number;
+    for (const std::string& given : options)
+      if (given.starts_with(option)) number = std::strtoull(given.c_str() + option.size(), nullptr, 10);
+    return number;
+  }
 
   /// The address is that of a peer port.
   std::string url_of(const os::Address& address) const {

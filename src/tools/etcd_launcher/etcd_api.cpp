@@ -186,7 +186,8 @@ std::optional<Standing> EtcdApi::standing_of(const Member& member) {
   if (status.is_null()) return std::nullopt;
   return Standing{.term = number(at(status, "/term")),
                   .commit = number(at(status, "/commit")),
-                  .hears_leader = at(status, "/raftState") == "StateFollower" && at(status, "/lead") != "0"};
+                  .hears_leader = at(status, "/raftState") == "StateFollower" && at(status, "/lead") != "0",
+                  .knows_leader = at(status, "/lead") != "0"};
 }
 
 std::map<std::size_t, std::string> EtcdApi::notices() {

@@ -42,6 +42,7 @@ std::vector<std::string> command_for(const Config& config, const Bootstrap& boot
   }
   if (config.moves > 0) command.push_back(fmt::format("{}{}", kMovesOption, config.moves));
   command.insert(command.end(), config.options.begin(), config.options.end());
+  command.push_back(fmt::format("--election-timeout={}", config.election_timeout / 1ms));
   return command;
 }
 

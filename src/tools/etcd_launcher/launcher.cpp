@@ -12,6 +12,7 @@
 #include "runtime/os/process.h"
 #include "tools/etcd_launcher/announcement.h"
 #include "tools/etcd_launcher/comparison.h"
+#include "tools/etcd_launcher/election_timeout.h"
 #include "tools/etcd_launcher/etcd_api.h"
 #include "tools/etcd_launcher/etcd_process.h"
 #include "tools/etcd_launcher/trial_judge.h"
@@ -75,7 +76,7 @@ Result<os::Descriptor> claim_member_once_free(const Config& config) {
 /// Does all the checks and repairs that come before etcd is started for good. launcher.h lists the rules that it keeps.
 class Launcher {
  public:
-  Launcher(const Config& config, tls::Context as_client, tls::Context as_server)
+  Launcher(Config& config, tls::Context as_client, tls::Context as_server)
       : config_(config),
         own_url_(config.url_of(config.self.peer())),
         as_server_(std::move(as_server)),
@@ -145,6 +146,7 @@ class Launcher {
     const auto announcement = announce(config_, as_server_, comparison.notice());
     if (!announcement) return announcement.error();
     // Only now, or members without data would take us for absent while a frozen one holds up the survey.
+    config_.election_timeout = needed_election_timeout(config_);
     Survey survey = api_.survey();
     TrialClock clock;
     Instant deadline = clock.read() + kLongestComparison;
@@ -222,6 +224,7 @@ class Launcher {
   Result<std::optional<Leader>> await_admission() {
     const auto announcement = announce(config_, as_server_, kSaysEmpty);
     if (!announcement) return announcement.error();
+    config_.election_timeout = needed_election_timeout(config_);
     for (Instant all_empty_since = kNever;; wait_a_moment()) {
       const Survey survey = api_.survey();
       const std::optional<Duration> wait = survey.wait_before_founding();
@@ -295,7 +298,7 @@ class Launcher {
     }
   }
 
-  const Config& config_;
+  Config& config_;
   const std::string own_url_;
   const tls::Context as_server_;
   EtcdApi api_;
@@ -318,11 +321,14 @@ std::optional<Error> check_exposure(const Config& config) {
                    "add a [security] table (weir plan makes one), or give --insecure"};
 }
 
-Result<Bootstrap> prepare(const Config& config, Certificates& certificates) {
+Result<Bootstrap> prepare(Config& config, Certificates& certificates) {
   const auto lock = claim_member_once_free(config);
   if (!lock) return lock.error();
-  chmod(config.data.c_str(), S_IRWXU);                         // etcd gives its folder this mode.
-  if (config.others.empty()) return Bootstrap::found(config);  // There is nobody to ask, or to copy from.
+  chmod(config.data.c_str(), S_IRWXU);  // etcd gives its folder this mode.
+  if (config.others.empty()) {          // There is nobody to ask, or to copy from.
+    config.election_timeout = needed_election_timeout(config);
+    return Bootstrap::found(config);
+  }
   const std::jthread renewer([&certificates](const std::stop_token& stop) { certificates.keep_renewing(stop); });
   return Launcher(config, certificates.as_client(), config.plain_peers ? tls::Context() : certificates.as_server())
       .prepare();

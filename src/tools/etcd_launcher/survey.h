@@ -47,6 +47,7 @@ struct Leader {
 struct Standing {
   std::uint64_t term = 0, commit = 0;
   bool hears_leader = false;
+  bool knows_leader = false;  ///< That may be the member itself.
 
   bool operator==(const Standing&) const = default;
 };

@@ -4,6 +4,8 @@
 #include <filesystem>
 #include <limits>
 
+#include "tools/etcd_launcher/election_timeout.h"
+
 namespace weir::launcher {
 namespace {
 
@@ -30,7 +32,7 @@ TrialJudge::Outcome TrialJudge::run_trial(const Bootstrap& bootstrap, const LogE
   std::optional<Leader> first_leader;
   std::uint64_t match = 0;
   const Instant began_at = clock.read();
-  Instant advanced_at = began_at, answered_at = kNever;
+  Instant advanced_at = began_at, measured_at = began_at, answered_at = kNever;
   for (wait_a_moment(); trial.state() == TrialRun::State::running; wait_a_moment()) {
     const auto own_list = api_.members_at(config_.self);
     if (own_list) answered_at = std::min(answered_at, clock.read());
@@ -63,6 +65,10 @@ TrialJudge::Outcome TrialJudge::run_trial(const Bootstrap& bootstrap, const LogE
       const Duration longest_stall = is_left_alone ? kLongestStall + (answered_at - began_at) : kLongestStall;
       // Stopping the trial lets the others elect a leader, which can judge our data.
       if (clock.read() - advanced_at > longest_stall) return Outcome::interrupted;
+      if (clock.read() - measured_at > kLongestStall) {
+        if (is_election_timeout_too_short(config_)) return Outcome::interrupted;
+        measured_at = clock.read();
+      }
       waits_.report("out of the clients' sight, until it is part of a majority and has another member's keys");
       continue;
     }

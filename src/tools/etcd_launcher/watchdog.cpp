@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "runtime/os/process.h"
+#include "tools/etcd_launcher/election_timeout.h"
 #include "tools/etcd_launcher/etcd_api.h"
 #include "tools/etcd_launcher/remote_exec.h"
 
@@ -60,6 +61,21 @@ class StallWatch {
   int checks_ = 0;
 };
 
+/// Notices that the member has no leader because its paths are longer than they were known to be when it started.
+class ElectionWatch {
+ public:
+  bool needs_longer_timeout(EtcdApi& api, const Config& config) {
+    const std::optional<Standing> standing = api.standing_of(config.self);
+    checks_ += !standing || !standing->knows_leader;  // Not only in a row, since leaders may come and go.
+    if (checks_ < kMostChecksOutOfStep) return false;
+    checks_ = 0;
+    return is_election_timeout_too_short(config);
+  }
+
+ private:
+  int checks_ = 0;
+};
+
 /// Compares logs with each member that starts. It has a thread of its own, since they wait for it.
 [[noreturn]] void answer_starting_members(const Config& config, const tls::Context& tls) {
   for (EtcdApi api(config, tls);; std::this_thread::sleep_for(kWatchdogInterval)) {
@@ -98,15 +114,6 @@ void record_homes(const Config& config, const tls::Context& tls) {
   }
 }
 
-/// Zero if the member's options leave the quota to etcd.
-std::uint64_t quota_of(const Config& config) {
-  constexpr std::string_view kOption = "--quota-backend-bytes=";
-  std::uint64_t quota = 0;
-  for (const std::string& option : config.options)
-    if (option.starts_with(kOption)) quota = std::strtoull(option.c_str() + kOption.size(), nullptr, 10);
-  return quota;
-}
-
 /// Any member's alarm stops all writes, and one that is dead or has been replaced cannot withdraw its own.
 void withdraw_space_alarms(EtcdApi& api, const Config& config, std::uint64_t own_id) {
   const auto members = api.members_at(config.self);
@@ -121,7 +128,8 @@ void withdraw_space_alarms(EtcdApi& api, const Config& config, std::uint64_t own
 /// This has a thread of its own, since defragmenting may take long.
 [[noreturn]] void maintain(const Config& config, const tls::Context& tls, std::atomic<bool>& is_defragmenting) {
   constexpr std::uint64_t kDefaultQuota = 2ull << 30;
-  const std::uint64_t quota = quota_of(config) ? quota_of(config) : kDefaultQuota;
+  const std::uint64_t given = config.number_in_option("--quota-backend-bytes=").value_or(0);
+  const std::uint64_t quota = given ? given : kDefaultQuota;
   for (EtcdApi api(config, tls);;) {
     std::this_thread::sleep_for(3 * kWatchdogInterval);
     const std::optional<Space> space = api.own_space();
@@ -169,12 +177,15 @@ void start_watchdog(const Config& config, Certificates& certificates, bool is_fo
   std::atomic<bool> is_defragmenting = false;
   std::thread(maintain, std::cref(config), std::cref(tls), std::ref(is_defragmenting)).detach();
   StallWatch stall_watch;
+  ElectionWatch election_watch;
   while (getppid() == member) {
     std::this_thread::sleep_for(kWatchdogInterval);
     if (is_shut_out(api, config, is_founding))
       os::log("etcd_shut_out", config.self.name + " starts again, because the others have founded a new etcd");
     else if (!is_defragmenting && stall_watch.is_stalled(api, config))
       os::log("etcd_stalled", config.self.name + " starts again, because it takes no entries from the leader");
+    else if (!is_defragmenting && election_watch.needs_longer_timeout(api, config))
+      os::log("etcd_far_apart", config.self.name + " starts again, with more time for elections");
     else
       continue;
     relaunch(member, config);
