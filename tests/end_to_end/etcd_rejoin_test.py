@@ -132,13 +132,12 @@ class LoneMember(EtcdTest):
 
 
 class LoneMemberWithoutCertificates(LoneMember):
-    """A cluster that 0.1.0 planned without security still runs its etcd so."""
+    """A cluster that 0.1.0 planned without security runs its etcd so until it is planned again."""
 
     def found(self):
-        inventory = self.folder / "plan" / "inventory.toml"
-        inventory.write_text(inventory.read_text().replace("etcd_tls = true", "etcd_tls = false"))
-        self.plan()
-        self.assertIsNone(self.etcd_tls)
+        for file in self.folder.glob("plan/hosts/*/etcd/*.toml"):
+            file.write_text(file.read_text().partition("[security]")[0])
+        self.etcd_tls = None
         super().found()
 
 

@@ -41,7 +41,7 @@ int run(const Arguments& arguments) {
     fmt::print("{:<24} {}\n", machine, fmt::join(processes, " "));
   }
   fmt::print("\n{}\n", admin::describe_copies(inventory->asks_for_two_sites(), inventory->sites.size()));
-  if (!inventory->etcd_tls) fmt::print(stderr, "warning: {}\n", deploy::kEtcdWithoutTls);
+  if (earlier && !earlier->etcd_tls) fmt::print(stderr, "warning: {}\n", deploy::kEtcdGainsTls);
   for (const std::string& warning : deploy::warnings_about(*inventory)) fmt::print(stderr, "warning: {}\n", warning);
   fmt::print(
       "\nCopy {0}/hosts/HOST to /etc/weir on each host, and there run, in any order:\n"

@@ -172,8 +172,8 @@ Result<Inventory> read_inventory(Table file, std::uint16_t port) {
 std::optional<Error> apply(const Flags& flags, const std::optional<Inventory>& earlier, Inventory& inventory) {
   std::set<std::string> given;
   for (const std::string& assignment : flags.settings) given.insert(assignment.substr(0, assignment.find('=')));
-  inventory.etcd_tls = !earlier || earlier->etcd_tls;
-  inventory.etcd_plain_peers = earlier && earlier->etcd_plain_peers;
+  inventory.etcd_tls = true;
+  inventory.etcd_plain_peers = earlier && (earlier->etcd_plain_peers || !earlier->etcd_tls);
   if (earlier) {
     const Inventory defaults;
     if (inventory.data == defaults.data) inventory.data = earlier->data;

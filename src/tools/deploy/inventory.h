@@ -22,7 +22,7 @@ struct Inventory {
   std::string cluster = "weir";
   Security security = Security::tls;
   /// etcd demands a certificate even without security, since it would obey any web page otherwise. This is false only
-  /// for a cluster that was first planned without that: its members' data lists their addresses as plain HTTP.
+  /// in the plan of an earlier release. Its members' data then lists their addresses as plain HTTP.
   bool etcd_tls = true;
   bool etcd_plain_peers =
       false;  ///< With this, such a cluster can have `etcd_tls` for etcd's clients, and keep its data.

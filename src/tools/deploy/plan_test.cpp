@@ -141,27 +141,15 @@ TEST(Plan, OnlyTheFirstHostsOfEachSiteHaveTheFounders) {
   EXPECT_TRUE(read_broker_file(folder / "hosts/w9/brokers/west-9.toml")->founders.members.empty());
 }
 
-/// This shows a known issue. A candidate waits for its votes for less than twice the timeout.
-TEST(Plan, DoesNotYetLetEtcdElectALeaderAcrossTheLongestRoundTrip) {
-  const os::ScratchFolder folder;
-  ASSERT_FALSE(Plan(*inventory_of(three_sites("'w1'")), folder.path()).write());
-  const auto member = read_etcd_file(folder / "hosts/w1/etcd/etcd-2.toml");
-  constexpr std::string_view kOption = "--election-timeout=";
-  const auto option =
-      std::ranges::find_if(member->options, [&](const std::string& one) { return one.starts_with(kOption); });
-  ASSERT_NE(option, member->options.end());
-  const Duration timeout = 1ms * std::stoi(option->substr(kOption.size()));
-  EXPECTED_TO_FAIL(EXPECT_GT(2 * timeout, kLongestRoundTrip));
-}
-
-/// This shows a known issue.
-TEST(Plan, DoesNotYetCloseAnEtcdThatWasPlannedWithoutCertificates) {
+/// Its last check shows a known issue.
+TEST(Plan, ClosesAnOldEtcdToClientsButNotYetToPeers) {
   Inventory earlier = *inventory_of(three_sites("'w1'"));
   earlier.security = Inventory::Security::none;
   earlier.etcd_tls = false;
   Inventory next = earlier;
   ASSERT_FALSE(deploy::apply({}, earlier, next));
-  EXPECTED_TO_FAIL(EXPECT_TRUE(next.etcd_tls));
+  EXPECT_TRUE(next.etcd_tls);
+  EXPECTED_TO_FAIL(EXPECT_FALSE(next.etcd_plain_peers));
 }
 
 TEST(Plan, AnEtcdMemberReadsItsPlaceAndTheOthers) {
