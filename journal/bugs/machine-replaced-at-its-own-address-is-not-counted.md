@@ -4,11 +4,14 @@
 
 **Cause.** Only a change of address leaves a trace in the membership.
 
-**Fix.** None yet. To the cluster, a new machine beside a silent old one looks just like the same machine with an emptied disk. Counting every empty start would make each revocation after
-a changed disk fail until `weir drain --stopped`. Having a cut-off broker stop admitting would take `weir status` from the operator who needs it. Neither is built.
+**Fix.** Each process records in etcd the id of its folder, and its listener: the kernel's boot, the network namespace and the address. Two processes can share neither. If both differ from the last record, nothing
+shows that the last process has stopped, and the membership lists it as a former machine.
 
-**Test.** `Identity.AMachineThatIsReplacedAtItsOwnAddressIsNotYetListedForRevocations` is expected to fail.
+**Test.** `Identity.AMachineThatIsReplacedAtItsOwnAddress...` and `Identity.NeitherARebootNorAnEmptiedFolder...`.
 
-**Cost.** None.
+**Cost.** One confirmed write at each start. After a disk was changed with a reboot, changes to tenants exit 1 until `weir drain --stopped`. Counting every empty start would have done that after a mere emptying too.
+
+**What remains.** A replacement with a copy of the folder reads and sends exactly what the old machine would after a power cut, so only counting every power cut would count it (`Identity.AMachineWhoseFolderIsCopied...` is expected to fail).
+Having a cut-off broker stop admitting would take `weir status` from the operator who needs it. The record is also lost if etcd is emptied while its broker is away.
 
 **Found by** a review of the documents and the journal.

@@ -14,9 +14,11 @@ not pass the name to and fro. This needs no write to etcd, and covers a replacem
 The simulator's round `replaced` now passes on the address in some runs.
 
 **Cost.** The greeting has two more fields, and the journal's enrolment one. A process that is wrongly taken for the earlier one, which
-takes a late greeting from a dead one or an etcd that has gone back, is out of service for ten times `heartbeat_timeout`. Peers keep
-starts only in memory, so two processes can run side by side for as long as no peer meets both. To each peer that is one broker with an
-old disk (`Identity.ExpectedToFailAMachineWhoseAddressHasPassedOn...`).
+takes a late greeting from a dead one or an etcd that has gone back, is out of service for ten times `heartbeat_timeout`.
+
+**Later.** Peers keep starts only in memory, so two processes ran side by side for as long as no peer met both. Now each [records itself in etcd](machine-replaced-at-its-own-address-is-not-counted.md), and
+steps aside once another has (`Identity.AMachineWhoseAddressHasPassedOn...`). One that reaches neither etcd nor such a peer cannot know, and can change no placement.
+Both also run while the later reaches too few witnesses to use etcd (`Identity.ExpectedToFailAMachineWhose...`). Stopping the earlier then would leave neither able to work.
 
 **What failed.** At first a process lost a tie at any peer to which it had made a link. But the broker with the lower id makes the link
 before the other has judged its greeting, so an ordinary restart could lose to its dead predecessor. Now the peer must have sent a heartbeat.

@@ -24,6 +24,9 @@ inline constexpr std::string_view kListedKeys = "listed/";
 /// Each broker has one key with this prefix, which says how far the logs that it leads are saved.
 inline constexpr std::string_view kSavedMarkKeys = "saved/";
 
+/// Each broker has one key with this prefix, which names its latest process.
+inline constexpr std::string_view kHolderKeys = "holders/";
+
 /// The prefix of the keys for tenants' records.
 inline constexpr std::string_view kTenantKeys = "tenants/";
 

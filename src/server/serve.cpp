@@ -396,7 +396,14 @@ class BrokerProcess final : public loop::Protocol {
                                             "empty one, or see 'After a restore from backups' in the runbooks"};
       loop_.stop();
     };
-    return {labelled, label, refuse, restart, give_way, stay_out, disk::label_names(config.data, config.broker.name)};
+    return {labelled,
+            label,
+            refuse,
+            restart,
+            give_way,
+            stay_out,
+            disk::label_names(config.data, config.broker.name),
+            os::network_stack_id() + ' ' + os::listen_host_for(config.listen_host, config.broker.address)};
   }
 
   const Tls& tls_;

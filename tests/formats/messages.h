@@ -5,6 +5,7 @@
 #include "core/broker/clients/name_binding.h"
 #include "core/broker/usage_aggregator.h"
 #include "core/cluster/link_messages.h"
+#include "core/directory/holder_record.h"
 #include "core/directory/keys.h"
 #include "core/directory/peer_poll.h"
 #include "core/edge/sessions/session_table.h"
@@ -107,6 +108,7 @@ void for_each_message(Visit&& visit) {
   visit("weir.directory.Root", directory::Root{});
   visit("weir.directory.RebuildOrder", directory::RebuildOrder{});
   visit("weir.directory.Membership", Membership{});
+  visit("weir.directory.Holder", directory::Holder{});
   visit("weir.directory.Placement", Placement{});
   visit("weir.directory.SavedMarks", SavedMarks{});
   visit("weir.directory.NameBinding", NameBinding{});

@@ -43,11 +43,12 @@ struct BrokerHealth {
   void take_report(const Result<boost::json::value>& reply);
 };
 
-/// A machine whose broker has since been started at another address, and that no operator has recorded as stopped.
+/// A machine whose broker has since been started on another, and that no operator has recorded as stopped.
 struct FormerMachine {
   std::string name, peer;
 
   std::string text() const { return "the former " + name + " at " + peer; }
+  friend auto operator<=>(const FormerMachine&, const FormerMachine&) = default;
 };
 
 struct Problem {

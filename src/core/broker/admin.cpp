@@ -49,6 +49,8 @@ json::object describe(const ClusterView& cluster) {
     for (const std::string& address : member.former_addresses)
       if (std::ranges::count(member.stopped_addresses, address) == 0)
         former_machines.push_back({{"name", member.name}, {"peer", address}});
+    if (member.has_former_machine_here)
+      former_machines.push_back({{"name", member.name}, {"peer", member.peer_address}});
     members.push_back({{"name", member.name},
                        {"site", member.site},
                        {"site_name", membership.name_of_site(member.site)},
@@ -85,6 +87,7 @@ void set_state(Member& member, std::string_view state) {
   if (state == "stopped") {
     member.is_stopped = member.retired;
     member.stopped_addresses = member.former_addresses;
+    member.has_former_machine_here = false;
     return;
   }
   member.draining = state != "active";
@@ -208,6 +211,12 @@ void tenants(const json::object& request, Roles& roles, Reply reply) {
     if (const json::value* widened = answer->if_contains("widened"); widened && *widened == true)
       add_widened_groups(*answer, roles);
     if (!is_confirmation) return reply(json::serialize(*answer));
+    // The caller may have read the membership before this broker had listed its predecessor there.
+    if (!roles.directory.lifetime().is_recorded_as_holder())
+      return reply(outcome({Code::unavailable, "this broker is still starting"}));
+    const ClusterView& cluster = roles.services.context.cluster;
+    if (const Member& self = cluster.membership[cluster.self]; self.has_former_machine_here)
+      (*answer)["former_machine"] = self.peer_address;
     roles.directory.await_flush([reply, written = json::serialize(*answer)](bool is_flushed) {
       reply(is_flushed ? written : outcome({Code::unavailable, "this broker's disk has not saved the record yet"}));
     });

@@ -7,6 +7,7 @@
 #include "core/cluster/former_peers_call.h"
 #include "core/cluster/metrics.h"
 #include "core/cluster/settings.h"
+#include "core/directory/holder_record.h"
 #include "core/edge/sessions/settings.h"
 #include "core/log/journal/scrubber.h"
 #include "core/transit/relay/settings.h"
@@ -149,6 +150,7 @@ struct Broker::Parts {
   std::optional<FormerPeersCall> former_peers_call;
   directory::Guard directory;
   MembershipWatcher membership_watcher;
+  directory::HolderRecord holder_record{context, directory, membership_watcher, peers.incarnation()};
   Placements placements;
   LogServices services{context, peers, placements, journal, directory};
   MarkWriter mark_writer{context, directory, placements, [this] { return roles->logs.saved_offsets_of_led(); },
@@ -235,6 +237,7 @@ Instant Broker::end_turn() {
   parts.directory.work();
   if (parts.former_peers_call && parts.former_peers_call->is_over()) parts.refuse_etcd();
   parts.membership_watcher.work();
+  if (parts.roles) parts.holder_record.work();
   parts.peers.work();
   if (parts.roles && context.clock.housekeeping) parts.mark_writer.work(parts.directory.generation());
 

@@ -10,7 +10,7 @@
 namespace weir {
 
 struct Member {
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 30, 31};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 30, 31, 32};
   std::string name;
   std::uint32_t site = 0;
   std::string peer_address;    ///< HOST:PORT at which other brokers reach it.
@@ -40,6 +40,8 @@ struct Member {
   /// Every rank that it had listed in DeletedRanks when an operator last retired it is below this.
   std::uint64_t deleted_ranks_below = 0;
   bool has_handed_on = false;  ///< It has been retired ever since that was set.
+  /// An earlier machine with its present address may still be running. See directory::HolderRecord.
+  bool has_former_machine_here = false;
 
   bool is_in_service() const { return !draining && !retired; }
 };

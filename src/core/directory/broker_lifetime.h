@@ -22,6 +22,8 @@ struct Runtime {
   /// The cluster has been restored to before this disk's contents, and has gone on. The broker must exit.
   std::function<void()> on_left_behind = [] {};
   bool does_label_name_us = true;  ///< The disk's label has this broker's name, even if it is damaged.
+  /// Names the running kernel, the network namespace and the address that the broker listens on.
+  std::string listener = {};
 };
 
 /// Tells the runtime when this broker has joined a cluster, and when it must start again or exit. The Guard owns it.
@@ -51,13 +53,16 @@ class BrokerLifetime {
   bool finish_stepping_aside();
   /// Call it in every turn once etcd has been in use.
   void report_joining();
+  /// From then on, the membership shows whether an earlier machine with this address may still be running.
+  void note_recorded_as_holder() { is_recorded_as_holder_ = true; }
+  bool is_recorded_as_holder() const { return is_recorded_as_holder_; }
 
  private:
   Context& context_;
   LocalCopy& local_;
   const std::string name_;
   const Runtime runtime_;
-  bool must_restart_ = false, has_reported_joining_ = false;
+  bool must_restart_ = false, has_reported_joining_ = false, is_recorded_as_holder_ = false;
   /// It starts again only once its disk says so. A process that did not know would take the name from its rival.
   bool is_stepping_aside_ = false;
   std::optional<Journal::Mark> left_behind_mark_;

@@ -62,6 +62,7 @@ class Guard final : public Directory {
   /// Returns false if the frame is not for the guard.
   bool on_peer_frame(Link from, Bytes frame) { return confirmer_.poll().on_frame(from, frame); }
   void work();
+  Watches& watches() { return watches_; }
   BrokerLifetime& lifetime() { return lifetime_; }
 
   // ---- For operators ----

@@ -63,6 +63,12 @@ void LocalCopy::set_enrolment(Enrolment enrolment) {
   enrolment_mark_ = journal_.written();
 }
 
+void LocalCopy::set_folder(std::uint64_t id) {
+  header_.folder = id;
+  write({.header = header_});
+  enrolment_mark_ = journal_.written();
+}
+
 void LocalCopy::set_newest(const KnownWrite& newest) {
   const KnownWrite& before = header_.newest;
   WEIR_CHECK(std::pair(newest.generation, newest.write.revision) > std::pair(before.generation, before.write.revision));

@@ -21,7 +21,7 @@ class LocalCopy {
   static constexpr LogId kLog{raw(kNoLog) - 1};
 
   struct Header {
-    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 10, 11, 30, 31};
+    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 10, 11, 30, 31, 40};
     bool has_cluster = false;
     std::uint64_t identity = 0;
     KnownWrite newest;
@@ -34,6 +34,7 @@ class LocalCopy {
     /// FolderCheck.
     std::vector<LogPosition> unchecked_streams = {};
     bool is_left_behind = false;  ///< etcd has shown that this folder missed a restore, and has not accepted it since.
+    std::uint64_t folder = 0;  ///< A random id of this data folder, which its copies share.
   };
   /// The body of one journal record.
   struct Update {
@@ -73,6 +74,8 @@ class LocalCopy {
   /// Returns the mark at which the journal has that.
   Journal::Mark set_left_behind(bool is_left_behind);
   void set_enrolment(Enrolment enrolment);
+  /// It counts as a part of the enrolment.
+  void set_folder(std::uint64_t id);
   bool is_enrolment_on_disk() const { return is_on_disk(enrolment_mark_); }
   void set_newest(const KnownWrite& newest);
   /// Forgets the unconfirmed writes up to its revision. Each is in its past, or else can never be confirmed.

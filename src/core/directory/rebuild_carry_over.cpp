@@ -13,8 +13,9 @@
 namespace weir::directory {
 namespace {
 
-constexpr std::string_view kCarriedKeys[] = {kGroupKeys,          kListedKeys,  kPublisherKeys, kSavedMarkKeys,
-                                             kDeletedSessionKeys, kSessionKeys, kStreamKeys,    kTenantKeys};
+constexpr std::string_view kCarriedKeys[] = {kGroupKeys,     kHolderKeys,    kListedKeys,
+                                             kPublisherKeys, kSavedMarkKeys, kDeletedSessionKeys,
+                                             kSessionKeys,   kStreamKeys,    kTenantKeys};
 static_assert(std::ranges::is_sorted(kCarriedKeys));
 /// All those keys sort between these two.
 constexpr const char* kFirst = "groups";

@@ -27,7 +27,9 @@ void Watches::start_watch(const Watch& watch) {
                                                                                      const Store::Value& stored) {
     if (watched != generation()) return;
     const std::string key = stored_key.substr(prefix.size());
-    const Revision revision = value_from(watched, stored).revision;
+    const Value value = value_from(watched, stored);
+    on_unchecked_report(key, value);
+    const Revision revision = value.revision;
     if (revision == reported_revisions_[key]) return;
     // Every broker hears of this change, and they must not all poll the witnesses. So the others wait to hear that the
     // writer or a witness has confirmed it. Whoever cannot wait reads the key itself.

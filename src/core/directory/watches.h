@@ -29,6 +29,9 @@ class Watches {
   void tell_watchers_of_local_values();
   bool is_watched(std::string_view key) const;
 
+  /// Hears each report of etcd's watch at once, even one from an etcd that may not be used.
+  Directory::Changed on_unchecked_report = [](const std::string&, const Directory::Value&) {};
+
  private:
   using Answer = Directory::Answer;
   using Revision = Directory::Revision;

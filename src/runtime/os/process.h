@@ -38,6 +38,9 @@ std::size_t raise_open_file_limit();
 std::chrono::microseconds processor_time();
 /// Unlike the steady clock, this includes the time for which the machine was suspended.
 std::chrono::nanoseconds time_since_boot();
+
+/// Two processes that run at the same time get the same text only if they share a kernel and a network namespace.
+std::string network_stack_id();
 std::size_t resident_bytes();
 std::size_t peak_resident_bytes();
 /// What has been allocated and not yet freed. Zero in a program that is not linked with jemalloc.

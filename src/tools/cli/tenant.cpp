@@ -152,17 +152,21 @@ void revoke_temporary_credential(const ClientOptions& holder) {
 struct Refreshed {
   std::vector<std::string> unconfirmed;  ///< A broker that refuses the caller has confirmed nothing.
   bool is_widened = false;
+  std::set<admin::FormerMachine> former_machines;
 };
 
 /// Makes every broker read the tenant's record again and save it.
 Refreshed refresh_at_every_broker(std::string_view tenant, admin::Observer& cluster) {
   json::object request = request_for("refresh", tenant);
   request["flushed"] = true;
-  Refreshed result;
+  const std::vector<admin::FormerMachine>& listed = cluster.membership().former_machines;
+  Refreshed result{.former_machines = {listed.begin(), listed.end()}};
   std::set<std::size_t> failed;
   const auto on_reply = [&](std::size_t index, const admin::Reply& reply) {
     if (!reply) failed.insert(index);
     result.is_widened |= reply && admin::flag(*reply, "widened");
+    if (const std::string peer = reply ? admin::text(*reply, "former_machine") : ""; !peer.empty())
+      result.former_machines.insert({cluster.membership().brokers[index].name, peer});
   };
   cluster.ask_all(request, on_reply, kRefreshTimeout);
   for (const std::size_t index : failed) result.unconfirmed.push_back(cluster.membership().brokers[index].name);
@@ -179,14 +183,14 @@ int change_and_confirm(const TenantFlags& flags, const ClientOptions& confirmer,
     return fail({error.code, "the change is saved, but no broker has confirmed it: " + error.message});
   // A retired or replaced broker goes on admitting clients for as long as it runs, and its silence may be a firewall's.
   cluster.include_retired();
-  auto [unconfirmed, is_widened] = refresh_at_every_broker(flags.name, cluster);
+  auto [unconfirmed, is_widened, former_machines] = refresh_at_every_broker(flags.name, cluster);
   if (is_widened && request.contains("entitlement") && unconfirmed.empty())
     if (const Error error = admin::await_widening(cluster, flags.name, kTimeout); error.code != Code::ok)
       return fail({error.code, "the change is saved, but is not yet in force for every session: " + error.message});
   std::set<std::string> out_of_service;
   for (const std::string& name : unconfirmed)
     if (cluster.membership().find(name)->retired) out_of_service.insert(name);
-  for (const admin::FormerMachine& machine : cluster.membership().former_machines) {
+  for (const admin::FormerMachine& machine : former_machines) {
     unconfirmed.push_back(machine.text());
     out_of_service.insert(machine.name);
   }

@@ -105,6 +105,7 @@ void Machine::start() {
   network_.world().note(name(), "STARTS");
   network_.set_power(host_, true);
   options_.seed = network_.world().random().next();
+  if (options_.runtime.listener.empty()) options_.runtime.listener = std::to_string(options_.seed);
   options_.runtime.on_must_restart = [this, life = processes_.size() + 1] {
     network_.world().after(1ms, [this, life] {
       if (life != processes_.size() || !up()) return;
@@ -150,6 +151,7 @@ void Machine::crash(Crash how) {
   network_.set_power(host_, how == Crash::killed);
   process().kill();
   drive_.unmount(how == Crash::power_cut);
+  if (how == Crash::power_cut) options_.runtime.listener.clear();
 }
 
 }  // namespace weir::sim

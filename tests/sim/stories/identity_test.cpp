@@ -58,15 +58,47 @@ class Identity : public Story {
   std::map<std::string, std::map<std::string, int>> said;  ///< By broker, then by kind.
 };
 
-TEST_F(Identity, AMachineThatIsReplacedAtItsOwnAddressIsNotYetListedForRevocations) {
+TEST_F(Identity, AMachineThatIsReplacedAtItsOwnAddressIsListedForRevocations) {
   begin();
   Machine& old = primary();
   old.process().pause();
   const std::string membership = cluster->ask(replace_primary(/*keeps_address=*/true), R"({"op":"membership"})");
   ASSERT_NE(membership.find(R"("former_machines":[)"), membership.npos);
+  EXPECT_EQ(membership.find(R"("former_machines":[])"), membership.npos);
+  old.process().resume();
+  until([&] { return !old.up(); }, "the old one to exit");
+  command(backup(), R"({"op":"drain","broker":"a1","state":"stopped"})");
+  EXPECT_THAT(cluster->ask(primary(), R"({"op":"membership"})"), testing::HasSubstr(R"("former_machines":[])"));
+}
+
+/// This shows a known issue. The replacement looks just like the old machine after a power cut.
+TEST_F(Identity, AMachineWhoseFolderIsCopiedToItsReplacementIsNotYetListed) {
+  begin();
+  pass(1s);
+  Machine& old = primary();
+  old.process().pause();
+  Machine& successor = cluster->replace(old, /*keeps_address=*/true);
+  successor.crash();
+  old.drive().back_up();
+  successor.drive().restore_backup_of(old.drive());
+  successor.start();
+  pass(10s);
+  const std::string membership = cluster->ask(successor, R"({"op":"membership"})");
+  ASSERT_NE(membership.find(R"("former_machines":[)"), membership.npos);
   EXPECTED_TO_FAIL(EXPECT_EQ(membership.find(R"("former_machines":[])"), membership.npos));
   old.process().resume();
   until([&] { return !old.up(); }, "the old one to exit");
+}
+
+TEST_F(Identity, NeitherARebootNorAnEmptiedFolderLeavesAFormerMachine) {
+  begin();
+  pass(1s);
+  primary().crash(Crash::power_cut);
+  primary().start();
+  pass(10s);
+  start_empty({&primary()});
+  pass(10s);
+  EXPECT_THAT(cluster->ask(primary(), R"({"op":"membership"})"), testing::HasSubstr(R"("former_machines":[])"));
 }
 
 TEST_F(Identity, ANewClusterTakesNothingFromAnOldOneThatIsSlowToStop) {
@@ -396,8 +428,26 @@ TEST_F(Identity, AHolderThatRestartsSlowlyKeepsItsNameFromAWipedFormerMachine) {
   until_replicated();
 }
 
-// A known issue: only a peer that meets both processes puts them in order.
-TEST_F(Identity, ExpectedToFailAMachineWhoseAddressHasPassedOnExitsBeforeAnyPeerMeetsBoth) {
+TEST_F(Identity, AMachineWhoseAddressHasPassedOnExitsBeforeAnyPeerMeetsBoth) {
+  begin();
+  keep_busy(publisher(), subscriber());
+  Machine& old = primary();
+  const std::vector<Host*> unaware{&old.host(), &backup().host()};
+  std::vector<Host*> aware;
+  Machine& successor = cluster->replace(old, /*keeps_address=*/true);
+  for (Machine* machine : cluster->machines())
+    if (!std::ranges::count(unaware, &machine->host())) aware.push_back(&machine->host());
+  cluster->cut(unaware, aware);
+  pass(10s);
+  EXPECT_FALSE(old.up());
+  release_all();
+  until([&] { return !old.up(); }, "the old one to exit");
+  until_replicated();
+  EXPECT_TRUE(successor.up());
+}
+
+// A known issue: the replacement reaches too few witnesses to record itself.
+TEST_F(Identity, ExpectedToFailAMachineWhoseAddressHasPassedOnExitsThoughItHasTheWitnesses) {
   begin();
   keep_busy(publisher(), subscriber());
   Machine& old = primary();

@@ -1,0 +1,68 @@
+#include "core/directory/holder_record.h"
+
+#include "ports/name_keys.h"
+#include "protocol/directory_value.h"
+
+namespace weir::directory {
+
+HolderRecord::HolderRecord(Context& context, Guard& directory, MembershipWatcher& membership, std::uint64_t incarnation)
+    : context_(context),
+      directory_(directory),
+      local_(directory.local_copy()),
+      lifetime_(directory.lifetime()),
+      membership_(membership),
+      incarnation_(incarnation),
+      key_(std::string(kHolderKeys) + lifetime_.name() + "/process") {
+  const auto note = [this](const std::string& key, const Directory::Value& value) {
+    const auto holder = key == key_ ? decode_directory_value<Holder>(value.bytes) : std::nullopt;
+    if (!holder) return;
+    Directory::Revision& highest = holder->incarnation == incarnation_ ? own_revision_ : others_revision_;
+    highest = std::max(highest, value.revision);
+  };
+  directory.watch(key_, note);
+  // A process that has been replaced may reach too few witnesses for a check, and stepping aside is always safe.
+  directory.watches().on_unchecked_report = note;
+}
+
+Holder HolderRecord::own() const {
+  return {incarnation_, context_.cluster.membership[context_.cluster.self].tenure, local_.header().folder,
+          lifetime_.runtime().listener};
+}
+
+void HolderRecord::work() {
+  if (own_revision_ != 0) {
+    lifetime_.note_recorded_as_holder();
+    if (others_revision_ > own_revision_) lifetime_.step_aside();
+    return;
+  }
+  if (local_.header().folder == 0) local_.set_folder(incarnation_);
+  if (!context_.clock.housekeeping || !local_.is_enrolment_on_disk() || std::exchange(is_writing_, true)) return;
+  directory_.get(key_, [this](const Directory::Answer& answer) {
+    is_writing_ = answer.reached;
+    if (answer.reached) replace(answer.value);
+  });
+}
+
+/// Two processes can have neither one folder nor one listener. A machine at another address is listed already.
+void HolderRecord::replace(const Directory::Value& present) {
+  const Holder ours = own(), last = decode_directory_value<Holder>(present.bytes).value_or(ours);
+  if (last.folder == ours.folder || last.listener == ours.listener || last.tenure != ours.tenure)
+    return write(present.revision);
+  const auto list_it = [](Member& member) {
+    member.has_former_machine_here = true;
+    return Error{};
+  };
+  membership_.update(lifetime_.name(), list_it, [this, expected = present.revision](const Error& error) {
+    is_writing_ = error.code == Code::ok;
+    if (is_writing_) write(expected);
+  });
+}
+
+void HolderRecord::write(Directory::Revision expected) {
+  directory_.swap(key_, expected, encode_directory_value(own()), [this](const Directory::Answer& answer) {
+    is_writing_ = false;
+    if (answer.swapped) own_revision_ = answer.value.revision;
+  });
+}
+
+}  // namespace weir::directory

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "core/cluster/membership_watcher.h"
+#include "core/directory/guard.h"
+
+namespace weir::directory {
+
+/// The process that has last taken a broker's name.
+struct Holder {
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
+  std::uint64_t incarnation = 0;
+  std::uint32_t tenure = 0;
+  std::uint64_t folder = 0;  ///< As in LocalCopy::Header.
+  std::string listener;      ///< As in Runtime.
+};
+
+/// Keeps this broker's Holder in the directory, since the membership does not change when a machine is replaced at its
+/// own address. The Broker owns it.
+///
+/// A process that finds its record overwritten steps aside. One that overwrites the record of another folder and
+/// another listener cannot know that its predecessor has stopped, and first has the membership say so.
+class HolderRecord {
+ public:
+  HolderRecord(Context& context, Guard& directory, MembershipWatcher& membership, std::uint64_t incarnation);
+
+  /// Call it in every turn once the broker is enrolled.
+  void work();
+
+ private:
+  void replace(const Directory::Value& present);
+  void write(Directory::Revision expected);
+  Holder own() const;
+
+  Context& context_;
+  Directory& directory_;
+  LocalCopy& local_;
+  BrokerLifetime& lifetime_;
+  MembershipWatcher& membership_;
+  const std::uint64_t incarnation_;
+  const std::string key_;
+  bool is_writing_ = false;
+  /// The highest revisions at which the record has named this process, and another.
+  Directory::Revision own_revision_ = 0, others_revision_ = 0;
+};
+
+}  // namespace weir::directory
