@@ -2,6 +2,7 @@
 
 import json
 import os
+import select
 import shutil
 import signal
 import socket
@@ -205,6 +206,25 @@ class NewMachines(WeirTest):
             self.adopt(plan / "cluster.json")
             self.await_health()
             self.assertEqual(self.resume("a1", "desk").events(1), [{"n": 1}])
+
+    def test_such_a_copy_never_calls_the_address_of_a_retired_broker(self):
+        old_plan = self.folder / "old"
+        nodes = self.start_on([f"127.6.0.{n}" for n in range(1, 5)], old_plan, etcd=["127.6.0.1"])
+        self.init(old_plan)
+        self.await_health()
+        self.assertEqual(weir("drain", "a4", "--retire", "--server", self.brokers["a1"]["client"]).returncode, 0)
+        for node in nodes:
+            stop(node)
+        for name in self.brokers:
+            shutil.copytree(self.folder / "data" / name, self.folder / "copy" / name)
+        host, port = self.brokers["a4"]["peer"].split(":")
+        original = self.enterContext(socket.create_server((host, int(port))))
+
+        self.start_on([f"127.6.1.{n}" for n in range(1, 4)], self.folder / "new", etcd=["127.6.1.1"], data="copy")
+        self.await_health()
+        weir("drain", "a4", "--undo", "--server", self.brokers["a1"]["client"])  # Now the others have reason to call it.
+        self.publish("a1", [{"n": 1}])
+        self.assertEqual(select.select([original], [], [], 5)[0], [])
 
 
 if __name__ == "__main__":

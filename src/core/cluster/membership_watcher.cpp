@@ -18,13 +18,19 @@ bool is_listed(const Membership& membership, const Member& self) {
 
 }  // namespace
 
+void leave_address(Member& listed) {
+  if (listed.peer_address.empty()) return;
+  listed.has_former_machine_here = false;
+  if (listed.is_stopped) listed.stopped_addresses.push_back(listed.peer_address);
+  listed.former_addresses.push_back(std::exchange(listed.peer_address, {}));
+}
+
 void move_member(Member& listed, const Member& to) {
   if (listed.peer_address != to.peer_address) {
     ++listed.tenure;
     std::erase(listed.former_addresses, to.peer_address);
     std::erase(listed.stopped_addresses, to.peer_address);
-    listed.former_addresses.push_back(listed.peer_address);
-    if (listed.is_stopped) listed.stopped_addresses.push_back(listed.peer_address);
+    leave_address(listed);
   }
   listed.is_challenged = listed.is_stopped = false;
   listed.peer_address = to.peer_address;

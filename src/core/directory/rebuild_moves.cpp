@@ -11,12 +11,14 @@ namespace weir::directory {
 void Rebuild::move_with_others(Membership membership, const Store::Value& stored) {
   Attempt& attempt = *attempt_;
   attempt.waiting_for.clear();
+  std::vector<Member*> retired;
   for (Member& member : membership.members) {
     const std::string done = done_key(attempt.generation, member.name, member.tenure), moving = moving_key(done);
     if (const auto move = attempt.moves.find(moving); move != attempt.moves.end()) {
       move_member(member, move->second);
       continue;
     }
+    if (member.retired) retired.push_back(&member);
     if (member.retired || attempt.staying.contains(done)) continue;
     attempt.waiting_for.push_back(member.name);
     // A broker that moves says so before it is done.
@@ -28,7 +30,11 @@ void Rebuild::move_with_others(Membership membership, const Store::Value& stored
     });
     read_done_key(done);
   }
-  if (attempt.waiting_for.empty()) replace_membership(membership, stored);
+  if (!attempt.waiting_for.empty()) return;
+  // If all others have moved, this may be a copy, and a retired broker's address may still be in use in the original.
+  if (attempt.staying.empty())
+    for (Member* member : retired) leave_address(*member);
+  replace_membership(membership, stored);
 }
 
 void Rebuild::replace_membership(const Membership& membership, const Store::Value& stored) {
