@@ -22,7 +22,7 @@ A poll has one more purpose, and its reply one more field.
 
 For the second, the exception for one silent witness was left out. Five stories then failed, such as `SharedHosts.AWitnessThatRestartsDuringADrain...`, so it was put back.
 
-**What remains.** With two sites or under five witnesses, two can confirm a write. If one of them goes back with etcd and the other is down, the rest see exactly what they would after a plain restart
+**What remains.** [Larger quorums](stopped-cluster-cannot-start-without-a-site.md) have since narrowed both the cost and this. With two sites, two hosts or under four witnesses, two can confirm a write. If one of them goes back with etcd and the other is down, the rest see exactly what they would after a plain restart
 beside a dead broker, from which they must go on unaided. `EtcdAndOneOfThreeWitnessesGoBack.*` is expected to fail.
 
 **Found by** the developers, while they designed the witnesses.

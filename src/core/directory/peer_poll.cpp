@@ -77,8 +77,7 @@ bool PeerPoll::has_enough_replies(const Witnesses& witnesses) const {
   // any one broker may stay dead.
   const std::vector<BrokerId> all = witnesses.all();
   const auto is_doubtful_and_needed = [&](BrokerId witness) {
-    return replied(witness) && asked_.at(witness).may_have_forgotten &&
-           !witnesses.can_check([&](BrokerId other) { return other != witness && replied(other); });
+    return replied(witness) && asked_.at(witness).may_have_forgotten && !witnesses.can_check_despite(witness, replied);
   };
   return std::ranges::count_if(all, std::not_fn(replied)) <= 1 || std::ranges::none_of(all, is_doubtful_and_needed);
 }

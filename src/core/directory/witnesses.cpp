@@ -7,15 +7,17 @@
 namespace weir::directory {
 namespace {
 
-/// Five witnesses tolerate the loss of any two brokers, or of one site of three. More would only add connections.
-constexpr std::size_t kMostInOneGroup = 5, kMostInEachOfTwoGroups = 3;
+/// Six witnesses tolerate an old disk together with the loss of any two brokers, or of one site of three. More would
+/// only add connections.
+constexpr std::size_t kMostInOneGroup = 6, kMostInEachOfTwoGroups = 3;
 
 bool is_at_least_half(std::size_t part, std::size_t whole) { return whole > 0 && 2 * part >= whole; }
 bool is_more_than_half(std::size_t part, std::size_t whole) { return 2 * part > whole; }
 
 bool has_quorum(const WitnessSet& set, const BrokerTest& has_replied, bool (*is_enough)(std::size_t, std::size_t)) {
   const auto group_has_quorum = [&](const std::vector<BrokerId>& group) {
-    return is_enough(std::ranges::count_if(group, std::cref(has_replied)), group.size());
+    const std::size_t replies = std::ranges::count_if(group, std::cref(has_replied));
+    return (set.confirms_by_majority ? is_more_than_half : is_enough)(replies, group.size());
   };
   return is_enough(std::ranges::count_if(set.groups, group_has_quorum), set.groups.size());
 }
@@ -56,9 +58,13 @@ bool WitnessSet::can_check(const BrokerTest& has_replied) const {
   return has_quorum(*this, has_replied, is_more_than_half);
 }
 
+bool WitnessSet::can_check_despite(BrokerId forgetful, const BrokerTest& has_replied) const {
+  return !can_confirm([&](BrokerId broker) { return broker == forgetful || !has_replied(broker); });
+}
+
 bool WitnessSet::can_split() const {
   const auto is_even = [](const auto& items) { return !items.empty() && items.size() % 2 == 0; };
-  return is_even(groups) || std::ranges::any_of(groups, is_even);
+  return is_even(groups) || (!confirms_by_majority && std::ranges::any_of(groups, is_even));
 }
 
 bool Witnesses::can_confirm(const BrokerTest& has_replied) const {
@@ -67,6 +73,10 @@ bool Witnesses::can_confirm(const BrokerTest& has_replied) const {
 
 bool Witnesses::can_check(const BrokerTest& has_replied) const {
   return current.can_check(has_replied) && (former.empty() || former.can_check(has_replied));
+}
+
+bool Witnesses::can_check_despite(BrokerId forgetful, const BrokerTest& has_replied) const {
+  return current.can_check_despite(forgetful, has_replied) && former.can_check_despite(forgetful, has_replied);
 }
 
 std::vector<BrokerId> Witnesses::all() const {
@@ -114,7 +124,7 @@ bool has_no_spare_in_service(const Membership& membership, const WitnessSet& set
 bool is_better(const Membership& membership, const WitnessSet& one, const WitnessSet& other) {
   const auto merit_of = [&](const WitnessSet& set) {
     const std::vector<BrokerId> members = set.members();
-    return std::tuple(tolerance_of(membership, set), members.size(),
+    return std::tuple(tolerance_of(membership, set), members.size(), set.confirms_by_majority,
                       members.size() - most_in_one_site(membership, members));
   };
   return merit_of(one) > merit_of(other);
@@ -162,7 +172,9 @@ WitnessSet choose_witnesses(const Membership& membership, const std::vector<Brok
       group.push_back(broker);
     if (first_few.size() == kMostInOneGroup) continue;
     first_few.push_back(broker);
-    consider({{first_few}});
+    if (first_few.size() < kMostInOneGroup) consider({{first_few}});
+    if (first_few.size() > kFewestTolerantWitnesses && first_few.size() % 2 == 0)
+      consider({.groups = {first_few}, .confirms_by_majority = true});
   }
   if (first_in_site.size() == 2) consider({{first_in_site.begin()->second, first_in_site.rbegin()->second}});
   return best;

@@ -18,13 +18,18 @@ using BrokerTest = std::function<bool(BrokerId)>;
 /// Usually they are one group. If there are several, the same rule applies first within each group and then to the
 /// groups, and so the two still meet. That lets each of two sites confirm without waiting for the other.
 struct WitnessSet {
-  static constexpr int kFieldNumbers[] = {1};
+  static constexpr int kFieldNumbers[] = {1, 2};
   std::vector<std::vector<BrokerId>> groups;
+  /// Just half of a group cannot confirm. In a group of four or six, a check and a confirmation then meet in two
+  /// brokers, so one of those may have an old disk.
+  bool confirms_by_majority = false;
 
   bool empty() const { return groups.empty(); }
   std::vector<BrokerId> members() const;
   bool can_confirm(const BrokerTest& has_replied) const;
   bool can_check(const BrokerTest& has_replied) const;
+  /// Whether those that have replied include, for every confirmation, one of its witnesses other than `forgetful`.
+  bool can_check_despite(BrokerId forgetful, const BrokerTest& has_replied) const;
   /// Whether two confirmations can have no witness in common.
   bool can_split() const;
 
@@ -40,6 +45,7 @@ struct Witnesses {
 
   bool can_confirm(const BrokerTest& has_replied) const;
   bool can_check(const BrokerTest& has_replied) const;
+  bool can_check_despite(BrokerId forgetful, const BrokerTest& has_replied) const;
   /// Those of both sets, each once, the former first.
   std::vector<BrokerId> all() const;
   bool includes(BrokerId broker) const { return std::ranges::count(all(), broker) > 0; }
@@ -66,7 +72,8 @@ Tolerance tolerance_of(const Membership& membership, const WitnessSet& set);
 /// Whether the set includes a retired broker, and could not check etcd if one of its other members failed.
 bool has_no_spare_in_service(const Membership& membership, const WitnessSet& set);
 
-/// Whether `one` tolerates more than `other`, or else is larger, or else is spread more evenly over the sites.
+/// Whether `one` tolerates more than `other`, or else is larger, or else confirms by majority, or else is spread more
+/// evenly over the sites.
 bool is_better(const Membership& membership, const WitnessSet& one, const WitnessSet& other);
 
 /// Every broker that is in service. If there are just two, or they are on just two hosts, a third that is draining is
@@ -77,7 +84,7 @@ std::vector<BrokerId> possible_witnesses(const Membership& membership);
 /// Otherwise their order is kept.
 std::vector<BrokerId> spread_out(const Membership& membership, const std::vector<BrokerId>& candidates);
 
-/// The best of these sets: the first one to five of spread_out(), or the first three in each site if there are two.
+/// The best of these sets: the first one to six of spread_out(), or the first three in each site if there are two.
 WitnessSet choose_witnesses(const Membership& membership, const std::vector<BrokerId>& candidates);
 
 /// The best set if every broker is up.

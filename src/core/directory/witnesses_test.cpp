@@ -44,6 +44,19 @@ TEST(Witnesses, EitherOneSideOfASplitCanConfirmOrTheOtherCanCheckButNeverBoth) {
         ASSERT_NE(set.can_confirm(among(side)), set.can_check(among(~side)));
 }
 
+TEST(Witnesses, OfFourOrSixMeetEveryConfirmationInTwo) {
+  using Sites = std::vector<std::vector<int>>;
+  for (const Sites& sites : {Sites{{1, 1, 1, 1}}, Sites(3, {1, 1})}) {
+    const Witnesses witnesses = ideal_witnesses(membership_of(sites));
+    const unsigned subsets = 1u << witnesses.all().size();
+    for (unsigned pair = 0; pair < subsets * subsets; ++pair) {
+      const unsigned confirming = pair / subsets, checking = pair % subsets;
+      if (!witnesses.can_confirm(among(confirming)) || !witnesses.can_check(among(checking))) continue;
+      ASSERT_GE(brokers_in(confirming & checking).size(), 2);
+    }
+  }
+}
+
 TEST(Witnesses, ThatAreBeingReplacedNeedBothSets) {
   const Witnesses both{.current = {{brokers_in(0b111000)}}, .former = {{brokers_in(0b000111)}}};
   for (const unsigned only_one_set : {0b111001, 0b001111}) {

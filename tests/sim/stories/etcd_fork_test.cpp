@@ -191,6 +191,68 @@ TEST_P(EtcdAndAWitnessGoBack, NobodyGoesOnWhileAllWhoKnowBetterAreCutOff) {
 
 INSTANTIATE_TEST_SUITE_P(Clusters, EtcdAndAWitnessGoBack, testing::Values(Sites{5}));
 
+using EtcdAndOneOfFourWitnessesGoBack = ForkedEtcd;
+
+TEST_P(EtcdAndOneOfFourWitnessesGoBack, NoConfirmedOrderIsForgotten) {
+  Machine& forgetful = broker("a2");
+  etcd().back_up();
+  forgetful.drive().back_up();
+  const std::vector<Host*> knowing{&broker("a3").host()}, between{&forgetful.host(), &etcd().host()};
+  std::vector<Host*> ignorant;
+  for (Machine* machine : cluster->machines())
+    if (machine != &forgetful && machine != &broker("a3")) ignorant.push_back(&machine->host());
+  const auto drain_a4 = R"({"op":"drain","broker":"a4","state":"draining"})";
+  cluster->cut(ignorant, knowing);
+  cluster->cut(ignorant, between);
+  const bool is_confirmed = cluster->ask(broker("a3"), drain_a4) == "{}";
+  cluster->cut(knowing, between);
+  forgetful.crash();
+  forgetful.drive().damage(Damage::rolled_back);
+  etcd().restore();
+  cluster->heal(ignorant, between);
+  forgetful.start();
+  pass(10s);
+  const std::string membership = cluster->ask(broker("a1"), R"({"op":"membership"})");
+  const bool is_forgotten =
+      membership.find("members") != membership.npos && membership.find(R"("draining":true)") == membership.npos;
+  EXPECT_FALSE(is_confirmed && is_forgotten);
+  release_all();
+}
+
+INSTANTIATE_TEST_SUITE_P(Clusters, EtcdAndOneOfFourWitnessesGoBack, testing::Values(Sites{4}));
+
+using AStoppedCluster = ForkedEtcd;
+
+TEST_P(AStoppedCluster, StartsWithoutAnyOneOfThreeSites) {
+  for (std::uint32_t away = 0; away < 3; ++away) {
+    for (Machine* machine : cluster->machines()) machine->crash();
+    for (Machine* machine : cluster->machines())
+      if (machine->host().site != away) machine->start();
+    pass(5s);
+    EXPECT_THAT(cluster->ask(broker(away == 0 ? "b1" : "a1"), R"({"op":"membership"})"),
+                testing::HasSubstr(R"("members")"));
+    for (Machine* machine : cluster->machines()) machine->start();
+    until_replicated();
+    pass(20s);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Clusters, AStoppedCluster, testing::Values(Sites{2, 2, 2}, Sites{4, 2, 2}));
+
+using FiveStoppedBrokers = ForkedEtcd;
+
+/// This shows a known issue. The three see just what they would if etcd and one of them had gone back.
+TEST_P(FiveStoppedBrokers, DoNotYetStartWithoutASiteOfTwo) {
+  for (Machine* machine : cluster->machines()) machine->crash();
+  for (const char* name : {"b1", "b2", "c1"}) broker(name).start();
+  pass(5s);
+  const std::string membership = cluster->ask(broker("b1"), R"({"op":"membership"})");
+  EXPECTED_TO_FAIL(EXPECT_THAT(membership, testing::HasSubstr(R"("members")")));
+  for (Machine* machine : cluster->machines()) machine->start();
+}
+
+INSTANTIATE_TEST_SUITE_P(Clusters, FiveStoppedBrokers, testing::Values(Sites{2, 2, 1}));
+
 using EtcdAndOneOfThreeWitnessesGoBack = ForkedEtcd;
 
 /// This shows a known issue. To the two that are left, it looks like a restart beside a dead broker.

@@ -1029,11 +1029,11 @@ TEST_F(EtcdLoss, NewWitnessesThatDieBeforeTheyTakeOverAreDroppedAgain) {
   const auto witnesses = [&] {
     return decode_directory_value<directory::Root>(etcd().keys().at(directory::Root::kKey).bytes).value().witnesses;
   };
-  // The witnesses are a1 to a5, and a6 is about to take the place of a5.
+  // The witnesses are a1 to a6, and a7 is about to take the place of a5.
   isolate(broker("a5"));
   ASSERT_TRUE(world.run_until([&] { return !witnesses().former.empty(); }, 10s, 10us));
-  // That leaves three of the old five, but only two of the new.
-  for (const char* name : {"a2", "a4", "a6"}) kill_for_good(broker(name));
+  // That leaves four of the old six, but only three of the new.
+  for (const char* name : {"a2", "a4", "a7"}) kill_for_good(broker(name));
   release_all();
   until([&] { return cluster->why_witnesses_are_unsettled().empty(); }, "living witnesses");
   acknowledged(publisher("feed", "a1").publish({"red"}));

@@ -15,9 +15,13 @@ class LostTakeover : public Story {
  protected:
   Etcd& etcd() { return cluster->etcd(); }
 
-  void begin_in_one_site(std::uint32_t brokers) {
+  void plan_one_site(std::uint32_t brokers) {
     plan.brokers_in_site = {brokers};
     plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
+  }
+
+  void begin_in_one_site(std::uint32_t brokers) {
+    plan_one_site(brokers);
     begin();
   }
 
@@ -101,11 +105,22 @@ TEST_F(LostTakeover, WasNotActedOnEitherIfItsHoldersLearnedOfItByReading) {
 }
 
 TEST_F(LostTakeover, ByHalfOfTheBrokersIsNotRepeatedByTheOtherHalf) {
-  begin_in_one_site(4);
+  plan.brokers_on_host = {{2}};  // Only with two hosts can half of the witnesses confirm.
+  plan_one_site(4);
+  cluster.emplace(world, plan);
+  until_replicated();
   split({"a2", "a3"});
   restore_between_their_turns();
   EXPECT_NE(first_event->answered, kNotYet);
-  EXPECT_THAT(cluster->ask(primary(), R"({"op":"report"})"), HasSubstr("weir rebuild-etcd --without a2 --without a3"));
+  EXPECT_THAT(cluster->ask(primary(), R"({"op":"report"})"), HasSubstr("weir rebuild-etcd --without a3 --without a2"));
+  heal();
+}
+
+TEST_F(LostTakeover, ByTwoOfFourHostsWasNeverActedOn) {
+  begin_in_one_site(4);
+  split({"a2", "a3"});
+  restore_between_their_turns();
+  EXPECT_EQ(first_event->answered, kNotYet);
   heal();
 }
 
