@@ -34,7 +34,7 @@ class LocalCopy {
     /// FolderCheck.
     std::vector<LogPosition> unchecked_streams = {};
     bool is_left_behind = false;  ///< etcd has shown that this folder missed a restore, and has not accepted it since.
-    std::uint64_t folder = 0;  ///< A random id of this data folder, which its copies share.
+    std::uint64_t folder = 0;     ///< A random id of this data folder, which its copies share.
   };
   /// The body of one journal record.
   struct Update {
