@@ -31,6 +31,16 @@ class ABurstToManySessions : public testing::Test {
     secure.world().run_for(1s);
   }
 
+  void read_everything() {
+    for (const RawChannel& desk : desks) desk.connection->resume();
+    const auto has_all = [](const RawChannel& desk) {
+      std::size_t bytes = 0;
+      for (const std::string& frame : desk.connection->frames()) bytes += frame.size();
+      return bytes > 2'000'000;
+    };
+    secure.until([&] { return std::ranges::all_of(desks, has_all); }, "every reader to catch up on its connection");
+  }
+
   std::map<std::string, int> notices;
   SecureCluster secure{Settings().with(setting::memory_limit, 32 << 20)};
   std::vector<RawChannel> desks;
@@ -39,18 +49,25 @@ class ABurstToManySessions : public testing::Test {
 TEST_F(ABurstToManySessions, IsBufferedOnlyWithinTheMemoryLimit) {
   publish_two_megabytes(200);
   EXPECT_GE(notices["session_fell_behind"] + notices["output_overflowed"], 20);
-
-  for (const RawChannel& desk : desks) desk.connection->resume();
-  const auto has_all = [](const RawChannel& desk) {
-    std::size_t bytes = 0;
-    for (const std::string& frame : desk.connection->frames()) bytes += frame.size();
-    return bytes > 2'000'000;
-  };
-  secure.until([&] { return std::ranges::all_of(desks, has_all); }, "every reader to catch up on its connection");
+  read_everything();
 }
 
 TEST_F(ABurstToManySessions, StaysWithinItsBuffersEvenIfTheEventsAreLarge) {
   publish_two_megabytes(2);
+  EXPECT_EQ(notices["client_refused"], 0);
+  read_everything();
+  EXPECT_EQ(notices["client_refused"], 0);
+}
+
+TEST_F(ABurstToManySessions, OfLargeEventsReachesOneReaderWhileTheOthersStall) {
+  publish_two_megabytes(2);
+  desks.erase(desks.begin(), desks.end() - 1);
+  read_everything();
+}
+
+TEST_F(ABurstToManySessions, OfLargeEventsStillDisconnectsReadersThatStall) {
+  publish_two_megabytes(2);
+  secure.world().run_for(30s);
   EXPECTED_TO_FAIL(EXPECT_EQ(notices["client_refused"], 0));
 }
 

@@ -39,9 +39,14 @@ ReplayAdmission::Sessions ReplayAdmission::take_next(const std::list<ReplayGroup
     for (const SessionRef& member : replay_group.members)
       if (replay_group.has(member)) running.tenants.insert(member->account);
   }
+  const std::vector<const Account*> still_reading = backlogs_.tenants_still_reading();
+  const auto may_start = [&](const Session& session) {
+    return is_ready(session, now, far) &&
+           (std::ranges::count(still_reading, session.account) == 0 || !backlogs_.was_cut_short(*session.connection));
+  };
   std::vector<ReplayScheduler::Request> requests;
   for (const SessionRef& session : waiting_)
-    if (is_ready(*session, now, far))
+    if (may_start(*session))
       requests.push_back({session->account, far ? entries_behind(*session->progress().sent, now) : 0,
                           session->needs_own_replay(), session->replay_tier()});
   const ReplayScheduler::Tenants chosen = schedulers_[far].choose(requests, running, clock_.now);
@@ -52,8 +57,7 @@ ReplayAdmission::Sessions ReplayAdmission::take_next(const std::list<ReplayGroup
            entries_behind(*session.progress().sent, now) < least_left / kTimesShorter;
   };
   return take_if([&](const Session& session) {
-    return is_ready(session, now, far) &&
-           (has_place_for_a_short_one ? is_short(session) : chosen.contains(session.account));
+    return may_start(session) && (has_place_for_a_short_one ? is_short(session) : chosen.contains(session.account));
   });
 }
 

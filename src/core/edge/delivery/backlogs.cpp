@@ -8,6 +8,8 @@ namespace weir {
 namespace {
 /// A replay starts only while no more than one part in this many of the allowed backlog is unread.
 constexpr std::size_t kShareOfBacklogForReplays = 8;
+/// A connection is not waited for once it has had something unread for so long.
+constexpr Duration kTimeToRead = 5s;
 }  // namespace
 
 std::size_t Backlogs::limit() const {
@@ -23,6 +25,7 @@ std::size_t Backlogs::observe(ClientConnection& connection) const {
   const std::size_t bytes = network_.backlog(connection.id);
   const Duration elapsed = clock_.now - std::exchange(backlog.seen_at, clock_.now);
   const bool was_empty = std::exchange(backlog.was_seen_empty, bytes == 0);
+  backlog.since_empty = was_empty ? 0s : backlog.since_empty + elapsed;
   const bool has_lasted = !was_empty && bytes > 0 && connection.output().written_at != clock_.now;
   backlog.unread_time = std::clamp(backlog.unread_time + (has_lasted ? elapsed : -elapsed), Duration{},
                                    settings_[setting::watermark_interval]);
@@ -46,6 +49,23 @@ void Backlogs::forget(const ClientConnection& connection) {
 
 bool Backlogs::has_room_for_replay(ClientConnection& connection) const {
   return observe(connection) <= limit() / kShareOfBacklogForReplays;
+}
+
+std::vector<const Account*> Backlogs::tenants_still_reading() const {
+  const std::size_t most = settings_[setting::edge_backlog_bytes];
+  if (total_bytes_ < most) return {};
+  std::map<const Account*, std::size_t> unread;
+  for (const auto& [id, connection] : sessions_.connections())
+    if (!connection.sessions().empty() && connection.backlog().since_empty < kTimeToRead)
+      unread[connection.sessions().begin()->second->account] += network_.backlog(id);
+  std::vector<const Account*> tenants;
+  for (const auto& [account, bytes] : unread)
+    if (bytes >= most) tenants.push_back(account);
+  return tenants;
+}
+
+bool Backlogs::was_cut_short(const ClientConnection& connection) const {
+  return clock_.now < connection.cut_short_at() + kTimeToRead;
 }
 
 bool Backlogs::is_full(const ClientConnection& connection) const { return network_.backlog(connection.id) > limit(); }

@@ -24,6 +24,11 @@ class Backlogs {
   bool has_room_for_replay(ClientConnection& connection) const;
   /// Whether the client has more unread than a connection may.
   bool is_full(const ClientConnection& connection) const;
+  /// The tenants that have lately been sent `edge_backlog_bytes`, and have yet to read that.
+  std::vector<const Account*> tenants_still_reading() const;
+  /// Any connection may be sent one event, however large. So one that a round had no room for must not have its replay
+  /// while its tenant is still reading, or all would soon have a copy of that event.
+  bool was_cut_short(const ClientConnection& connection) const;
   std::size_t total_bytes() const { return total_bytes_; }
 
  private:

@@ -39,7 +39,10 @@ void DeliveryWriter::write(const Shard& shard) {
           prefetch_to_write(held.data() + held.size(), std::min(piece.bytes, kMostBytesFetched));
       },
       [&](const Held& piece) { hold(*piece.recipient, shard.held_frames.view().substr(piece.start, piece.bytes)); });
-  for (const auto& [connection, channel] : shard.overflowed) overflows_.add(*connection->sessions().at(channel));
+  for (const auto& [connection, channel] : shard.overflowed) {
+    connection->cut_short_at.edit() = context_.clock.now;
+    overflows_.add(*connection->sessions().at(channel));
+  }
 }
 
 void DeliveryWriter::count(Account* account, std::uint64_t deliveries, std::size_t bytes) {

@@ -45,6 +45,7 @@ struct alignas(64) ClientConnection {
     Duration unread_time{};
     Instant seen_at;
     bool was_seen_empty = true;
+    std::chrono::duration<float> since_empty{};
   };
 
   struct SentCheckpoint {
@@ -77,6 +78,8 @@ struct alignas(64) ClientConnection {
   OwnedBy<Checkpoints, CheckpointQueue> checkpoints;
   /// When the broker was last seen not to be reading from the connection.
   OwnedBy<Retention, Instant> unread_at{Instant::min()};
+  /// When a round last had no room for all of its events.
+  OwnedBy<DeliveryWriter, Instant> cut_short_at{Instant::min()};
 };
 
 }  // namespace weir
