@@ -16,4 +16,7 @@ may be restarted too. In a test whose disk hung for 16 s at a time, it was resta
 **What failed.** Nothing else was tried. The member [still votes](forked-etcd-member-forks-the-others.md) during those ten seconds. Two histories with the same terms and
 different entries are not noticed until the member next starts.
 
+**Why it votes.** `test_it_does_not_yet_withhold_its_vote` shows that, and is expected to fail. The member was only paused or cut off, and its own log is sound. A request for its vote may be the first thing that reaches its machine from the other
+history, and etcd answers that by itself. So no watchdog can be in time. Only a change to etcd, or a filter on all of its Raft traffic, could stop the vote. Neither has been tried.
+
 **Found by** an independent tester of the operator's tools.
