@@ -1,7 +1,8 @@
-"""What `weir recover` tells the operator when its orders are not needed, or cannot be given."""
+"""Which orders `weir recover` gives, and what it says when they are not needed or cannot be given."""
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 import unittest
@@ -10,12 +11,15 @@ from harness import PATIENCE, WEIR, stop, wait_until, weir
 from secure_harness import SecureTest
 
 
+def brokers_in_status(*options: str) -> list[dict]:
+    return json.loads(weir("status", "--json", *options).stdout or "{}").get("brokers", [])
+
+
 class Recover(SecureTest):
     def test_all_succeeds_if_a_log_goes_on_by_itself_meanwhile(self) -> None:
         def are_groups_recovered() -> bool:
             """Of the eight orders that are under way at once, only the stream's must wait for a lease to end."""
-            brokers = json.loads(weir("status", "--json", *server).stdout or "{}").get("brokers", [])
-            copies = [copy for broker in brokers if broker["up"] for copy in broker["report"]["logs"]]
+            copies = [copy for broker in brokers_in_status(*server) if broker["up"] for copy in broker["report"]["logs"]]
             return sum(copy["log"].startswith("sessions-a") and copy["role"] == "primary" for copy in copies) >= 7
 
         self.up("--brokers", 6, "--streams", 1)
@@ -32,6 +36,35 @@ class Recover(SecureTest):
                 os.kill(pid, signal.SIGCONT)
         _, errors = command.communicate(timeout=PATIENCE)
         self.assertEqual(command.returncode, 0, errors)
+
+    def test_all_keeps_the_sessions_of_older_copies_even_with_empty(self) -> None:
+        shape = ("--brokers", 3, "--sites", 1)
+        self.up(*shape)
+        self.await_health()
+        stop(self.subscribe("a1", "desk", "n > 0").process)
+        self.publish("a1", [{"n": 1}])
+        self.assertEqual(stop(self.process), 0)
+        shutil.copytree(self.folder / "cluster", self.folder / "backup")
+        self.up(*shape)
+        self.await_health()
+        self.publish("a1", [{"n": 2}])
+        self.assertEqual(stop(self.process), 0)
+
+        for name, broker in self.brokers.items():
+            shutil.rmtree(broker["data"])
+            shutil.copytree(self.folder / "backup" / name, broker["data"])
+        for name in self.launcher.nodes:
+            self.launcher.start(name)
+        server = ("--server", self.brokers["a1"]["client"])
+        wait_until(lambda: sum(broker["up"] for broker in brokers_in_status(*server)) == 3, "every broker")
+        wait_until(lambda: weir("recover", "--all", "--empty", *server).returncode == 0, "the recovery")
+        self.await_health()
+        desk = self.resume("a1", "desk")
+        events = []
+        while (line := desk.next())["type"] == "event":
+            events.append(line["attributes"])
+        self.assertEqual(line["code"], "data_lost")
+        self.assertEqual(events or self.resume("a1", "desk", "--accept-gap").events(1), [{"n": 1}])
 
     def test_site_names_the_way_past_secure_brokers_that_admit_nobody(self) -> None:
         self.up_secure(4, 2)

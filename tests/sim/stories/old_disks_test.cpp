@@ -42,12 +42,14 @@ class BothDisksAreOld : public Story {
     pass(10s);
     EXPECT_TRUE(std::ranges::none_of(cluster->report().logs.at(log), &ClusterReport::Copy::in_sync));
   }
-  /// Neither copy may pass for the whole log, even on an operator's order.
+  /// Neither copy may pass for the whole log, even on an operator's order, while any broker might have more.
   void recover_the_waiting(const std::string& log) {
     expect_it_to_wait(log);
+    broker("b3").crash();
     for (Machine* machine : holders)
       EXPECT_THAT(cluster->ask(*machine, fmt::format(R"({{"op":"recover","log":"{}"}})", log)),
                   testing::HasSubstr("missing saved entries"));
+    broker("b3").start();
     command(*holders[0], fmt::format(R"({{"op":"recover","log":"{}","empty":true}})", log));
   }
   /// The session is away, and has changed its filter since the backup.

@@ -85,15 +85,17 @@ bool OwnCopy::was_left_behind() const {
          (latest.start == start && epoch_of(latest.offset) > placement_.epoch && latest.offset > local_log_.head());
 }
 
+bool OwnCopy::is_whole() const {
+  return !local_log_.withdrawn() && !has_unfinished_recovery() &&
+         local_log_.head() >= std::max({local_log_.saved(), local_log_.spoiled(), kFirstEntry});
+}
+
 bool OwnCopy::is_whole_as_of_a_restore() {
   const RecoveryRecord& recovery = placement_.recovery;
   const bool has_etcd_gone_back = context_.listing.lost_writes_in > generation_of(placement_.revision);
   if (!recovery.is_of_a_restore && (recovery.is_pending || !has_etcd_gone_back)) return false;
-  const LocalLog& ours = local_log_;
-  if (ours.withdrawn() || has_unfinished_recovery() ||
-      ours.head() < std::max({ours.saved(), ours.spoiled(), kFirstEntry}))
-    return false;
-  return (knows_saved_mark() || mark_reader_.refresh(placement_, 0)) && ours.head() >= mark_reader_.under(placement_);
+  return is_whole() && (knows_saved_mark() || mark_reader_.refresh(placement_, 0)) &&
+         local_log_.head() >= mark_reader_.under(placement_);
 }
 
 bool OwnCopy::has_better_copy() const {

@@ -35,6 +35,8 @@ class OwnCopy {
   bool may_have_a_kept_mark() { return !keepers_.refresh(1) || keepers_.latest() != LogPosition{}; }
   /// Whether a keeper's mark shows that the log has gone on from this copy, under a placement that is now lost.
   bool was_left_behind() const;
+  /// Whether this copy has all that it has ever had, as far as its own disk shows. It may be an old one.
+  bool is_whole() const;
   /// Whether etcd has gone back or been emptied since the placement, and this copy's state is whole and has all that
   /// the restored etcd knew to be saved.
   bool is_whole_as_of_a_restore();

@@ -90,11 +90,17 @@ Error Recovery::objection_to(UnrecordedOrder& waiting) {
   const bool empty = waiting.order.empty;
   storage_.services().consulted_by_recovery_at = context_.clock.now;
   if (is_stranded_learner()) waiting.copies.note_fetching_in_vain(state_.follower()->link().peer);
-  // Only an operator gives up a retired holder's copy.
+  const Salvage salvage(storage_, placement_, all_copies(waiting.copies));
+  // Only an operator gives up a retired holder's copy, or entries that etcd knows to have been saved.
   const bool is_operators = !waiting.order.is_of_a_restore || placement_.recovery.is_pending;
+  Placement awaited = placement_;
+  for (BrokerId* holder : {&awaited.primary, &awaited.backup})
+    if (is_operators && !waiting.copies.copies_elsewhere().contains(*holder)) *holder = kNoBroker;
   const auto is_all_that_is_left = [&] {
-    return state_.is<Waiting>() && copy_.is_whole_as_of_a_restore() &&
-           waiting.copies.shows_nothing_beyond(copy_.copy_state(), is_operators ? Placement{} : placement_);
+    return state_.is<Waiting>() &&
+           (copy_.is_whole_as_of_a_restore() ||
+            (is_operators && copy_.is_whole() && !salvage.has_abandoned_entries())) &&
+           waiting.copies.shows_nothing_beyond(copy_.copy_state(), awaited);
   };
   if (waiting.order.is_of_a_restore)
     return is_all_that_is_left() ? Error{} : Error{Code::conflict, "another broker may have more of this log"};
@@ -122,9 +128,12 @@ Error Recovery::objection_to(UnrecordedOrder& waiting) {
   if (!placement_.recovery.is_pending)
     objection = check_lease_has_ended(storage_, placement_, all_copies(waiting.copies));
   if (objection.code != Code::ok) return objection;
-  const Salvage salvage(storage_, placement_, all_copies(waiting.copies));
   if (const std::string flaw = copy_.flaw_in_copy(); !empty && !flaw.empty() && !has_only_holes(salvage))
-    return {Code::data_lost, flaw + "; recover the log on one of its holders, or start it empty if neither is left"};
+    return {
+        Code::data_lost,
+        flaw + (has_gone_back && copy_.is_whole() && !salvage.has_abandoned_entries()
+                    ? "; the log can go on from it only if no other has more, and every broker answers or is retired"
+                    : "; recover the log on one of its holders, or start it empty if neither is left")};
   if (const BrokerId fuller = salvage.holder_of_more_than_fits(); empty && fuller != kNoBroker) {
     const std::string name = context_.cluster.name_of(fuller);
     return {Code::disk_full, "this broker has no room for the events that are left on " + name +
@@ -161,13 +170,15 @@ RecoveryRecord Recovery::record_of(const UnrecordedOrder& waiting) const {
   if (!next.is_final()) next.lost_after = next.lost_through = 0;
   next.is_pending = true;
   next.from = waiting.order.empty ? kNoBroker : context_.cluster.self;
+  const bool is_group = !context_.cluster.membership.is_stream(storage_.id());
   // A later order inherits the doubt, since this record makes the placement look recent.
-  const bool is_placement_in_doubt = !context_.cluster.membership.is_stream(storage_.id()) &&
-                                     !context_.listing.has_all_sessions() &&
+  const bool is_placement_in_doubt = is_group && !context_.listing.has_all_sessions() &&
                                      generation_of(placement_.revision) < context_.listing.intact_since;
   next.may_be_stale = (next.may_be_stale || is_placement_in_doubt) && !waiting.copies.confirms(copy_.copy_state());
   next.is_of_a_restore = waiting.order.is_of_a_restore;
-  if (next.is_of_a_restore) next.may_be_stale = false;  // As after any restore, later names are simply gone.
+  // Later names are simply gone if etcd has gone back too. If it still has them, the reset says that they are lost.
+  const bool was_stale = placement_.recovery.is_of_a_restore && placement_.recovery.may_be_stale;
+  if (next.is_of_a_restore) next.may_be_stale = is_group && (was_stale || !copy_.is_whole_as_of_a_restore());
   next.compared = 0;
   next.epoch = std::max(next.epoch, placement_.epoch);
   for (const auto& [broker, copy] : all_copies(waiting.copies)) {

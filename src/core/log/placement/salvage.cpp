@@ -89,16 +89,20 @@ BrokerId Salvage::holder_of_more_than_fits() const {
   return is_possible_ && lacking > storage_.services().journal.room_for_history() ? largest_holder_ : kNoBroker;
 }
 
+bool Salvage::has_abandoned_entries() const {
+  const Offset ours = storage_.local_log().head();
+  return is_possible_ && ours > storage_.local_log().saved() &&
+         without_abandoned(ours, storage_.services().context.cluster.self) != ours;
+}
+
 void Salvage::begin(Epoch epoch, bool is_end_lost) {
   WEIR_CHECK(is_possible_ && epoch > epoch_of(newest()));
   // A count of zero says that the log has been started afresh, and that nothing beyond is owed to its old readers.
   const Offset head = offset_at(epoch, is_end_lost ? 0 : count_of(newest()) + 1);
   LocalLog& local_log = storage_.local_log();
-  // Our own state is kept unless it has entries of a branch that was abandoned.
   const bool is_interrupted = local_log.ends_with_recovery() && local_log.head() > newest();
   const Offset ours = local_log.head();
-  const bool keeps_state =
-      ours <= local_log.saved() || without_abandoned(ours, storage_.services().context.cluster.self) == ours;
+  const bool keeps_state = !has_abandoned_entries();
   applied_ = keeps_state && !is_interrupted ? ours : 0;
   const StateMachine& machine = storage_.state_machine();
   const std::string state = keeps_state ? machine.snapshot_after_loss() : machine.make_empty()->snapshot_after_loss();

@@ -31,6 +31,8 @@ class Salvage {
 
   /// Whether the log is a stream, and some copy has any of its entries.
   bool is_possible() const { return is_possible_; }
+  /// Whether our own state may have entries of a branch that was abandoned, so that it cannot be kept.
+  bool has_abandoned_entries() const;
   /// The broker with the largest copy, if what ours lacks of that would not fit on our disk. Otherwise kNoBroker.
   BrokerId holder_of_more_than_fits() const;
   /// Takes the operator's word that the log ended with that entry, which the placement may not show.

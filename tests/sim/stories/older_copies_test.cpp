@@ -1,0 +1,94 @@
+// Both holders of a log go back to a backup, while etcd and the other brokers run on. An operator has the log go on
+// from what is left.
+
+#include "tests/sim/stories/restore_story.h"
+
+namespace weir::sim {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr const char* kGroup = "sessions-b5-0";
+
+/// The parameter says whether the log has had further placements since the backup.
+class OlderCopies : public Restore, public testing::WithParamInterface<bool> {
+ protected:
+  void back_up(const std::string& log) {
+    pass(6s);  // A group then has a record of how far the streams have come.
+    holders = {&holder(log, "primary"), &holder(log, "backup")};
+    for (Machine* machine : holders) machine->drive().back_up();
+    if (GetParam()) fail_over_and_back(*holders[0]);
+  }
+  void restore_and_recover(const std::string& log) {
+    pass(6s);
+    for (Machine* machine : holders) machine->crash();
+    for (Machine* machine : holders) machine->drive().damage(Damage::rolled_back);
+    for (Machine* machine : holders) machine->start();
+    pass(10s);
+    EXPECT_TRUE(std::ranges::none_of(cluster->report().logs.at(log), &ClusterReport::Copy::in_sync));
+    command(*holders[0], fmt::format(R"({{"op":"recover","log":"{}"}})", log));
+  }
+
+  std::array<Machine*, 2> holders{};
+};
+INSTANTIATE_TEST_SUITE_P(, OlderCopies, testing::Bool());
+
+TEST_P(OlderCopies, OfAGroupKeepASessionAndItsEventsAndItIsToldOfALostChange) {
+  begin();
+  Subscriber& absent = absent_reader();
+  const Publication& kept = publish_once();
+  back_up(kGroup);
+  absent_reader("other").life().over = true;
+  const Publication& later = publish_once();
+  restore_and_recover(kGroup);
+  Subscriber& back = successor(absent);
+  EXPECT_EQ(ending_of(back), Code::data_lost);
+  EXPECT_THAT(back.received(), ElementsAre(kept.serial));
+  until_received(accept_gap(absent), later);
+}
+
+TEST_P(OlderCopies, OfAGroupHaveEverySessionToldWhoseFiltersTheyLack) {
+  begin();
+  Subscriber &absent = reader("absent"), &running = reader("running");
+  back_up(kGroup);
+  for (Subscriber* sub : {&absent, &running}) acknowledged(sub->modify(1, topic_is("red")));
+  absent.app().kill();
+  restore_and_recover(kGroup);
+  EXPECT_EQ(ending_of(successor(absent)), Code::data_lost);
+  EXPECT_EQ(ending_of(running), Code::data_lost);
+}
+
+TEST_P(OlderCopies, OfAGroupHaveEverySessionToldThatTheyLack) {
+  begin();
+  back_up(kGroup);
+  Subscriber &early = absent_reader("early"), &late = absent_reader("late"), &running = reader("running");
+  restore_and_recover(kGroup);
+  EXPECT_EQ(ending_of(successor(early)), Code::data_lost);
+  EXPECT_EQ(ending_of(running), Code::data_lost);
+  pass(5s);
+  command(broker("b2"), fmt::format(R"({{"op":"clear_names_lost","revision":{}}})",
+                                    *cluster->report().membership_revisions.rbegin()));
+  pass(2s);
+  EXPECT_EQ(ending_of(successor(late)), Code::data_lost);
+}
+
+TEST_P(OlderCopies, OfAStreamKeepItsEventsAndItsReadersAreTold) {
+  begin();
+  Subscriber &running = reader("running"), &absent = absent_reader();
+  const Publication& kept = publish_once();
+  back_up(kStream);
+  const Publication& lost = publish_once();
+  until_received(running, lost);
+  restore_and_recover(kStream);
+  EXPECT_EQ(ending_of(running), Code::data_lost);
+  Subscriber& back = successor(absent);
+  EXPECT_EQ(ending_of(back), Code::data_lost);
+  EXPECT_THAT(back.received(), ElementsAre(kept.serial));
+  Subscriber& fresh = reader("fresh");
+  const Publication& later = publish_once();
+  EXPECT_GT(later.number, lost.number);
+  until_received(fresh, later);
+}
+
+}  // namespace
+}  // namespace weir::sim
