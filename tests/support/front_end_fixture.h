@@ -205,7 +205,8 @@ class Fixture : public testing::Test {
   FakeLogs logs{context};
   DirectoryLimiter limiter{directory, context.tenants.accounts, context.clock.now};
   std::vector<ConnectionId> reported_closed;
-  ConnectionTable connections{context, network, [this](ConnectionId closed) { reported_closed.push_back(closed); }};
+  ConnectionTable connections{context, network,
+                              [this](ConnectionId closed, bool) { reported_closed.push_back(closed); }};
 
  private:
   static std::string describe(const wire::Welcome&) { return "welcome"; }

@@ -89,11 +89,11 @@ void FrontEnd::on(ConnectionId connection, const wire::Ping& ping) {
   wire::write(network_.output(connection), wire::Pong{ping.number});
 }
 
-void FrontEnd::close_channels(ConnectionId connection) {
+void FrontEnd::close_channels(ConnectionId connection, bool will_return) {
   unanswered_asks_.erase(connection);
   resolver_.on_closed(connection);
   edge_.disconnect(connection);
-  for (auto& [log, stream] : logs_.streams()) stream.stream_writer.disconnect(connection);
+  for (auto& [log, stream] : logs_.streams()) stream.stream_writer.disconnect(connection, will_return);
 }
 
 /// A connection that a stalled stream has paused cannot confirm checkpoints, and the edge must not blame its sessions.

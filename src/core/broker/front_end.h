@@ -43,7 +43,7 @@ class FrontEnd {
   void on(ConnectionId connection, const wire::Close& close);
   void on(ConnectionId connection, const wire::AdminRequest& ask);
   void on(ConnectionId connection, const wire::Ping& ping);
-  void close_channels(ConnectionId connection);
+  void close_channels(ConnectionId connection, bool will_return);
   void report_paused_connections();
 
   const Context& context_;

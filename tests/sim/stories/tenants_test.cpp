@@ -178,6 +178,26 @@ TEST_F(ATenant, IsNotChargedForTheSignsOfLifeThatKeepAStandbyWaiting) {
   EXPECT_TRUE(pub.is_answered());
 }
 
+TEST_F(ATenant, HasTimeToReconnectAfterAChangeOfRightsBeforeItsStandbyGetsTheName) {
+  const RawChannel holder = open("acme", Role::publisher, "feed");
+  const std::string primary(holder.connection->received<wire::Welcome>().back().broker);
+  secure.set_terms("acme", R"(,"rights":["publish"])");
+  secure.until([&] { return !holder.connection->received<wire::Ended>().empty(); }, "the holder to be sent away");
+
+  RawConnection& standby = secure.connect("acme", primary);
+  standby.send(wire::Open{.channel = 1,
+                          .name = "feed",
+                          .instance = 2,
+                          .claim = holder.connection->received<wire::Opened>().back().claim,
+                          .is_standby = true});
+  secure.world().run_for(1500ms);
+  for (const auto& ended : standby.received<wire::Ended>()) ADD_FAILURE() << ended.message;
+  EXPECT_FALSE(standby.received<wire::StandingBy>().empty());
+  EXPECT_TRUE(standby.received<wire::Redirect>().empty());
+  secure.world().run_for(1s);
+  EXPECT_FALSE(standby.received<wire::Redirect>().empty());
+}
+
 TEST_F(ATenant, CannotFillTheBrokersLogWithWhatItCausesAtWill) {
   int lines = 0;
   secure.cluster().on_notice = [&](Machine&, std::string_view what) { lines += what == "publisher_fenced"; };

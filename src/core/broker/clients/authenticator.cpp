@@ -67,7 +67,8 @@ void Authenticator::admit(ConnectionId connection, ConnectionTable::Identity ide
 }
 
 /// A change of rights or entitlement is not applied to open connections. Their clients are made to reconnect, so that
-/// each rule needs checking in one place only: where a connection or a channel is opened.
+/// each rule needs checking in one place only: where a connection or a channel is opened. A proxied one is left to the
+/// broker at its far end, which would otherwise take its client for dead.
 void Authenticator::on_tenant_changed(const Account& account, const Tenant& before) {
   context_.telemetry.notice("tenant_changed", account.name);
   const Tenant& tenant = account.tenant;
@@ -77,7 +78,7 @@ void Authenticator::on_tenant_changed(const Account& account, const Tenant& befo
     if (client.identity.account != &account) continue;
     if (std::ranges::count(tenant.hashes, client.identity.credential_hash) == 0)
       to_close[connection] = {Code::unauthenticated, "the credential has been revoked"};
-    else if (terms_changed)
+    else if (terms_changed && !client.is_proxied)
       to_close[connection] = {Code::unavailable, "the tenant's rights or entitlement have changed"};
   }
   for (const auto& [connection, why] : to_close) connections_.close(connection, why);

@@ -96,6 +96,14 @@ TEST_F(AuthenticatorTest, MakesClientsReconnectWhenTheirRightsChange) {
   EXPECT_EQ(sent(connection), "welcome, closed: unavailable");
 }
 
+TEST_F(AuthenticatorTest, LeavesAProxiedClientToTheFarBrokerWhenItsRightsChange) {
+  const ConnectionId connection = ask_for_proxy(credential, "one:1");
+  store_and_notify({.hashes = acme.tenant.hashes, .rights = {.subscribe = true}});
+  EXPECT_EQ(sent(connection), "");
+  store_and_notify({.rights = {.subscribe = true}});
+  EXPECT_EQ(sent(connection), "closed: unauthenticated");
+}
+
 TEST_F(AuthenticatorTest, ProxiesOnlyToAnotherBrokerThatIsUp) {
   for (const Bytes address : {"zero:1", "two:1", "nowhere:1"})
     EXPECT_EQ(sent(ask_for_proxy(credential, address)), "closed: unavailable");

@@ -86,7 +86,7 @@ void ConnectionTable::send_welcome(ConnectionId connection) {
   wire::write(network_.output(connection), welcome);
 }
 
-void ConnectionTable::on_closed(ConnectionId connection) {
+void ConnectionTable::on_closed(ConnectionId connection, bool will_return) {
   if (proxy_.owns(connection)) return proxy_.close(connection);
   if (const Client* client = find(connection); client && client->identity.account) {
     Account& account = *client->identity.account;
@@ -95,12 +95,12 @@ void ConnectionTable::on_closed(ConnectionId connection) {
     context_.tenants.accounts.has_unreported_usage = true;
   }
   clients_.erase(connection);
-  on_closed_(connection);
+  on_closed_(connection, will_return);
 }
 
 void ConnectionTable::close(ConnectionId connection, const Error& why) {
   wire::write(network_.output(connection), wire::Ended{0, why.code, why.message});
-  on_closed(connection);
+  on_closed(connection, /*will_return=*/why.code == Code::unavailable);
   network_.close(connection);
 }
 

@@ -30,8 +30,9 @@ class ConnectionTable {
     std::uint32_t wanted_padding = 0;                     ///< For its first Welcome.
   };
   using Table = boost::unordered_flat_map<ConnectionId, Client>;
-  /// Called when a connection that was not proxied has closed, whichever side closed it.
-  using OnClosed = std::function<void(ConnectionId)>;
+  /// Called when a connection that was not proxied has closed, whichever side closed it. Its client `will_return` if
+  /// this broker has told it to connect again.
+  using OnClosed = std::function<void(ConnectionId, bool will_return)>;
 
   ConnectionTable(Context& context, Network& network, OnClosed on_closed);
 
@@ -42,7 +43,7 @@ class ConnectionTable {
     client.versions = hello.versions();
     client.wanted_padding = std::min(hello.wanted_padding, wire::kMaxWelcomePadding);
   }
-  void on_closed(ConnectionId connection);
+  void on_closed(ConnectionId connection, bool will_return = false);
 
   /// Admits a client that this broker will serve itself.
   void welcome(ConnectionId connection, Identity identity);

@@ -117,10 +117,10 @@ void PublisherChannels::remove(ChannelKey key, Duration return_time) {
   WEIR_CHECK(named && named.mapped() == key);
 }
 
-void PublisherChannels::disconnect(ConnectionId connection) {
+void PublisherChannels::disconnect(ConnectionId connection, bool will_return) {
   auto next = channels_.lower_bound({connection, 0});
   while (next != channels_.end() && next->first.connection == connection)
-    remove((next++)->first, Standbys::kReconnectTime);
+    remove((next++)->first, will_return ? Handovers::kReturnTime : Standbys::kReconnectTime);
 }
 
 void PublisherChannels::on_outage() {

@@ -89,7 +89,7 @@ class PublisherChannels {
   void redirect_all();
   /// A publisher that did not ask to leave may have more to send, and standbys give it `return_time` to come back.
   void remove(ChannelKey key, Duration return_time = {});
-  void disconnect(ConnectionId connection);
+  void disconnect(ConnectionId connection, bool will_return);
   /// Gives the holder of every name time to come back.
   void on_outage();
 

@@ -44,7 +44,7 @@ class StreamWriter {
   /// Returns false if the channel is not open on this stream.
   bool publish(ChannelKey key, const wire::Publish& publish);
   void close(ChannelKey key, const wire::Close& close);
-  void disconnect(ConnectionId connection) { channels_.disconnect(connection); }
+  void disconnect(ConnectionId connection, bool will_return = false) { channels_.disconnect(connection, will_return); }
   void work();
 
  private:
