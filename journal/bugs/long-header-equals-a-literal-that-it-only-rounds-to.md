@@ -10,6 +10,6 @@ Refusing such headers would have refused the numbers of SIM cards, and refusing 
 
 **Test.** `LongWholeHeaders.AreComparedExactlyHoweverTheLiteralIsWritten`, the two before it, and `UnmergedSummary.ExcludesNoLongNumber...`.
 
-**Cost.** Up to a few hundred bytes for such a literal. `x <> 1e40` is checked only at the edge. A stored `card = 89990000000000000001` no longer takes that header's neighbours.
+**Cost.** The digits that such a literal was written with. `x <> 1e40` is checked only at the edge. A stored `card = 89990000000000000001` no longer takes that header's neighbours.
 
 **Found by** an independent test of the earlier fixes.

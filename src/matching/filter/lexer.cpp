@@ -237,15 +237,13 @@ void Lexer::read_real(Bytes digits, int radix, bool is_negative) {
   if (read.ptr != digits.end()) return fail_as_number("this is not a number");
   if (read.ec != std::errc{}) return fail(start_, "this number is out of range");
   value_ = {Facet::number, is_negative ? -number : number};
-  keep_digits(value_, radix == 10 ? digits : Bytes());
+  if (radix == 10) keep_digits(value_, digits);
   if (origin_ == SelectorOrigin::offered && radix == 10 && loses_digits(digits, number))
     fail(start_, fmt::format("this number has more digits than a double keeps: the nearest is {}", value_.nearest));
 }
 
 void Lexer::keep_digits(Literal& number, Bytes written) {
-  if (!number.is_large() || number.residual != 0) return;
-  number.text = unescaped_.emplace_front(
-      '.' + significant_digits(written.empty() ? fmt::format("{:.0f}", number.nearest) : written));
+  if (number.is_large() && !written.empty()) number.text = unescaped_.emplace_front('.' + significant_digits(written));
 }
 
 [[gnu::noinline]] Bytes Lexer::unescape(Bytes quoted, char quote) {

@@ -62,8 +62,8 @@ class Lexer {
     return true;
   }
 
-  /// Gives a double beyond the integers the digits that it was `written` with, or else those of its exact value.
-  void keep_digits(Literal& number, Bytes written = {});
+  /// Gives a double beyond the integers the digits that it was `written` with, if any.
+  void keep_digits(Literal& number, Bytes written);
 
   [[gnu::cold]] void fail(std::size_t place, std::string_view problem, Code code = Code::invalid_filter);
   bool is_ok() const { return error_.code == Code::ok; }

@@ -42,16 +42,18 @@ Limits limits_for(Bytes selector) {
   return {kMaxSelectorBytes, kMaxSelectorDepth, kMaxSelectorComparisons};
 }
 
-std::size_t most_program_bytes(Bytes selector) {
+/// Earlier versions kept no digits of large numbers, so what they stored may have grown.
+std::size_t most_program_bytes(Bytes selector, SelectorOrigin origin) {
   constexpr std::size_t kForAny = 16 << 10, kForAByte = 32;
-  return kForAny + kForAByte * selector.size();
+  return (kForAny + kForAByte * selector.size()) * (origin == SelectorOrigin::offered ? 1 : 2);
 }
 
 /// Of conditions that are operands. Earlier versions had no such limit, so what they stored gets all that a broker can
 /// afford.
 std::size_t most_bytes_of_operands(Bytes selector, SelectorOrigin origin) {
   constexpr std::size_t kMostOffered = 4 << 20, kMostStored = 64 << 20;
-  return origin != SelectorOrigin::offered ? kMostStored : std::min(2 * most_program_bytes(selector), kMostOffered);
+  return origin != SelectorOrigin::offered ? kMostStored
+                                           : std::min(2 * most_program_bytes(selector, origin), kMostOffered);
 }
 
 /// Recursive descent, one function for each rule in docs/selectors.md. `negated` carries NOT down to the tests.
@@ -64,7 +66,7 @@ class Parser {
       : selector_(selector),
         lexer_(selector, origin),
         out_(out),
-        writer_(lexer_, out, most_program_bytes(selector), most_bytes_of_operands(selector, origin)),
+        writer_(lexer_, out, most_program_bytes(selector, origin), most_bytes_of_operands(selector, origin)),
         limits_(limits_for(selector)),
         tests_(tests) {}
 
@@ -345,7 +347,6 @@ class Parser {
                                                                                                  : Kind::arithmetic;
     } else if (const std::optional<Value> result = evaluate_expression(expression_of(left.code), EventView())) {
       left.value = Literal::of(*result);
-      lexer_.keep_digits(left.value);
       left.is_integer = type_of(*result) == Type::integer;
     } else {
       left.kind = Kind::unknown;

@@ -1,6 +1,7 @@
 #include "matching/filter/program.h"
 
 #include <algorithm>
+#include <charconv>
 #include <cmath>
 
 #include "base/same_bytes.h"
@@ -59,9 +60,25 @@ bool is_within(const Range& range, auto order) {
          (range.high_end == none || (range.high_end == open ? order(range.high) < 0 : order(range.high) <= 0));
 }
 
+/// A double may have hundreds of digits, and a few more than the number has nearly always decide.
+std::strong_ordering compare_with_its_double(const Literal& number) {
+  constexpr std::size_t kMostDigits = 309, kFewMore = 8;
+  const auto compare_rounded = [&](std::size_t decimals) {
+    char printed[kMostDigits + 8];
+    char* const end = std::to_chars(printed, std::end(printed), std::abs(number.nearest), std::chars_format::scientific,
+                                    static_cast<int>(decimals))
+                          .ptr;
+    printed[1] = printed[0];  // In place of the point.
+    return compare_close_decimals(number.text, {printed + 1, std::find(printed + 1, end, 'e')}, number.nearest);
+  };
+  const std::strong_ordering order = compare_rounded(std::min(number.text.size() + kFewMore, kMostDigits));
+  return order != 0 ? order : compare_rounded(kMostDigits);
+}
+
 [[gnu::noinline]] bool holds_for_large_number(Step test, Literal value, const EventView& event) {
   if (const auto text = event.find_text(test.attribute); text && value.residual == 0 && is_written_whole(*text))
     value.text = *text;
+  if (compare_by_digits(value, Literal::of(INT64_MIN)) == 0) value.text = {};  // It fits 64 bits.
   const auto order = [&](const Literal& literal) {
     return has_digits(value) ? compare_by_digits(value, literal) : value <=> literal.without_digits();
   };
@@ -126,9 +143,8 @@ std::int64_t Literal::integer() const {
 
 std::partial_ordering compare_by_digits(const Literal& one, const Literal& other) {
   if (const auto order = one.without_digits() <=> other.without_digits(); order != 0 || !one.is_large()) return order;
-  constexpr Bytes kLeastInteger = "-9223372036854775808";  // The only such number that comes without its digits.
-  return compare_close_decimals(has_digits(one) ? one.text : kLeastInteger,
-                                has_digits(other) ? other.text : kLeastInteger, one.nearest);
+  if (has_digits(one) == has_digits(other)) return compare_close_decimals(one.text, other.text, one.nearest);
+  return has_digits(one) ? compare_with_its_double(one) : 0 <=> compare_with_its_double(other);
 }
 
 Key Literal::key() const {
@@ -160,7 +176,8 @@ bool Members::contains(const Literal& value) const {
 void Range::write(Buffer& out) const {
   out.append_fixed(low_end);
   out.append_fixed(high_end);
-  write_table(out, std::array{low, high});
+  write_table(out, std::array{low_end == End::none ? low.without_digits() : low,
+                              high_end == End::none ? high.without_digits() : high});
 }
 
 Range Range::read(const Step& step) {

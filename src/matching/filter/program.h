@@ -105,7 +105,7 @@ struct Literal {
   friend std::partial_ordering operator<=>(const Literal&, const Literal&) = default;
 };
 
-/// The order of numbers by all their digits.
+/// The order of numbers by all their digits. One that has none stands for its exact value.
 std::partial_ordering compare_by_digits(const Literal& one, const Literal& other);
 
 /// The operand of Op::member: sorted literals of one type. It reads them in place, so the program must outlive it.

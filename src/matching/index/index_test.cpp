@@ -111,6 +111,7 @@ TEST(LongWholeHeaders, AreComparedExactlyHoweverTheLiteralIsWritten) {
   for (std::size_t i = 1; i < count; i += 2) odd_ones += ", " + kCrowdedNumbers[i].second;
   for (std::size_t i = 0; i < count; ++i) {
     const std::string& header = kCrowdedNumbers[i].first;
+    if (header == std::to_string(INT64_MIN)) continue;  // It is no long number. See the next test.
     EXPECT_EQ(accepts_headers("x IN (" + odd_ones + ")", header), i % 2 == 1) << header;
     for (std::size_t j = 0; j < count; ++j) {
       const std::string& literal = kCrowdedNumbers[j].second;
@@ -120,6 +121,23 @@ TEST(LongWholeHeaders, AreComparedExactlyHoweverTheLiteralIsWritten) {
       EXPECT_EQ(accepts_headers("x <= " + literal, header), i <= j) << header << ' ' << literal;
     }
   }
+}
+
+TEST(LongWholeHeaders, DoNotIncludeTheLeastInteger) {
+  const Event native = Event().set("x", INT64_MIN);
+  for (const auto& [header, literal] : kCrowdedNumbers)
+    for (const char* test : {"x = ", "x <> ", "x < ", "x <= "})
+      EXPECT_EQ(accepts_headers(test + literal, std::to_string(INT64_MIN)),
+                Filter::parse(test + literal, SelectorOrigin::stored)->accepts(native.view()))
+          << test << literal;
+}
+
+TEST(ALargeDouble, ThatIsComputedTakesNoMoreRoomThanASmallOne) {
+  const auto bytes = [](const std::string& bound) { return Filter::parse("x <> " + bound)->remainder().size(); };
+  for (const char* bound : {"1e308 / 2", "-(1e308 * 1)", "0x1p1000"}) EXPECT_EQ(bytes(bound), bytes("1")) << bound;
+  std::string selector = "z = 1";
+  for (int count = 0; count < 40; ++count) selector += " OR (x<1e308/2)=b";
+  EXPECT_TRUE(Filter::parse(selector));
 }
 
 TEST(LongWholeHeaders, EscapeNoRestrictionBetweenTwoSpellingsOfADouble) {
