@@ -12,4 +12,7 @@ Two other ways were weighed. Remembering the instances that stood by misses one 
 
 **Cost.** A new field in the tenant's record, and one more round trip when such a standby starts.
 
+**What is left.** A standby that was paused from before the upgrade until after the change has had no claim. Its Open is that of a new process, so only refusing both would stop it.
+`test_one_that_slept_through_the_upgrade_is_not_yet_ended` is expected to fail.
+
 **Found by** an independent test of that fix.

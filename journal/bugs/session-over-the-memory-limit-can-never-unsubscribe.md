@@ -4,7 +4,7 @@
 
 **Cause.** Changes are taken only once all stored filters are loaded, and the tenant is unloaded before that.
 
-**Fix.** None yet. It needs changes to a session that is not loaded. Raise the limit for a while, or delete the session.
+**Fix.** None yet. Taking the change without loading would not do: the events that the old filters are owed must arrive before its answer, each once and with all its subscriptions. It needs a backlog to be matched with a part of the filters at a time, which was not built. Raise the limit for a while, or delete the session.
 
 **Test.** `ASessionBeyondTheMemoryLimit.StillCannotBeOpenedToUnsubscribe`, in which the reading of memory is fixed, is expected to fail.
 

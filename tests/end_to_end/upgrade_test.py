@@ -444,6 +444,23 @@ class ReleasedStandby(SecureTest):
         holder.process.kill()
         self.assertEqual(self.outcome_of(standby), "connected")
 
+    def test_one_that_slept_through_the_upgrade_is_not_yet_ended(self) -> None:
+        with mock.patch.object(harness, "WEIR", str(SECOND_RELEASE)):
+            self.up_secure()
+            acme = self.tenant("add", "acme", "--rights", "publish")
+            self.start_publisher(acme, "connected")
+            standby = self.start_publisher(acme, "standby")
+            standby.process.send_signal(signal.SIGSTOP)
+            self.addCleanup(standby.process.send_signal, signal.SIGCONT)
+            stop(self.process)
+        self.up_secure()
+        self.await_health()
+        self.tenant("set", "acme", "--rights", "publish,public-names")
+        standby.process.send_signal(signal.SIGCONT)
+        outcome = self.outcome_of(standby)
+        with self.expected_to_fail("'connected' != 'forbidden'"):
+            self.assertEqual(outcome, "forbidden")
+
 
 if __name__ == "__main__":
     if not (RELEASED.exists() and SECOND_RELEASE.exists()):
