@@ -43,10 +43,23 @@ void BindingAudit::work() {
 }
 
 /// One log's break may be all that shows a restore of everything, but not if some stream has stayed up.
-WholeRestore BindingAudit::restore_shown_by(const LogHistory& history, const LogStart& broken) const {
+WholeRestore BindingAudit::restore_shown_by(const LogHistory& history, const LogStart& broken) {
   const auto is_simultaneous = [&](const Restart& restart) { return history.at_about(restart.id) == &broken; };
-  for (std::uint32_t stream = 0; stream < context_.cluster.membership.shape.streams; ++stream)
-    if (std::ranges::none_of(placements_.of(LogId{stream}).restarts, is_simultaneous)) return {};
+  const Membership& membership = context_.cluster.membership;
+  if (std::ranges::count(membership.lone_breaks, broken.id) > 0) return {};
+  bool have_all_started = true;
+  for (std::uint32_t stream = 0; stream < membership.shape.streams; ++stream) {
+    const Placement& placement = placements_.of(LogId{stream});
+    if (std::ranges::any_of(placement.restarts, is_simultaneous)) continue;
+    have_all_started = false;
+    // A stream that is silent may yet start. One that is running must not pass for such a one at its next restart.
+    if (const Offset heard = edge_.upstream().wants(stream) ? edge_.upstream().cursor(stream) : 0;
+        heard != 0 && epoch_of(heard) <= placement.epoch) {
+      membership_watcher_.report_lone_break(broken.id);
+      break;
+    }
+  }
+  if (!have_all_started) return {};
   return {broken.id, &broken == history.starts().data() ? 0 : std::prev(&broken)->id};
 }
 

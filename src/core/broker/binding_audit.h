@@ -54,7 +54,7 @@ class BindingAudit {
     Instant resume_at;
   };
 
-  WholeRestore restore_shown_by(const LogHistory& history, const LogStart& broken) const;
+  WholeRestore restore_shown_by(const LogHistory& history, const LogStart& broken);
   void advance(Replica& replica);
   void take_step(Replica& replica, const std::shared_ptr<Pass>& pass);
   /// Counts a request as in flight. If it succeeds, the pass goes on to `next`.

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <functional>
 #include <numeric>
+#include <span>
 
 namespace weir {
 
@@ -44,16 +45,19 @@ bool LogHistory::has_break_after(Offset offset) const {
   return std::ranges::any_of(starts_, [&](const LogStart& start) { return start.is_break() && start.first > offset; });
 }
 
-const LogStart* LogHistory::at_about(std::uint64_t id) const {
+static const LogStart* nearest_to(std::uint64_t id, std::span<const LogStart> starts) {
   constexpr std::uint64_t kMostApartNs = std::chrono::nanoseconds(std::chrono::hours(24)).count();
   const auto distance = [id](const LogStart& start) { return std::max(start.id, id) - std::min(start.id, id); };
-  const auto nearest = std::ranges::min_element(starts_, {}, distance);
-  return nearest != starts_.end() && distance(*nearest) < kMostApartNs ? &*nearest : nullptr;
+  const auto nearest = std::ranges::min_element(starts, {}, distance);
+  return nearest != starts.end() && distance(*nearest) < kMostApartNs ? &*nearest : nullptr;
 }
 
+const LogStart* LogHistory::at_about(std::uint64_t id) const { return nearest_to(id, starts_); }
+
 const LogStart* LogHistory::after(const WholeRestore& restore) const {
-  const LogStart* const nearest = restore.start != 0 ? at_about(restore.start) : nullptr;
-  return nearest && nearest->id > std::midpoint(restore.start_before, restore.start) ? nearest : nullptr;
+  const auto first = std::ranges::find_if(
+      starts_, [&](const LogStart& start) { return start.id > std::midpoint(restore.start_before, restore.start); });
+  return restore.start != 0 ? nearest_to(restore.start, {first, starts_.end()}) : nullptr;
 }
 
 const LogStart* LogHistory::latest_break() const {

@@ -81,7 +81,7 @@ struct Shape {
 /// Who is in the cluster. A BrokerId is an index into `members`, which only grows.
 struct Membership {
   static constexpr const char* kKey = "membership";  ///< In the directory.
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 10, 30, 31, 32, 33};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 10, 30, 31, 32, 33, 34};
 
   Shape shape;
   std::vector<Member> members;
@@ -98,6 +98,7 @@ struct Membership {
   std::uint64_t last_reported_break = 0;  ///< The highest LogStart::id of those breaks. Clearing leaves it.
   bool has_lost_publishers = false;  ///< Some stream has a break, so an unknown name may have had sequence numbers.
   WholeRestore last_restore = {};
+  std::vector<std::uint64_t> lone_breaks = {};  ///< The ids of broken starts through which some stream kept running.
 
   bool has_lost_names() const { return names_lost_in != 0 || names_lost_at != 0; }
 

@@ -276,8 +276,6 @@ void MembershipWatcher::report_break(LogId log, std::uint64_t start, WholeRestor
   const bool is_new_restore = restore.start > cluster.membership.last_restore.start;
   const bool loses_names = (!is_stream || restore.start != 0) && start > cluster.membership.last_reported_break;
   if (!loses_names && !is_new_restore && (!is_stream || cluster.membership.has_lost_publishers)) return;
-  if (!context_.clock.due(next_report_)) return;
-  next_report_ = context_.clock.now + context_.settings[setting::heartbeat];
   Membership membership = cluster.membership;
   membership.has_lost_publishers |= is_stream || is_new_restore;
   if (is_new_restore) membership.last_restore = restore;
@@ -285,8 +283,20 @@ void MembershipWatcher::report_break(LogId log, std::uint64_t start, WholeRestor
     membership.last_reported_break = start;
     membership.names_lost_at = std::max(now, cluster.membership_revision);
   }
-  directory_.swap(Membership::kKey, cluster.membership_revision,
-                  encode_directory_value(membership, cluster.membership_bytes),
+  report(membership);
+}
+
+void MembershipWatcher::report_lone_break(std::uint64_t start) {
+  Membership membership = context_.cluster.membership;
+  membership.lone_breaks.push_back(start);
+  report(membership);
+}
+
+void MembershipWatcher::report(const Membership& next) {
+  if (!context_.clock.due(next_report_)) return;
+  next_report_ = context_.clock.now + context_.settings[setting::heartbeat];
+  const ClusterView& cluster = context_.cluster;
+  directory_.swap(Membership::kKey, cluster.membership_revision, encode_directory_value(next, cluster.membership_bytes),
                   [this](const Directory::Answer& answer) {
                     if (answer.reached) apply(answer.value);
                   });

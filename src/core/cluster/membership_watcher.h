@@ -56,11 +56,14 @@ class MembershipWatcher {
   /// Has the membership say that the log has that break, since the directory may have gone back with it. Call it again
   /// and again. A stream's break loses no session's name unless it shows a restore.
   void report_break(LogId log, std::uint64_t start, WholeRestore restore, Directory::Revision now);
+  /// Adds it to Membership::lone_breaks. Call it until that has happened.
+  void report_lone_break(std::uint64_t start);
   /// Sets Membership::names_lost_in. It fails unless the directory still has the membership of the ClusterView.
   void set_names_lost_in(std::uint64_t generation, std::function<void(bool is_set)> done,
                          Directory::Revision cleared_at = 0);
 
  private:
+  void report(const Membership& next);
   void apply(const Directory::Value& value);
   bool stop_if_replaced(const Membership& membership);
   void enrol(const Directory::Value& current);

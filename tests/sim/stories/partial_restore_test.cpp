@@ -281,6 +281,50 @@ TEST_F(PartialRestore, OfOneStreamLosesNoNamesAtALaterRestart) {
   acknowledged(subscriber("new").subscribe(1, everything()));
 }
 
+TEST_F(PartialRestore, OfOneStreamDoesNotBecomeAWholeOneWhenTheOtherSiteRestarts) {
+  begin();
+  Publisher& pub = feed();
+  pass(11s);
+  acknowledged(pub.publish({"red"}));  // A mark is written now, and then not for five seconds.
+  back_up_all();
+  acknowledged(pub.publish({"red"}));
+  for (Machine* machine : {&primary(), &backup()}) machine->crash();
+  for (Machine* machine : {&primary(), &backup()}) {
+    machine->drive().damage(Damage::rolled_back);
+    machine->start();
+  }
+  EXPECT_EQ(ending_of(pub), Code::data_lost);
+  pass(10s);
+  Subscriber& later = subscriber("later");
+  acknowledged(later.subscribe(1, everything()));
+  for (const char* name : {"b1", "b2", "b3", "b4", "b5"}) broker(name).crash();
+  for (const char* name : {"b1", "b2", "b3", "b4", "b5"}) broker(name).start();
+  pass(15s);
+  EXPECT_FALSE(later.ending());
+}
+
+TEST_F(PartialRestore, TellsTheSessionsOfASiteThatStartsLate) {
+  begin();
+  restart_all();
+  Subscriber& sub = reader("desk", topic_is("red"));
+  back_up_all();
+  acknowledged(sub.modify(1, topic_is("blue")));
+  sub.app().kill();
+  acknowledged(feed().publish({"green"}));
+  for (Machine* machine : cluster->machines()) machine->crash();
+  for (Machine* machine : cluster->machines()) machine->drive().damage(Damage::rolled_back);
+  cluster->etcd().restore();
+  for (const char* name : {"a1", "a2", "a3", "a4", "b2", "b3", "b4"}) broker(name).start();
+  pass(60s);
+  for (const char* name : {"b1", "b5"}) broker(name).start();
+  pass(15s);
+  acknowledged(publisher("other", "b1").publish({"red"}));
+  Subscriber& back = successor(sub);
+  EXPECT_EQ(ending_of(back), Code::data_lost);
+  EXPECT_THAT(back.received(), testing::IsEmpty());
+  sub.life().incarnations.front().changes.pop_back();  // The restore has undone it.
+}
+
 TEST_F(PartialRestore, TellsARunningSessionThatHasRemovedItsLastFilter) {
   begin();
   Subscriber& sub = reader("desk");
