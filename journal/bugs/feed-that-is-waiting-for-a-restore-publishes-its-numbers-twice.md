@@ -9,6 +9,9 @@
 **What no fix can mend.** Numbers that it publishes before the evidence arrives are repeated. Until then the disks are byte for byte those of a power cut at the time of the backup, after which the feed must go on
 unaided, however long a subscriber stays away ([rule 2](../fault-model.md)).
 
+**Still open.** If only another log has shown the restore, numbers are repeated until every stream has started, since one that is silent may have stayed up. Sequenced names could wait for it, but would then wait after any
+log's break during a site's outage. That has not been tried.
+
 **Test.** `Restore.ASequencedPublisherThatOpenedBefore...`. `RestoreFaults.ANumberIsStill...` shows the repeats, and is expected to fail.
 
 **Cost.** One more number for each name.

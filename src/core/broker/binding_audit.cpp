@@ -33,8 +33,7 @@ void BindingAudit::work() {
     if (directory_.generation() > 0) advance(*replica);
     const LogStart* const latest =
         context_.clock.housekeeping ? replica->state_machine().history().latest_break() : nullptr;
-    // An operator gives up holes in a log that etcd has outlived.
-    if (latest && latest->loss != LogStart::Loss::holes && !latest->is_inferred)
+    if (latest && latest->must_be_reported())
       membership_watcher_.report_break(log, latest->id, restore_shown_by(replica->state_machine().history(), *latest),
                                        directory::revision_of(newest.generation, newest.write.revision));
   }

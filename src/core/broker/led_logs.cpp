@@ -23,6 +23,14 @@ bool reports_a_new_loss(const PublisherTable& table, const wire::Open& open, boo
   return is_ahead && has_started_since;
 }
 
+/// Whether names have been lost since the binding was written, or are about to be.
+bool is_overtaken_by_a_loss(const NameResolver::Binding& binding, const Membership& membership,
+                            const LogHistory& group) {
+  const LogStart* const latest = group.latest_break();
+  const bool is_unreported = latest && latest->must_be_reported() && latest->id > membership.last_reported_break;
+  return is_unreported || (binding.revision != 0 && membership.has_lost_names_since(binding.known_break));
+}
+
 }  // namespace
 
 bool LedLogs::leads(LogId log) const { return streams_.contains(log) || edge_.groups().contains(log); }
@@ -86,6 +94,9 @@ void LedLogs::open(LogId log, ChannelKey key, const wire::Open& open, Account* a
       streams_.at(log).stream_sender.breaks().note({.start = table.history().latest_id() - 1});
     streams_.at(log).stream_writer.open(key, open, account);
   } else {
+    if (!open.erase && !open.must_be_new() && !wire::is_temporary(open.name, context_.tenants.is_secure()))
+      binding.may_be_lost |= is_overtaken_by_a_loss(binding, context_.cluster.membership,
+                                                    edge_.groups().at(log).session_table().history());
     edge_.open(log, key, open, {binding.revision, binding.predates_loss, binding.may_be_lost});
   }
 }

@@ -41,6 +41,8 @@ struct LogStart {
   bool is_inferred = false;        ///< Only a WholeRestore says that there may be a loss.
 
   bool is_break() const { return loss != Loss::none; }
+  /// Whether etcd may have gone back with this break. An operator gives up holes in a log that etcd has outlived.
+  bool must_be_reported() const { return loss != Loss::holes && !is_inferred; }
 };
 
 /// A break at which every stream started from disks too. All disks may then have gone back, though only one log shows

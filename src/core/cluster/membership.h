@@ -101,6 +101,9 @@ struct Membership {
   std::vector<std::uint64_t> lone_breaks = {};  ///< The ids of broken starts through which some stream kept running.
 
   bool has_lost_names() const { return names_lost_in != 0 || names_lost_at != 0; }
+  bool has_lost_names_since(std::uint64_t known_break) const {
+    return names_lost_at != 0 && known_break < last_reported_break;
+  }
 
   const Member& operator[](BrokerId id) const { return members[raw(id)]; }
   bool has(BrokerId id) const { return raw(id) < members.size(); }

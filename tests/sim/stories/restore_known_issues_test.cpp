@@ -81,5 +81,37 @@ TEST_F(RestoreFaults, ANumberIsStillPublishedAgainBeforeTheEvidenceComes) {
   cluster->history().events[lost.serial].content.sequence = 1;  // The checkers would report the same.
 }
 
+TEST_F(RestoreFaults, ANumberIsStillPublishedAgainWhileAnotherStreamHasYetToStart) {
+  begin();
+  Publisher& first = feed(Sequencing::sequenced);
+  acknowledged(first.publish({.topic = "red", .sequence = 1}));
+  Machine& late = holder("stream-1", "backup");
+  Subscriber& running = subscriber("running", "a3");
+  running.life().may_end_with = Code::data_lost;
+  back_up_all();
+  acknowledged(running.subscribe(1, topic_is("blue")));
+  const Publication& lost = acknowledged(first.publish({.topic = "red", .sequence = 3}));
+  first.app().kill();
+  restart_all([&] {
+    for (Machine* machine : cluster->machines()) machine->drive().damage(Damage::rolled_back);
+    cluster->etcd().restore();
+    late.gone = true;
+  });
+  EXPECT_EQ(ending_of(running), Code::data_lost);
+  const Publication& again = feed(Sequencing::sequenced).publish({.topic = "red", .sequence = 3});
+  pass(5s);
+  EXPECTED_TO_FAIL(EXPECT_FALSE(again.acknowledged()));
+  late.gone = false;
+  late.start();
+  cluster->history().events[lost.serial].content.sequence = 2;  // The checkers would report the same.
+}
+
+/// The receipt is from a drill, in which a copy of this cluster's backup was started later than the cluster itself.
+TEST(RestoreDrill, ACopysReceiptStillShowsALossInTheOriginal) {
+  LogHistory original;
+  original.note({.id = 100, .previous = offset_at(1, 5), .first = offset_at(2, 6)});
+  EXPECTED_TO_FAIL(EXPECT_EQ(original.start_that_lacks({200, offset_at(2, 6)}), nullptr));
+}
+
 }  // namespace
 }  // namespace weir::sim

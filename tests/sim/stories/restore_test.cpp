@@ -299,6 +299,24 @@ TEST_F(Restore, ThatComesToLightLateIsToldToASessionThatWasMadeAnewMeanwhile) {
   until_received(accept_gap(anew), publish_once());
 }
 
+TEST_F(Restore, IsToldToSessionsThatAreMadeAnewJustAsItComesToLight) {
+  begin();
+  back_up_all();
+  Subscriber& running = reader("running");
+  running.app().pause_reading(true);
+  restore_all();
+  running.app().pause_reading(false);
+  std::vector<Subscriber*> returning;
+  for (int number = 0; number < 100; ++number) {
+    SessionLife& life = cluster->new_session(fmt::format("desk-{}", number));
+    life.may_end_with = Code::data_lost;
+    returning.push_back(&app_near(number % 2 ? "b5" : "a3").subscriber(life));
+    pass(5ms);
+  }
+  pass(10s);
+  for (Subscriber* sub : returning) EXPECT_EQ(sub->ending(), Code::data_lost) << sub->name();
+}
+
 TEST_F(Restore, ThatOnlyAGroupShowsIsHeededBySnapshotsAndReplays) {
   plan.settings[setting::keep] = 1h;
   begin();

@@ -28,8 +28,9 @@ class NameResolver {
   /// What the directory said of a name's binding. It is empty if the directory was not asked.
   struct Binding {
     std::uint64_t revision = 0;
-    bool predates_loss = false;  ///< It was made before the log was restarted from nothing.
-    bool may_be_lost = false;    ///< It is too old to show that the name is free, since names have been lost.
+    bool predates_loss = false;     ///< It was made before the log was restarted from nothing.
+    bool may_be_lost = false;       ///< It is too old to show that the name is free, since names have been lost.
+    std::uint64_t known_break = 0;  ///< See NameBinding.
   };
 
   /// What it needs of the logs that this broker leads.

@@ -141,7 +141,8 @@ void NameResolver::ask_directory(Request request) {
     WEIR_CHECK(is_log_for(role, choice));
     request.epoch = placements_.of(choice).epoch;
     operation.expected = 0;
-    operation.bytes = encode_directory_value(NameBinding{choice, placements_.of(choice).reset_count});
+    operation.bytes = encode_directory_value(
+        NameBinding{choice, placements_.of(choice).reset_count, context_.cluster.membership.last_reported_break});
   }
   operation.done = [=, this, &pending_bytes, request = std::move(request)](const Directory::Answer& answer) {
     WEIR_CHECK(pending_bytes >= request.bytes());
@@ -178,10 +179,11 @@ void NameResolver::on_binding(const Request& request, const Directory::Answer& a
   const std::uint64_t trusted_since =
       std::max(membership.first_generation_of(log), could_be_a_lost_name(open) ? membership.names_lost_in : 0);
   const bool is_too_old = generation_of(answer.value.revision) < trusted_since ||
-                          (could_be_a_lost_name(open) && answer.value.revision <= membership.names_lost_at);
+                          (could_be_a_lost_name(open) && (answer.value.revision <= membership.names_lost_at ||
+                                                          membership.has_lost_names_since(stored->known_break)));
   const bool is_suspect = answer.swapped ? request.may_be_lost : is_too_old;
   const Binding binding{answer.value.revision, stored->reset_count < placements_.of(log).reset_count,
-                        is_suspect && !open.must_be_new()};
+                        is_suspect && !open.must_be_new(), stored->known_break};
   if (!logs_.leads(log) || logs_.knows(log, open.name)) return open_or_redirect(key, open, log, binding);
   // The binding may be from an old copy, and a log that is away may have a later one.
   if (!request.is_listing_complete) return redirect(key, kNoLog);
@@ -217,7 +219,8 @@ void NameResolver::on_unbound(const Request& request) {
 }
 
 void NameResolver::delete_leaving_binding(const Request& request, LogId log, Directory::Revision expected) {
-  const std::string bytes = encode_directory_value(NameBinding{log, placements_.of(log).reset_count});
+  const std::string bytes = encode_directory_value(
+      NameBinding{log, placements_.of(log).reset_count, context_.cluster.membership.last_reported_break});
   submit(request, {.key = key_of(wire::Role::subscriber, request.name), .expected = expected, .bytes = bytes},
          [this, log](const Request& asked, const Directory::Answer& answer) {
            if (!answer.reached || !logs_.leads(log) || !logs_.knows(log, asked.name)) return redirect(asked.key, log);
