@@ -27,7 +27,9 @@ Larger ones go into space that is merely allocated, which [took up to twice as l
 run in which the power fails during both holders' last flush, and another in which those flushes end, the entry is acknowledged, the power fails, and
 damage then undoes the same sectors. The disks are alike byte for byte, and the first run must go on by itself. Waiting for a second flush before each
 acknowledgement would double its latency, and the argument would still hold for damage to both flushes, which usually share a block.
-`TheLastEntry.PassesForATornWrite...` shows this. Damage to several bits of a record's first or last fields is not told from a tear either, and `ABadLastEntry.IsNotYetKnown...` is expected to fail. No fix has been tried. A ruined header does not say whose entry it was, so every log that the two holders share would have to wait.
+`TheLastEntry.PassesForATornWrite...` shows this. Damage to several bits of a record's first or last fields is not told from a tear either, and `ABadLastEntry.IsNotYetKnown...` is expected to fail. A ruined header does not say whose entry it was, so every log that the two holders share would have to wait.
+Calling all bytes after the last intact record damage, unless they are zeros, stopped logs after plain power cuts in 26 of 800 seeds, since the simulator's disks reuse files without erasing them.
+Demanding also that one end of the record is intact passed those seeds and the test. That is not in yet, and still misses a record that has lost both ends, or that another follows.
 Writing the small record on an exhausted disk too was tried, and used up the reserve (`SmallDisks.HaveRoomForABurstOfNewSessions`).
 
 **Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.

@@ -106,6 +106,26 @@ TEST_F(RestoreFaults, ANumberIsStillPublishedAgainWhileAnotherStreamHasYetToStar
   cluster->history().events[lost.serial].content.sequence = 2;  // The checkers would report the same.
 }
 
+TEST_F(RestoreFaults, ASnapshotFromBeforeTheEvidenceCameStillStaysStale) {
+  begin();
+  Publisher& pub = feed(Sequencing::none, {.key = "topic"});
+  acknowledged(pub.publish({"red", 6}));
+  back_up_all();
+  const Publication& lost = acknowledged(pub.publish({"red", 7}));
+  pub.app().pause_reading(true);
+  restore_all();
+  SessionLife& life = cluster->new_session("screen");
+  life.uses_keys = true;
+  life.may_end_with = Code::data_lost;
+  Subscriber& sub = app_near("b5").subscriber(life, OpenMode::create);
+  acknowledged(sub.send({{}, ChangeOp::subscribe, 1, everything(), false, {true, true}}));
+  pub.app().pause_reading(false);
+  EXPECT_EQ(ending_of(pub), Code::data_lost);
+  pass(10s);
+  EXPECTED_TO_FAIL(EXPECT_EQ(sub.ending(), Code::data_lost));
+  excuse(lost);
+}
+
 /// The receipt is from a drill, in which a copy of this cluster's backup was started later than the cluster itself.
 TEST(RestoreDrill, ACopysReceiptStillShowsALossInTheOriginal) {
   LogHistory original;
