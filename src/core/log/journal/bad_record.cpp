@@ -57,9 +57,11 @@ std::optional<std::size_t> mend(std::string& record, Location at) {
   return std::nullopt;
 }
 
-bool is_some_nonce_field(Bytes bytes) {
-  if (!bytes.starts_with(kNonceKey)) return false;
-  return bytes == nonce_field(static_cast<std::uint32_t>(Reader(bytes.substr(1)).varint()) | 1);
+/// Returns zero unless the bytes are a nonce's field.
+std::uint32_t nonce_in(Bytes bytes) {
+  if (!bytes.starts_with(kNonceKey)) return 0;
+  const auto nonce = static_cast<std::uint32_t>(Reader(bytes.substr(1)).varint());
+  return nonce % 4 != 0 && bytes == nonce_field(nonce) ? nonce : 0;
 }
 
 /// The part of the record that shares a sector with the byte at `index`.
@@ -128,8 +130,9 @@ std::optional<BadEntry> examine_bad_record(Bytes bytes, Location at, std::uint32
     entry.remains.was_written_whole = sector.size() >= kTellingBytes && !is_blank(sector);
     return entry;
   }
-  const Bytes end = Bytes(record).substr(*end_of_body);
-  if (nonce != 0 ? end != nonce_field(nonce) : !is_some_nonce_field(end)) return entry;
+  const std::uint32_t found = nonce_in(Bytes(record).substr(*end_of_body));
+  if (found == 0 || (nonce != 0 && found != nonce)) return entry;
+  entry.was_file_erased = found == nonce_of_erased_file(found);
   entry.has_no_blank_sector = sector_around(record, at, 0).size() >= kTellingBytes && has_no_blank_sector(record, at);
   return entry;
 }

@@ -16,6 +16,11 @@ inline constexpr std::uint64_t kRecordPrefixBytes = 96;
 /// out nearly every place without the cost of a checksum.
 std::optional<std::uint64_t> end_of_likely_body(Bytes bytes);
 
+/// Versions up to 0.2.0 reused files without erasing them, and their nonces are odd.
+constexpr std::uint32_t nonce_of_erased_file(std::uint64_t random) {
+  return static_cast<std::uint32_t>(random & ~3u) | 2;
+}
+
 /// The bytes with which every record that has this nonce ends.
 std::string nonce_field(std::uint32_t nonce);
 
@@ -28,6 +33,7 @@ struct BadEntry {
   std::uint64_t length = 0;
   /// Its first and last sectors are new, and none is blank. So it was written whole, unless its file had old contents.
   bool has_no_blank_sector = false;
+  bool was_file_erased = false;  ///< Its nonce shows that.
 };
 
 /// Takes the bytes of a bad record, and the nonce of its segment, or zero if that is not known. Returns

@@ -110,6 +110,29 @@ TEST(ABadLastEntry, IsNeverCalledDamagedIfOnlySomeOfItsSectorsWereWritten) {
   }
 }
 
+/// The file's earlier segment was left when a record of this size no longer fitted, so no old bytes follow the new.
+TEST(ABadLastEntry, IsNotCalledDamagedIfItIsTornInAFileThatAnEarlierReleaseReused) {
+  constexpr std::size_t kSegmentBytes = 100'000;
+  std::mt19937 random(1);
+  for (const auto& [first_bytes, last_bytes] : {std::pair(90'000, 8'000), {30'000, 35'000}, {0, 150'000}}) {
+    Buffer file;
+    const auto write_as_released = [&](Offset offset, const std::string& body) {
+      const std::string record =
+          proto::encoded(Record{Record::Kind::entry, LogId{3}, offset - 1, offset, offset - 1, body, 0x8765'4321});
+      const Location at{1, static_cast<std::uint32_t>(file.size())};
+      file.append_fixed(static_cast<std::uint32_t>(record.size()));
+      file.append_fixed(record_checksum(record, at));
+      file.append(record);
+    };
+    if (first_bytes) write_as_released(1, std::string(first_bytes, 'a'));
+    write_as_released(2, std::string(last_bytes, 'b'));
+    std::string bytes(file.view());
+    bytes.replace((bytes.size() / kSector - 4) * kSector, kSector, old_contents(kSector, random)).append(5000, 0);
+    EXPECT_FALSE(is_found_spoiled(bytes, kSegmentBytes)) << first_bytes;
+    EXPECT_TRUE(is_found_spoiled(bytes, 10 * kSegmentBytes)) << "old contents would show after " << first_bytes;
+  }
+}
+
 TEST(ABadLastEntry, IsNotCalledDamagedIfASectorWithASingleSetBitWasNotWritten) {
   std::string body(4 * kSector, 0);
   body[2 * kSector] = 1;

@@ -38,7 +38,7 @@ void Journal::load_segment(const std::function<void(const Record&, Location)>& f
     else
       found(*record, at);
   }
-  std::ranges::copy(scanner.remains(), std::back_inserter(remains_));
+  std::ranges::copy(scanner.remains(context_.settings[setting::segment_bytes]), std::back_inserter(remains_));
 }
 
 void Journal::add_to_extents(Location location) {
@@ -82,8 +82,7 @@ void Journal::start_segment() {
 Location Journal::write(Record record) {
   if (byte_offset_ > 0 && byte_offset_ + record.body.size() > context_.settings[setting::segment_bytes])
     start_segment();
-  record.nonce =
-      secret_ ? static_cast<std::uint32_t>(XXH3_64bits_withSeed(&segment_, sizeof segment_, secret_)) | 1 : 0;
+  record.nonce = secret_ ? nonce_of_erased_file(XXH3_64bits_withSeed(&segment_, sizeof segment_, secret_)) : 0;
   if (unsent_.capacity() == 0) unsent_ = disk_.take_buffer();
   const std::size_t start = unsent_.size();
   unsent_.room(kRecordHeaderBytes + proto::max_size(record));

@@ -34,7 +34,13 @@ std::optional<Record> SegmentScanner::next() {
   }
   if (!record) return std::nullopt;
   nonce_ = record->nonce;
+  note_extent(at_.byte_offset, at_.length);
   return record;
+}
+
+void SegmentScanner::note_extent(std::uint64_t byte_offset, std::uint64_t length) {
+  end_ = std::max(end_, byte_offset + length);
+  largest_ = std::max(largest_, length);
 }
 
 std::optional<BadEntry> SegmentScanner::bad_entry_at(std::uint64_t byte_offset) {
@@ -57,6 +63,7 @@ std::uint64_t SegmentScanner::examine_from(std::uint64_t byte_offset) {
     const std::optional<BadEntry> entry = bad_entry_at(byte_offset);
     if (!entry) break;
     bad_entries_.push_back(*entry);
+    note_extent(byte_offset, entry->length);
     byte_offset += entry->length;
     // Without the segment's nonce at its end, this may be one of a reused file's old records.
     const bool is_ours = entry->remains.was_written_whole || (nonce_ != 0 ? ends_with_nonce(byte_offset) : count == 0);
@@ -73,10 +80,14 @@ bool SegmentScanner::is_blank_from(std::uint64_t byte_offset) {
   }
 }
 
-std::vector<Remains> SegmentScanner::remains() const {
+std::vector<Remains> SegmentScanner::remains(std::uint64_t segment_bytes) const {
+  // A segment is left when its next record does not fit. So the old contents of a file that was not erased end near
+  // that size, and records that reach so far may have covered the last of them.
+  const bool would_show_old_contents = end_ + largest_ + segment_bytes / 8 <= segment_bytes;
   std::vector<Remains> all;
   for (const BadEntry& entry : bad_entries_)
-    all.emplace_back(entry.remains).was_written_whole |= entry.has_no_blank_sector && !may_have_old_contents_;
+    all.emplace_back(entry.remains).was_written_whole |=
+        entry.has_no_blank_sector && !may_have_old_contents_ && (entry.was_file_erased || would_show_old_contents);
   return all;
 }
 

@@ -18,7 +18,7 @@ class SegmentScanner {
   /// Where the record that next() has just returned lies.
   Location location() const { return at_; }
   /// What is left of the segment's bad entries. Call it once next() has returned nothing.
-  std::vector<Remains> remains() const;
+  std::vector<Remains> remains(std::uint64_t segment_bytes) const;
 
  private:
   std::optional<Record> record_at(std::uint64_t byte_offset);
@@ -26,6 +26,7 @@ class SegmentScanner {
   std::optional<BadEntry> bad_entry_at(std::uint64_t byte_offset);
   /// Notes the bad entries that follow one another from there, and returns where they end.
   std::uint64_t examine_from(std::uint64_t byte_offset);
+  void note_extent(std::uint64_t byte_offset, std::uint64_t length);
   bool is_blank_from(std::uint64_t byte_offset);
   bool ends_with_nonce(std::uint64_t end);
   /// Returns the bytes from there on. There are at least `length`, unless the segment ends sooner.
@@ -39,7 +40,8 @@ class SegmentScanner {
   std::uint64_t piece_offset_ = 0;
   bool is_last_piece_ = false;
   std::vector<BadEntry> bad_entries_;
-  bool may_have_old_contents_ = false;  ///< Versions up to 0.2.0 reused files without erasing them.
+  std::uint64_t end_ = 0, largest_ = 0;  ///< Of the records so far, whether intact or bad.
+  bool may_have_old_contents_ = false;   ///< In a file that is not reused, only zeros follow the last record.
 };
 
 }  // namespace weir
