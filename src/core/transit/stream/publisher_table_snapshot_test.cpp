@@ -55,6 +55,18 @@ TEST(PublisherTableSnapshot, KeepsTheLatestTakeoverOfEachGroup) {
   EXPECT_EQ(copy.takeovers(), (std::map<LogId, std::uint64_t>{{LogId{3}, 12}, {LogId{4}, 7}}));
 }
 
+TEST(PublisherTableSnapshot, AnEntryAheadOfItsNamesRecordIsNoSignOfTheFirstRelease) {
+  PublisherTable source, copy;
+  source.apply(offset_at(1, 1),
+               entry_with(PublisherTable::PublisherOpened{.name = "feed", .instance = 1, .edition = 1}));
+  Buffer parts;
+  source.write_snapshot_entry(parts, offset_at(1, 2), entry_with(PublisherTable::RequestsTaken{"feed", 1, 0}));
+  StateMachine::Cursor cursor;
+  source.write_snapshot_part(parts, cursor);
+  copy.read_snapshot(parts.view());
+  EXPECT_FALSE(copy.may_have_untimed_names());
+}
+
 TEST(PublisherTableSnapshot, WrittenInPartsAmongEntriesGivesTheStateAtItsEnd) {
   std::mt19937_64 random(1);
   PublisherTable source, copy;

@@ -448,8 +448,16 @@ std::string owner_after_an_upgrade(const PublisherTable& source) {
   return table.shares[table.values.begin()->second.share].tenant;
 }
 
-TEST_F(SharedName, AValueOfFormat5StillHasNoOwnerThoughOnlyOneTenantPublished) {
+TEST_F(SharedName, AValueOfFormat5BelongsToTheLastProcessIfItsIdShowsThat) {
+  publish_keys_as("exchange", 0, 1);
   publish_keys_as("vendor", 0, 1);
+  EXPECT_EQ(owner_after_an_upgrade(writer->publisher_table()), "vendor");
+}
+
+TEST_F(SharedName, AValueOfFormat5StillHasNoOwnerIfAnEarlierProcessPublishedIt) {
+  publish_keys_as("vendor", 0, 0);
+  publish_keys_as("vendor", 0, 1);
+  publish_keys_as("vendor", 0, 0);
   EXPECTED_TO_FAIL(EXPECT_EQ(owner_after_an_upgrade(writer->publisher_table()), "vendor"));
 }
 
