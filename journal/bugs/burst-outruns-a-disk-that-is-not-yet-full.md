@@ -24,7 +24,9 @@ on a nearly full disk makes clients wait. A STOMP DISCONNECT on a full disk may 
 **What failed.** Pacing by the spare room alone left 13 of the 42 cases failing. Refused sessions again wrote an entry each, since their names waited only on a full disk, and one session's admitted
 changes piled up. With those mended, five cases still failed, for the sessions that were opened again.
 
-**What is not covered.** The limit on admitted changes is for each session, since a limit for the group would let one client that does not confirm hold up the others. Many sessions that all
-put off their confirmations could still have more written at once than a small reserve holds. Forty ordinary ones do not. `SmallDisksThatRunOut.StillDoIfManySessionsConfirmTheirChangesAtOnce` shows it with 150, and is expected to fail. No fix has been tried.
+**Late confirmations.** The limit on admitted changes is for each session. So 150 sessions that confirmed together still ran a disk out, and so did 30 that confirmed one by one after it had filled.
+Reserving room at admission would let clients that do not confirm hold up all others. Making a confirmed batch wait would keep its session's events from being trimmed. So the room is checked again when a batch is to be logged
+(`ReserveAllowance::admit_to_log`). If there is none, the session is redirected, and its changes wait to be admitted again. That costs it a reload of its filters.
+`SmallDisks.KeepRoomIfManySessionsConfirm...` and `.KeepRoomIfChangesAreConfirmedOneByOne...` show it.
 
 **Found by** a story of the simulator. A reviewer of the fix for STOMP's repeats noticed that bookmarks were not paced.

@@ -22,6 +22,8 @@ The flushes of a nearly full broker are slower, since most of them make a file l
 
 **What failed.** With only the first two causes mended, a disk still ran out in eight runs of eight.
 
-**What is not covered.** Each stream may still put one entry into the reserve, so the reserve must be larger than the largest event times the streams of a file system.
+**Events larger than the reserve.** Each stream could still put one entry into the reserve, however large. A frame is now taken only if both holders would keep half of the reserve were each of their streams to take as much
+(`Replica::has_room_for`). The backup says what it has to spare in each `Progress`. `DisksWithLittleToSpare.KeepRoomThroughLargeEventsInEveryStream` shows it.
+With a reserve of a few MiB, large events are therefore refused shortly before their broker is full. The default reserve is not affected.
 
 **Found by** a tester of the first attempt to fix [crowded-broker-stays-full](crowded-broker-stays-full.md).

@@ -6,7 +6,6 @@
 #include "tests/sim/nodes/journal_contents.h"
 #include "tests/sim/nodes/status.h"
 #include "tests/sim/stories/story.h"
-#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -494,12 +493,7 @@ TEST_F(SmallDisks, AnswerAPublisherThatOpensWhileTheyAreExhausted) {
   expect_recovery_once_the_subscriber_is_back();
 }
 
-class SmallDisksThatRunOut : public SmallDisks {
- protected:
-  void TearDown() override { Story::TearDown(); }  // NOLINT(bugprone-parent-virtual-call)
-};
-
-TEST_F(SmallDisksThatRunOut, StillDoIfManySessionsConfirmTheirChangesAtOnce) {
+TEST_F(SmallDisks, KeepRoomIfManySessionsConfirmTheirChangesAtOnce) {
   begin_filled(50);
   App& app = app_near("a1");
   std::vector<Subscriber*> subs;
@@ -513,8 +507,39 @@ TEST_F(SmallDisksThatRunOut, StillDoIfManySessionsConfirmTheirChangesAtOnce) {
   pass(30s);
   app.set_confirming(true);
   pass(5s);
-  EXPECTED_TO_FAIL(EXPECT_FALSE(world.counts().contains("disk.ran_out")));
+  EXPECT_FALSE(world.counts().contains("disk.ran_out"));
+  pass(1min);
   for (Machine* machine : cluster->machines()) machine->drive().set_capacity(1 << 30);
+  expect_recovery_once_the_subscriber_is_back();
+}
+
+TEST_F(SmallDisks, KeepRoomIfChangesAreConfirmedOneByOneAfterTheyHaveFilled) {
+  begin_filled(0);
+  std::vector<Subscriber*> subs;
+  for (int number = 0; number < 30; ++number) {
+    subs.push_back(&subscriber(fmt::format("late-{}", number), "a1"));
+    acknowledged(subs.back()->subscribe(1, topic_is("blue")));
+    subs.back()->app().set_confirming(false);
+  }
+  until_received(*subs.back(), pubs[0]->publish({"blue"}));
+  std::vector<const Change*> changes(subs.size());
+  std::ranges::transform(subs, changes.begin(),
+                         [](Subscriber* sub) { return &sub->subscribe(2, topic_is(std::string(8000, 'x'))); });
+  for (int round = 0; round < 300; ++round, pass(100ms))
+    for (Publisher* pub : pubs) pub->publish({.topic = "red", .payload_bytes = 500});
+  for (Subscriber* sub : subs) {
+    sub->app().set_confirming(true);
+    pass(2s);
+  }
+  expect_recovery_once_the_subscriber_is_back();
+  for (const Change* change : changes) acknowledged(*change);
+}
+
+/// Each event is larger than the reserve.
+TEST_P(DisksWithLittleToSpare, KeepRoomThroughLargeEventsInEveryStream) {
+  begin_filled(GetParam());
+  for (int round = 0; round < 3; ++round, pass(5s))
+    for (Publisher* pub : pubs) pub->publish({.topic = "red", .payload_bytes = 150'000});
   expect_recovery_once_the_subscriber_is_back();
 }
 

@@ -148,6 +148,7 @@ void ChangeAdmitter::admit(Session& session, std::span<Compiled> results) {
       break;
     }
     change.index_ticket = filters_.last_ticket();
+    change.is_fit_for_a_full_disk = allowance.lacks_room();
     allowance.charge_change(change.bytes_to_log());
     changes.admitted_bytes += change.bytes_to_log();
     ++changes.admitted;

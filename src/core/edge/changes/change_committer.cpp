@@ -67,6 +67,16 @@ bool may_overlap(std::span<const ChangePtr> open, const Change& next) {
   return std::ranges::none_of(open, [&](const ChangePtr& change) { return change->id == next.id || change->refusal; });
 }
 
+bool admit_to_log(SessionGroup& group, std::span<const ChangePtr> batch) {
+  std::size_t bytes = 0;
+  Cost growth;
+  for (const ChangePtr& change : batch) {
+    bytes += change->bytes_to_log();
+    if (!change->is_fit_for_a_full_disk) growth += change->cost_growth;
+  }
+  return group.reserve_allowance().admit_to_log(bytes, /*needs_more_room=*/static_cast<std::int64_t>(growth.bytes) > 0);
+}
+
 /// Opening a session says which answers the client has, so one that is slow to confirm is asked to open it again.
 /// One that has events to confirm is left alone. It must confirm those anyway, and it would count as absent until it
 /// had read them all and found the redirect.
@@ -353,6 +363,9 @@ void ChangeCommitter::log_batch(Session& session, const OffsetVector& offsets) {
   Session::Changes& changes = changes_of(session);
   const std::span<const ChangePtr> batch = batch_from(session, changes.logged);
   SessionGroup& group = *session.group;
+  // The client sends the changes again, and they wait to be admitted. An open batch would keep events from being
+  // trimmed.
+  if (!admit_to_log(group, batch)) return sessions_.redirect(session);
   const SessionTable::Number number = session.number();
   group.write_offsets(session, offsets);
   context_.telemetry.timings[metric::change_confirmed].record(context_.clock.now - batch.front()->arrived,

@@ -17,8 +17,10 @@ struct alignas(64) Change {
   wire::Op op = wire::Op::unsubscribe;
   bool ends_batch = false;  ///< It is the last change of an open batch.
   bool wants_snapshot : 1 = false, wants_leaves : 1 = false;
-  bool has_found_id : 1 = false;    ///< The client is to be told that its `ensure` has become a `modify`.
-  std::uint32_t record_growth = 0;  ///< How many bytes it will add to its session's record.
+  bool is_renewal : 1 = false;              ///< See wire::Op::renew.
+  bool is_fit_for_a_full_disk : 1 = false;  ///< It was admitted though room was lacking.
+  bool has_found_id : 1 = false;            ///< The client is to be told that its `ensure` has become a `modify`.
+  std::uint32_t record_growth = 0;          ///< How many bytes it will add to its session's record.
   wire::SubscriptionId id = 0;
   Instant arrived;
   MemoryReservation reservation;  ///< Counts the change against its tenant's limit on pending bytes.

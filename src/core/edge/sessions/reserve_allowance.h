@@ -41,6 +41,7 @@ class ReserveAllowance {
     most_opened_in_a_round_ = std::max(share_of_spare, most_for_new_sessions_);
     most_unsaved_ = std::max({share_of_spare, bytes / 16, kLeastStep});
     for_unpaced_changes_ = std::min<std::int64_t>(for_unpaced_changes_, 0) + most_unsaved_;
+    for_logging_ = std::min<std::int64_t>(for_logging_, 0) + 2 * most_unsaved_;
   }
 
   bool is_pacing() const { return paced_rounds_ > 0 || log_.is_disk_nearly_full(); }
@@ -50,6 +51,14 @@ class ReserveAllowance {
   bool allows_more_than(std::uint64_t unsaved_bytes) const { return std::int64_t(unsaved_bytes) < most_unsaved_; }
   void charge_change(std::size_t bytes) {
     (is_pacing() ? for_changes_ : for_unpaced_changes_) -= std::int64_t(bytes) + kBytesOfNotes;
+  }
+
+  /// Returns false if there is no room now for a batch of that size. Changes that were admitted in many rounds can be
+  /// confirmed together, or after the disk has filled.
+  bool admit_to_log(std::size_t bytes, bool needs_more_room) {
+    if (bytes > 0 && (for_logging_ <= 0 || (needs_more_room && log_.is_disk_exhausted()))) return false;
+    for_logging_ -= std::int64_t(bytes);
+    return true;
   }
 
   /// Returns false if a session that exists must try again later. Each opening is an entry, and only the next snapshot
@@ -107,7 +116,7 @@ class ReserveAllowance {
   std::int64_t reopened_in_this_round_ = 0;
   // These limit nothing until the first round.
   std::int64_t most_opened_in_a_round_ = kLargestReserve, most_unsaved_ = kLargestReserve;
-  std::int64_t for_unpaced_changes_ = kLargestReserve;
+  std::int64_t for_unpaced_changes_ = kLargestReserve, for_logging_ = kLargestReserve;
   int paced_rounds_ = 0;
   bool is_room_awaited_ = false;
   std::int64_t returned_in_this_round_ = 0;
