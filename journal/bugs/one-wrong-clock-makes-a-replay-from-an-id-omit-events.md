@@ -7,10 +7,13 @@
 **Fix.** A replay from an ID begins at that event's entry in its own stream, and uses no time there. A stream's state notes each fall of its times, and a start that lies within a fall is refused for as long as that is in the log.
 If times never fell, one clock that was far ahead would spoil all later ones. An event is trimmed only once it is too old by the clocks of both holders.
 
-A start that is over a second ahead of some primary's clock is still refused, since that stream would omit events. A clock that is wrong without a fall cannot be told from a right one.
+A time that is over a second ahead of some primary's clock is refused, since that stream would omit events. But an ID is in the past. So each primary says what its clock shows while the ID is sought, and a stream that would
+refuse is asked for the same moment by its own clock, less the round trips. Beginning at that stream's present would silently omit up to the clock's whole error.
+Correcting every start was rejected, since a clock that is wrong now need not have been wrong then. A clock that is wrong without a fall cannot be told from a right one.
 
-**Test.** `Keeping.AReplayFromAnIdOutlastsAClockThatWentBack`, `.ATimeThatAClockHasPassedTwiceIsRefused` and `.OneFastClockTrimsNothing`. `.AFastClockStillHasAReplayFromANewIdRefused` is expected to fail.
+**Test.** `Keeping.AReplayFromAnIdOutlastsAClockThatWentBack`, `.ATimeThatAClockHasPassedTwiceIsRefused`, `.OneFastClockTrimsNothing`, `.AFastClockHasNoReplayFromANewIdRefused` and `.ThatReplayBeginsAtTheSameMoment...`.
 
-**Cost.** After a clock has been far ahead, replays from the times that it skipped are refused until `keep` has passed.
+**Cost.** After a clock has been far ahead, replays from the times that it skipped are refused until `keep` has passed. Once it has been set right, nothing says how old its IDs are, so they are refused until their time has come.
+A corrected start can have a round trip of earlier events from the other streams. `QueryAnswer` has one more field.
 
 **Found by** an independent test of keys and replay.

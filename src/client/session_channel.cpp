@@ -138,6 +138,7 @@ void SessionChannel::give_snapshot(SubscriptionId id, std::uint64_t change) {
   const Snapshot snapshot = std::move(snapshots_[change]);
   snapshots_.erase(change);
   snapshot_bytes_ -= snapshot.rows.size();
+  if (snapshot.incomplete.code == Code::unavailable) return;  // See wire::Op::renew.
   Bytes rows = snapshot.rows.view();
   for (Bytes frame; listener_.listening && wire::split_frame(rows, frame, rows.size()) == wire::Split::frame;)
     wire::dispatch<wire::SnapshotRow>(frame, [&](const wire::SnapshotRow& row) {
@@ -312,8 +313,9 @@ void SessionChannel::send(Buffer& out, wire::Channel number) {
   while (bookmark_.empty() && outbox_.can_send(wire::kMaxUnansweredChanges)) {
     const Outbox::Run run = outbox_.take_one();
     const Request& request = outbox_.request(run.first);
-    wire::write(out, wire::Change{number, run.first, outbox_.answered(), wire::Op{raw(request.op)}, request.id,
-                                  run.bytes, request.options.snapshot, request.options.leaves});
+    const wire::Op op = request.is_own ? wire::Op::renew : wire::Op{raw(request.op)};
+    wire::write(out, wire::Change{number, run.first, outbox_.answered(), op, request.id, run.bytes,
+                                  request.options.snapshot, request.options.leaves});
   }
   if (intent() == Intent::close && (unanswered() == 0 || !bookmark_.empty()) && !close_sent_) {
     close_sent_ = true;

@@ -216,8 +216,9 @@ struct Publish {
   }
 };
 
-/// `ensure` is `modify` if the id is live, and otherwise `subscribe`.
-enum class Op : std::uint8_t { subscribe, modify, unsubscribe, ensure };
+/// `ensure` is `modify` if the id is live, and otherwise `subscribe`. `renew` is the `modify` that answers a
+/// SnapshotOutdated. If the session is too far behind for it, its snapshot ends with `unavailable` and stays owed.
+enum class Op : std::uint8_t { subscribe, modify, unsubscribe, ensure, renew };
 
 struct Change {
   static constexpr auto kType = ClientType::change;
@@ -422,8 +423,8 @@ struct SnapshotIncomplete {
 };
 
 /// The tenant's entitlement has been widened since that subscription asked for a snapshot and leaves. This follows each
-/// Opened and its answers until a new snapshot has been confirmed. The client modifies it to the same selector, to get
-/// the values that it lacks.
+/// Opened and its answers until a new snapshot has been confirmed, and each change that brings none, once the session
+/// is live. The client renews it with the same selector, to get the values that it lacks.
 struct SnapshotOutdated {
   static constexpr auto kType = ClientType::snapshot_outdated;
   static constexpr std::size_t kRequiredFields = 3;

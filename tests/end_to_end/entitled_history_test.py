@@ -4,9 +4,10 @@ import json
 import os
 import signal
 import subprocess
+import time
 import unittest
 
-from harness import WEIR, Subscriber, weir
+from harness import WEIR, Subscriber, wait_until, weir
 from secure_harness import SecureTest
 
 
@@ -23,9 +24,9 @@ class EntitledHistory(SecureTest):
                       stdin=json.dumps({"venue": venue, "price": price}) + "\n")
         return json.loads(result.stdout)["id"]
 
-    def desk(self, *options):
+    def desk(self, *options, stdin=subprocess.DEVNULL):
         return Subscriber(self.spawn(WEIR, "sub", "--server", self.server, "--credential", self.acme, "--json", *options, "price > 0",
-                                     stdout=subprocess.PIPE))
+                                     stdin=stdin, stdout=subprocess.PIPE))
 
     def next_of(self, desk, *types):
         while (line := desk.next())["type"] not in (*types, "fatal", "ended"):
@@ -70,6 +71,32 @@ class EntitledHistory(SecureTest):
                                        "--resume", stdout=subprocess.PIPE))
         self.assertEqual(self.venues_of_next_snapshot(second), ["north", "south"])
 
+    def test_a_change_that_keeps_only_the_leaves_does_not_end_that(self):
+        desk = self.desk("--stdin", "--snapshot", "--leaves", stdin=subprocess.PIPE)
+        self.addCleanup(desk.process.stdin.close)
+        self.next_of(desk, "snapshot_end")
+        print(json.dumps({"op": "modify", "id": 1, "filter": "price = 1", "snapshot": False, "leaves": True}), file=desk.process.stdin, flush=True)
+        self.assertEqual(desk.next()["type"], "ack")
+        self.tenant("set", "acme", "--entitlement", "venue IN ('north', 'south')")
+        self.assertEqual(self.venues_of_next_snapshot(desk), ["north", "south"])
+
+    def test_nor_does_it_cancel_a_snapshot_that_is_owed(self):
+        first = self.desk("--session", "desk", "--snapshot", "--leaves")
+        self.next_of(first, "snapshot_end")
+        first.process.kill()
+        self.tenant("set", "acme", "--entitlement", "venue IN ('north', 'south')")
+        output = self.folder / "output"
+        with output.open("w") as file:
+            self.spawn(WEIR, "sub", "--server", self.server, "--credential", self.acme, "--session", "desk", "--leaves", "price > 0", stdout=file)
+        wait_until(lambda: "south" in output.read_text(), "the added key")
+
+    def test_new_snapshots_do_not_count_as_the_tenants_changes(self):
+        desk = self.desk("--snapshot", "--leaves", *["price > 0"] * 19)
+        for _ in range(20):
+            self.next_of(desk, "snapshot_end")
+        self.tenant("set", "acme", "--max-changes", "1", "--entitlement", "venue IN ('north', 'south')")
+        self.assertEqual([self.next_of(desk, "snapshot_end").get("code") for _ in range(20)], [None] * 20)
+
     def test_it_is_owed_until_it_has_been_confirmed(self):
         first = self.desk("--session", "desk", "--snapshot", "--leaves")
         self.next_of(first, "snapshot_end")
@@ -85,6 +112,53 @@ class EntitledHistory(SecureTest):
         second.kill()
         third = Subscriber(self.spawn(*resume, stdout=subprocess.PIPE))
         self.assertEqual(self.venues_of_next_snapshot(third), ["north", "south"])
+
+
+class WideningAndASlowReader(SecureTest):
+    def test_a_new_snapshot_holds_up_no_change_and_comes_once_the_session_has_caught_up(self):
+        def start(*command):
+            process = self.spawn(WEIR, *command, "--server", self.server, "--json", stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+            self.addCleanup(process.stdin.close)
+            return process
+
+        def next_type():
+            """Unlike a Subscriber, it reads no further ahead."""
+            return next(line["type"] for line in map(json.loads, slow.stdout) if line["type"] != "status")
+
+        def send(process, line):
+            print(json.dumps(line), file=process.stdin, flush=True)
+
+        def quote(venue, price):
+            send(feed.process, {"venue": venue, "price": price, "text": "x" * 200_000})
+            self.assertEqual(feed.next()["type"], "ack")
+
+        events_behind = 400
+        self.up_secure(2, 1, "--set", "client_backlog_bytes=2MiB")
+        session = ["sub", "--credential", self.tenant("add", "acme", "--entitlement", "venue = 'north'"), "--session", "desk", "--stdin"]
+        feed = Subscriber(start("pub", "--name", "quotes", "--key", "venue"))
+        desk = Subscriber(start(*session, "--snapshot", "--leaves", "price = 1"))
+        while desk.next()["type"] != "snapshot_end":
+            pass
+        self.assertEqual(desk.change("subscribe", 2, "price = 2")["type"], "ack")
+        desk.process.kill()
+        quote("south", 1)
+        self.tenant("set", "acme", "--entitlement", "venue IN ('north', 'south')")
+        for _ in range(events_behind):
+            quote("north", 2)
+
+        slow = start(*session)
+        self.addCleanup(slow.stdout.close)
+        self.assertEqual(next_type(), "event")
+        send(slow, {"op": "unsubscribe", "id": 2})
+        types = []
+        while "ack" not in types:
+            self.assertLess(len(types), 4 * events_behind)
+            quote("north", 2)
+            time.sleep(0.02)  # A stream keeps replaced values for two seconds.
+            types.append(next_type())
+        while "snapshot_end" not in types:
+            types.append(next_type())
+        self.assertEqual(types.count("snapshot"), 1)
 
 
 class WideningAndAnOutage(SecureTest):

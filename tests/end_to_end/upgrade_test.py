@@ -214,6 +214,20 @@ class EventsWithoutTimes(UpgradeTest):
         self.send("feed", 2)
         self.assertRegex(weir("sub", "--server", self.brokers["a1"]["client"], "--json", "--count", "1", "n > 0", "--from", before).stdout, '"n": ?1')
 
+    def test_all_that_the_second_release_kept_is_replayed_after_each_restart(self):
+        before = datetime.now(timezone.utc).isoformat()
+        options = ["--brokers", 2, "--sites", 1, "--streams", 1, "--set", "keep=1h", "--set", "segment_bytes=64KiB"]
+        sent = []
+        for number, program in enumerate([SECOND_RELEASE] * 2 + [harness.WEIR] * 3, 1):
+            with mock.patch.object(harness, "WEIR", str(program)):
+                self.up(*options)
+                self.publish("a1", [{"n": number, "text": "x" * 10_000}] * 50, "feed")
+                sent += [number] * 50
+                replay = weir("sub", "--server", self.brokers["a1"]["client"], "--json", "--count", len(sent), "n > 0", "--from", before)
+                lines = map(json.loads, replay.stdout.splitlines())
+                self.assertEqual([line["attributes"]["n"] for line in lines if line["type"] == "event"], sent, replay.stdout[-300:])
+                stop(self.process)
+
     def test_so_it_is_if_the_second_release_has_trimmed_them(self):
         self.assertRegex(self.replay_after_both_releases("feed"), '"data_lost"|"n": ?1')
 
@@ -414,6 +428,32 @@ class PlanOfTheSecondRelease(PlannedCluster):
 
 class ClientOfTheSecondRelease(ReleasedClient):
     release = SECOND_RELEASE
+
+
+class ReleasedScreen(SecureTest):
+    def test_a_released_client_does_not_yet_get_the_keys_that_a_widening_adds(self):
+        def quote(venue):
+            self.assertEqual(weir("pub", "--server", self.server, "--name", "quotes", "--key", "venue", stdin=json.dumps({"venue": venue})).returncode, 0)
+
+        def types_through(last):
+            types = []
+            while last not in types:
+                types.append(desk.next()["type"])
+            return types
+
+        self.up_secure(2, 1)
+        acme = self.tenant("add", "acme", "--entitlement", "venue = 'north'")
+        quote("south")
+        desk = harness.Subscriber(self.spawn(SECOND_RELEASE, "sub", "--server", self.server, "--credential", acme, "--json", "--stdin", "--snapshot",
+                                             "--leaves", "venue <> ''", stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+        self.addCleanup(desk.process.stdin.close)
+        types_through("snapshot_end")
+        self.tenant("set", "acme", "--entitlement", "venue IN ('north', 'south')")
+        quote("north")
+        types = types_through("event")
+        types.append(desk.change("unsubscribe", 2)["type"])  # A new snapshot would come before this answer.
+        with self.expected_to_fail("'snapshot' not found"):
+            self.assertIn("snapshot", types)
 
 
 class ReleasedStandby(SecureTest):

@@ -5,6 +5,7 @@ import json
 from collections.abc import Iterator
 
 from judge import NEVER, Event, Judge, Process
+from keyed_judge import KeyedJudge
 
 
 def reconnect_before(judge: Judge, event: Event) -> None:
@@ -258,6 +259,13 @@ def keyed_forgeries(judge):
     later = judge.processes[screen.number] = copy.copy(screen)
     later.options, later.began = screen.options | {"from": "2100-01-01T00:00:00+00:00"}, screen.got[at][0] + 1
     yield "a replay has events from before its start", "replay", screen.life
+    keys = KeyedJudge(judge)
+    keys.run([screen.life])
+    withheld = next(id for id, event in keys.events.items() if event.attributes["tier"] >= 7 and not event.replaces)
+    prying = judge.processes[screen.number] = copy.copy(screen)
+    prying.tenant, prying.options = "tiered", screen.options | {"from": withheld, "filters": ["level >= 0"], "leaves": False}
+    prying.got = [(screen.got[at][0], {"type": "ack", "op": "subscribe", "id": 1})]
+    yield "a replay begins at an ID that is withheld", "replay", screen.life
 
 
 def try_all(path):

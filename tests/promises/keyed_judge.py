@@ -180,6 +180,8 @@ class Screen:
         self.start, self.start_time = first.options.get("from"), -NEVER
         if self.start and self.start not in keys.events:
             self.start_time = keys.record_time(self.start)
+        event = keys.events.get(self.start)  # A leave shows its ID to those who may see the value that it replaces.
+        self.is_start_withheld = event and not any(one and self.entitlement(*one.view) for one in (event, event.replaces))
 
     def matches(self, event):
         if (found := self.matched.get(event.id)) is None:
@@ -217,7 +219,8 @@ class Screen:
             raise Breach("answer", f"a sound change was answered {line}")
         elif line.get("code") == "data_lost":
             since = self.keys.events[self.start].sent if self.start in self.keys.events else self.start_time
-            if not self.start or self.filters or not (since < max(0, time - self.keys.keep) or self.judge.is_disk_full(since, time)):
+            may_be_gone = since < max(0, time - self.keys.keep) or self.judge.is_disk_full(since, time)
+            if not self.start or self.filters or not (may_be_gone or self.is_start_withheld):
                 raise Breach("replay", f"its start was at {since:.3f} s, and it was told {line}")
 
     def read_live(self, time, line):
@@ -237,6 +240,8 @@ class Screen:
         sent, change = self.changes.popleft() if self.changes else (None, {})
         if (line["op"], line["id"]) != (change.get("op"), id := change.get("id")):
             raise Breach("answer", f"{line} answers {change}")
+        if not sent and self.is_start_withheld:
+            raise Breach("replay", f"it began at {self.start}, which its entitlement withholds")
         for history, cursor in self.cursors.items():
             cursor.change(history.slots_between(sent, time)) if sent else cursor.settle(self.start_in(history))
         self.counted_since, self.lines_of_key, self.early_flushes, self.matched = sent or process.began, collections.Counter(), 0, {}

@@ -65,6 +65,8 @@ struct ReadValues {
 struct FindStart {
   static constexpr auto kType = PeerType::find_start;
   static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 9};
+  /// A time that is further ahead of the primary's clock is refused.
+  static constexpr Duration kMostAhead = 1s;
   Id flow;
   Stream stream;
   Offset through;  ///< The log has got at least this far.
@@ -194,7 +196,7 @@ struct Batch {
 
 struct QueryAnswer {
   static constexpr auto kType = PeerType::query_answer;
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9};
   Id flow;
   bool is_last;
   bool is_too_old;       ///< The stream no longer has what was asked for.
@@ -203,6 +205,7 @@ struct QueryAnswer {
   Offset start;
   std::int64_t time;     ///< Zero if the stream has no such event.
   Offset early_through;  ///< Entries up to this one may have events from before the time that was asked for.
+  std::int64_t clock;    ///< The primary's time of day, if an ID was sought.
 };
 
 /// Every event that the stream has ever taken satisfies one of these terms. It only grows.

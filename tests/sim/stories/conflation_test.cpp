@@ -45,6 +45,25 @@ TEST_F(Conflating, NorDoesOneThatClosesWhileItCatchesUp) {
   EXPECT_THAT(third.received(), ElementsAre(first.received().back()));
 }
 
+/// The stream has forgotten the values by the time that the session has got to where it asked for them.
+TEST_F(Conflating, ASnapshotThatStartsAgainDoesNotUndoALongCatchUp) {
+  plan.settings[setting::catch_up_buffer_bytes] = 64 << 10;
+  begin();
+  Publisher& feed = keyed();
+  Subscriber& first = screen(5s);
+  acknowledged(first.subscribe(1, everything()));
+  first.drop();
+  publish_bulk(feed, "oak", 3000);
+  edge().host().distance = 20ms;
+  Subscriber& second = successor(first);
+  const Change& change = second.send({{}, ChangeOp::modify, 1, everything(), false, {true, true}});
+  for (int step = 0; step < 15'000 && change.answered == kNotYet; ++step, pass(3ms))
+    feed.publish({.topic = "oak", .payload_bytes = 1000});
+  EXPECT_NE(change.answered, kNotYet);
+  EXPECT_GT(cluster->report().totals["snapshot_restarted"], 0u);
+  EXPECT_LT(cluster->report().totals["events_replayed"], 3 * cluster->history().events.size());
+}
+
 TEST_F(Conflating, TheIntervalOutlastsAFailover) {
   begin();
   Publisher& feed = keyed();

@@ -94,13 +94,27 @@ TEST_F(Keeping, ATimeThatAClockHasPassedTwiceIsRefused) {
   expect_replay(later, {acknowledged(feed.publish({"oak"})).serial});
 }
 
-TEST_F(Keeping, AFastClockStillHasAReplayFromANewIdRefused) {
+TEST_F(Keeping, AFastClockHasNoReplayFromANewIdRefused) {
   begin();
   cluster->history().clock_was_wrong = true;
   primary().time_of_day_error = 5s;
   const Publication& event = acknowledged(publisher().publish({"oak"}));
   const std::vector<std::uint64_t> replayed = replay_from({.publisher = "feed", .number = event.number});
-  EXPECTED_TO_FAIL(EXPECT_THAT(replayed, testing::ElementsAre(event.serial)));
+  EXPECT_THAT(replayed, testing::ElementsAre(event.serial));
+}
+
+TEST_F(Keeping, ThatReplayBeginsAtTheSameMomentInTheOtherStreams) {
+  begin();
+  cluster->history().clock_was_wrong = true;
+  primary().time_of_day_error = 2h;
+  Publisher &feed = publisher(), &other = publisher("other", "b1");
+  acknowledged(other.publish({"elm"}));
+  pass(1s);
+  const Publication& event = acknowledged(feed.publish({"oak"}));
+  const Publication& next = acknowledged(other.publish({"elm"}));
+  pass(1min);
+  const std::vector<std::uint64_t> replayed = replay_from({.publisher = "feed", .number = event.number});
+  EXPECT_THAT(replayed, testing::UnorderedElementsAre(event.serial, next.serial));
 }
 
 TEST_F(Keeping, OneFastClockTrimsNothing) {

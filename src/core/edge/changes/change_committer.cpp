@@ -144,13 +144,15 @@ void ChangeCommitter::start(Session& session, std::uint64_t client_has) {
     diversion.resume_interval(context_.clock.now + session.options.conflate_left);
     if (session.logged()) diversion.begin_waiting(session.logged(), session.record().sent_through);
   }
-  if (session.options.takes_leaves) resume_leaves(session);
+  if (!session.options.takes_leaves) return;
+  for (const auto& [id, snapshot] : session.record().wanting_leaves) writer_.divert(session).set_leaves(id, true);
+  tell_of_outdated_snapshots(session);
 }
 
-void ChangeCommitter::resume_leaves(Session& session) {
+void ChangeCommitter::tell_of_outdated_snapshots(Session& session) {
+  changes_of(session).is_owed_reminder = false;
   const SessionTable::Session& record = session.record();
   for (const auto& [id, snapshot] : record.wanting_leaves) {
-    writer_.divert(session).set_leaves(id, true);
     if (snapshot != SessionTable::Snapshot::outdated || !session.options.takes_receipts) continue;
     const Selectors::Iterator stored(record.selectors.run_from(id, 1).records);
     wire::write(network_.output(session.connection->id), wire::SnapshotOutdated{session.channel, id, stored->selector});
@@ -238,6 +240,7 @@ void ChangeCommitter::advance_queued() {
 /// A session that must wait for an open batch, or is within a batch of events, is queued again when that ends.
 void ChangeCommitter::advance(Session& session, int& budget) {
   if (!session.is_active() || session.state == State::opening) return;
+  if (session.changes().is_owed_reminder && session.state == State::live) tell_of_outdated_snapshots(session);
   if (session.changes().is_owed_caught_up) tell_if_caught_up(session);
   if (session.batch_size() && !may_open_another(session)) return;
   if (session.state != State::live && session.progress().is_within_batch) return;
@@ -384,7 +387,7 @@ void ChangeCommitter::log_batch(Session& session, const OffsetVector& offsets) {
     else if (change.op == wire::Op::unsubscribe)
       group.write(SessionTable::FilterRemoved{number, change.id});
     else
-      group.write(SessionTable::FilterPut{number, change.id, change.selector});
+      group.write(SessionTable::FilterPut{number, change.id, change.selector, change.wants_leaves});
     if (!change.wants_leaves || change.refusal) continue;
     using enum SessionTable::Snapshot;
     // The application does not know that it is owed this one, so it stays owed until it has been handled.
@@ -462,8 +465,12 @@ void ChangeCommitter::acknowledge(Session& session) {
     if (change.replaces != kNoVersion) retire(session, change.replaces);
     if (change.adds != kNoVersion) filters_.set_phase(change.adds, Phase::steady);
     if (session.is_diverted() && !change.refusal) session.diversion()->set_leaves(change.id, change.wants_leaves);
-    if (change.wants_snapshot && !change.refusal && session.record().has_outdated_snapshot(change.id))
-      checkpoints_.ask_if_renewal_was_handled(session, change.id);  // Its checkpoint is written after the answer.
+    if (change.wants_leaves && !change.refusal && session.record().has_outdated_snapshot(change.id)) {
+      if (change.wants_snapshot)
+        checkpoints_.ask_if_renewal_was_handled(session, change.id);  // Its checkpoint is written after the answer.
+      else
+        changes.is_owed_reminder = true;
+    }
     pool_.recycle(std::move(changes.pending[index]));
   }
   if (must_prove_refusals_heard(session)) changes.unheard_refusal_bytes = 0;

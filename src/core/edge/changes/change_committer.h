@@ -31,7 +31,8 @@ class ChangeCommitter : ChangeStep {
   /// Queues the session for step 3, if it may have something to do there.
   void queue(Session& session) {
     const Session::Changes& changes = session.changes();
-    if (changes.admitted > 0 || changes.wants_to_close || changes.is_owed_caught_up || has_met_a_gap(session))
+    if (changes.admitted > 0 || changes.wants_to_close || changes.is_owed_caught_up || changes.is_owed_reminder ||
+        has_met_a_gap(session))
       to_open_.push_back(&session);
   }
   bool has_batches_to_open() const { return !to_open_.empty(); }
@@ -59,7 +60,7 @@ class ChangeCommitter : ChangeStep {
   void open_batch_behind(Session& session, int& budget);
   /// Opens a batch of the changes whose fence is at most `passed`. The session has been sent all it is owed up to `at`.
   void open_batch(Session& session, flow::FenceNumber passed, const OffsetVector& at, int& budget);
-  void resume_leaves(Session& session);
+  void tell_of_outdated_snapshots(Session& session);
   void tell_if_caught_up(Session& session);
   void close_if_finished(Session& session);
   void end_after_gap(Session& session);

@@ -79,7 +79,8 @@ void ChangeIntake::take(Session& session, const Request& request, Bytes selector
   if (changes.client_has == changes.answered && !session.batch_size()) changes.unheard_refusal_bytes = 0;
 
   ChangePtr change = pool_.make();
-  change->op = request.op;
+  change->is_renewal = request.op == wire::Op::renew;
+  change->op = change->is_renewal ? wire::Op::modify : request.op;
   change->id = request.id;
   change->wants_snapshot = request.wants_snapshot;
   change->wants_leaves = request.wants_leaves;

@@ -94,6 +94,7 @@ bool StreamQueries::begin(Session& session, const OffsetVector& at, std::vector<
     task.stage = has_id ? Stage::seeking_id : Stage::seeking_start;
     task.exact_start = {has_id ? 0 : options.from_time, options.from_publisher, options.from_number, *at};
     task.start = *at;
+    task.clocks.resize(at->size());
   }
   task.began_at = task.had_room_at = flows_.context.clock.now;
   ask_every_stream(task);
@@ -109,13 +110,20 @@ void StreamQueries::refuse_replay(Session& session, const Error& why) {
   if (is_unused) sessions_.erase(group, &record, record.name, record.binding);
 }
 
+/// An event that exists is in the past. If its time is yet to come by that stream's clock, the two clocks differ.
+wire::EventTime StreamQueries::start_by_clock_of(const Task& task, flow::Stream stream) {
+  const wire::EventTime time = task.exact_start.time;
+  if (!task.stream_of_id || (time - task.clocks[stream].most) * 1ns <= flow::FindStart::kMostAhead) return time;
+  return time - (task.clocks[*task.stream_of_id].most - task.clocks[stream].least);
+}
+
 void StreamQueries::ask_every_stream(Task& task) {
   const ExactStart& exact = task.exact_start;
   const SessionGroup& group = *task.session->group;
   const auto request_to = [&](flow::Stream stream) -> Query::Request {
     const Offset at = (*task.at)[stream];
     if (task.stage == Stage::seeking_id) return flow::FindStart{0, stream, at, 0, exact.publisher, exact.number};
-    if (task.stage == Stage::seeking_start) return flow::FindStart{0, stream, at, exact.time};
+    if (task.stage == Stage::seeking_start) return flow::FindStart{0, stream, at, start_by_clock_of(task, stream)};
     if (task.stage == Stage::holding_start)
       return flow::HoldStart{
           0, stream, task.start[stream], group.id(), group.log().saved(), group.session_table().history().latest_id()};
@@ -157,13 +165,14 @@ bool StreamQueries::advance(Task& task, std::int64_t& budget) {
       // Once it is sent again, the change waits behind its fence, where it holds no other stream's events back.
       const bool is_out_of_reach = !page && !query->is_attached() && !task.snapshots.empty() &&
                                    flows_.context.clock.now - task.began_at > kPatienceWithAStream;
-      if (query->has_failed() || is_out_of_reach || (page && page->answer.is_too_old)) {
-        if (task.snapshots.empty()) {
+      const bool is_too_old = page && page->answer.is_too_old;
+      if (query->has_failed() || is_out_of_reach || is_too_old) {
+        if (task.snapshots.empty())
           refuse_replay(session, kStartIsGone);
-        } else {
-          flows_.context.telemetry.notice("snapshot_restarted", session.name);
-          sessions_.redirect(session);
-        }
+        else if (is_too_old && put_off_renewals(task))
+          return begin_next_stage(task);
+        else
+          restart(task, is_too_old);
         return false;
       }
       if (!page) break;
@@ -184,10 +193,38 @@ bool StreamQueries::advance(Task& task, std::int64_t& budget) {
   return begin_next_stage(task);
 }
 
+/// A conflating session that is catching up may have had no checkpoint yet. Without one it would do all that again, and
+/// be too late again.
+void StreamQueries::restart(const Task& task, bool is_too_old) {
+  Session& session = *task.session;
+  flows_.context.telemetry.notice("snapshot_restarted", session.name);
+  if (!is_too_old || session.options.conflate == 0s) return sessions_.redirect(session);
+  checkpoints_.add(session, CheckpointItem::Kind::restart, task.at);
+  checkpoints_.insist(*session.connection);
+}
+
+/// The application has not asked for these, and its own changes, which may let it catch up, must not wait behind them.
+bool StreamQueries::put_off_renewals(Task& task) {
+  const Session::Changes& changes = task.session->changes();
+  const auto change_of = [&](const Snapshot& snapshot) -> Change& {
+    return *changes.pending[snapshot.change - changes.answered - 1];
+  };
+  for (const Snapshot& snapshot : task.snapshots)
+    if (!change_of(snapshot).is_renewal) return false;
+  for (Snapshot& snapshot : task.snapshots) {
+    change_of(snapshot).wants_snapshot = false;
+    snapshot.is_incomplete = false;  // The last code that the client is sent counts.
+    mark_incomplete(task, snapshot, {Code::unavailable, "the session must first catch up"});
+  }
+  return true;
+}
+
 /// An event that is hidden from the tenant must seem not to exist.
 void StreamQueries::take_sought_event(Task& task, flow::Stream stream, Query::Page& page) {
   const Session& session = *task.session;
   const auto& earlier = session.earlier_entitlements;
+  const wire::EventTime clock = std::max<wire::EventTime>(page.answer.clock, 0);
+  task.clocks[stream] = {clock - (flows_.context.clock.now - task.began_at) / 1ns, clock};
   for (Reader in(page.rows.view()); !in.empty();) {
     const EventView event(in.sized_bytes());
     if (session.account && !session.account->entitlement.accepts(event)) continue;
@@ -202,7 +239,8 @@ void StreamQueries::take_answer(Task& task, flow::Stream stream, const flow::Que
   const bool is_of_the_id = task.stage == Stage::seeking_id && stream == task.stream_of_id;
   if (task.stage != Stage::seeking_start && !is_of_the_id) return;
   task.start[stream] = std::min(task.start[stream], answer.start);
-  task.exact_start.early_through[stream] = answer.early_through;
+  const bool has_comparable_times = is_of_the_id || start_by_clock_of(task, stream) == task.exact_start.time;
+  task.exact_start.early_through[stream] = has_comparable_times ? answer.early_through : 0;
 }
 
 void StreamQueries::take_rows(Task& task, Query::Page& page, std::int64_t& budget) {

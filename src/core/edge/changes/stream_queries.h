@@ -51,6 +51,10 @@ class StreamQueries : ChangeStep {
     bool is_incomplete = false;
   };
   enum class Stage { reading_values, seeking_id, seeking_start, holding_start };
+  /// What a primary's clock can have shown when the task began.
+  struct ClockReading {
+    wire::EventTime least = 0, most = 0;
+  };
   /// One session's batch.
   struct Task {
     SessionRef session;
@@ -61,18 +65,23 @@ class StreamQueries : ChangeStep {
     ExactStart exact_start;
     Offsets start;
     std::optional<flow::Stream> stream_of_id;     ///< Its start is that event, whatever the clocks have done.
+    std::vector<ClockReading> clocks;             ///< By stream, if an ID was sought.
     std::vector<std::unique_ptr<Query>> queries;  ///< By stream. Each is null once it is done.
     Instant began_at, had_room_at;
   };
 
   bool has_place_for(const Account* account) const;
   void refuse_replay(Session& session, const Error& why);
+  static wire::EventTime start_by_clock_of(const Task& task, flow::Stream stream);
   void ask_every_stream(Task& task);
   /// Returns false once the task is over.
   bool advance(Task& task, std::int64_t& budget);
   bool client_has_room(Task& task);
   void take_rows(Task& task, Query::Page& page, std::int64_t& budget);
   void mark_incomplete(const Task& task, Snapshot& snapshot, const Error& why);
+  void restart(const Task& task, bool is_too_old);
+  /// Lets the batch go on without its snapshots, and returns true, if all of them are renewals.
+  bool put_off_renewals(Task& task);
   void take_sought_event(Task& task, flow::Stream stream, Query::Page& page);
   void take_answer(Task& task, flow::Stream stream, const flow::QueryAnswer& answer);
   /// Call it when every stream has answered. Returns false if the task is over.

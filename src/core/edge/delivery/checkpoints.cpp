@@ -240,7 +240,7 @@ void Checkpoints::act_on(const CheckpointItem& item, Listener& listener) {
   Session& session = *item.session;
   if (!session.number()) return;  // It has ended meanwhile.
   if (item.kind == Kind::change_batch) return listener.on_batch_confirmed(session, item.offsets);
-  WEIR_CHECK(item.kind == Kind::routine || session.state == Session::State::ending);
+  WEIR_CHECK(item.kind == Kind::routine || item.kind == Kind::restart || session.state == Session::State::ending);
   if (item.kind == Kind::gap)
     return sessions_.stop_at_gap(session, without_gaps(*item.offsets, *session.progress().beyond_gaps));
   const bool is_closing = item.kind == Kind::close;
@@ -260,6 +260,7 @@ void Checkpoints::act_on(const CheckpointItem& item, Listener& listener) {
   // A client may confirm a long backlog at once, and an entry that outgrew a frame could never be copied.
   if (!is_closing) session.group->limit_entry(settings_[setting::chunk_bytes]);
   if (is_closing) sessions_.end(session, {Code::closed, "closed"});
+  if (item.kind == Kind::restart) sessions_.redirect(session);
 }
 
 }  // namespace weir

@@ -196,7 +196,10 @@ Error QuotaKeeper::charge(const Session& session, Change& change, const Compiled
     if (Error error = check_room(account, kFilterWork, cost.work); error.code != Code::ok) return error;
   const std::uint32_t record_growth = growth_of_record(change.selector, replaces);
   if (record_growth > 0 && !has_room_to_store(&account)) return too_much_stored(account);
-  if (!account.spend_change(context_.clock.now)) {
+  // The broker has asked for such a one.
+  const bool is_owed = change.is_renewal && session.record().has_outdated_snapshot(change.id) &&
+                       filters_.phase(replaces) == FilterTable::Phase::steady;
+  if (!is_owed && !account.spend_change(context_.clock.now)) {
     const std::string most = std::to_string(account.tenant.quotas.changes_per_second);
     return {Code::quota_exceeded, account.name + " may make at most " + most + " changes a second"};
   }

@@ -17,6 +17,7 @@ struct CheckpointItem {
   enum class Kind {
     routine,       ///< The session's offsets can be stored.
     change_batch,  ///< Its open change batch can be logged.
+    restart,       ///< Its offsets can be stored, and then it is redirected, so that it sends its changes again.
     close,         ///< Its offsets can be stored, and then it can be closed.
     gap,           ///< It has all that it is owed from the streams that lost nothing, and can be stopped.
   };

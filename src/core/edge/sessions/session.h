@@ -74,8 +74,9 @@ struct alignas(64) Session {
     bool wants_to_close = false;
     bool may_need_queries = false;  ///< It replays the past, or a change has asked for a snapshot or for leaves.
     bool is_owed_caught_up = false;
-    bool awaits_reader = false;  ///< A snapshot stands still until the client has read more of it.
-    bool is_on_its_way = false;  ///< It waits to have changes compiled or admitted, or a worker has them.
+    bool is_owed_reminder = false;  ///< Once it is live, it is told again which snapshots are outdated.
+    bool awaits_reader = false;     ///< A snapshot stands still until the client has read more of it.
+    bool is_on_its_way = false;     ///< It waits to have changes compiled or admitted, or a worker has them.
     /// Its subscriptions as they will be when all admitted changes have taken effect.
     ProbedMap<wire::SubscriptionId, KeyedHash, kNoVersion> versions;
     std::uint64_t answered = 0;        ///< The number of the last change that has left `pending`.

@@ -153,12 +153,13 @@ class SessionTable : public StateMachine {
   };
   struct FilterPut {
     static constexpr auto kType = Note::filter_put;
-    static constexpr int kFieldNumbers[] = {1, 2, 3};
+    static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
     Number session;
     wire::SubscriptionId id;
     Bytes selector;
+    bool keeps_leaves = false;
   };
-  /// It holds until the filter is next put or removed.
+  /// It holds until the filter is removed, or put without `keeps_leaves`. Snapshot::none undoes no earlier snapshot.
   struct LeavesWanted {
     static constexpr auto kType = Note::leaves_wanted;
     static constexpr int kFieldNumbers[] = {1, 2, 3};
@@ -335,14 +336,15 @@ class SessionTable : public StateMachine {
   void apply(Session& session, const OffsetsReached& note);
   void apply(Session& session, const FilterPut& note) {
     session.selectors.put(note.id, note.selector);
-    forget_leaves(session, note.id);
+    if (!note.keeps_leaves) forget_leaves(session, note.id);
   }
   void apply(Session& session, const FilterRemoved& note) {
     session.selectors.remove(note.id);
     forget_leaves(session, note.id);
   }
   void apply(Session& session, const LeavesWanted& note) {
-    session.wanting_leaves[note.id] = note.snapshot;
+    Snapshot& snapshot = session.wanting_leaves[note.id];
+    if (note.snapshot != Snapshot::none) snapshot = note.snapshot;
     has_had_leaves_ = true;
   }
   void forget_leaves(Session& session, wire::SubscriptionId id) const {

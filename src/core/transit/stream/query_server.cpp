@@ -61,7 +61,7 @@ void QueryServer::on(Link from, const flow::FindStart& request) {
     return peers_.send(
         from, flow::QueryAnswer{.flow = request.flow, .is_last = true, .start = replica_.local_log().trimmed()});
   const Duration now = context_.read_time_of_day(), time = request.time * 1ns;
-  if (request.publisher.empty() && (!is_within_keep(request.time) || time > now + 1s))
+  if (request.publisher.empty() && (!is_within_keep(request.time) || time > now + flow::FindStart::kMostAhead))
     return peers_.send(from, flow::QueryAnswer{.flow = request.flow, .is_last = true, .is_too_old = true});
   Query& query = queries_.emplace_back(from, request.flow);
   if (request.publisher.empty()) {
@@ -163,6 +163,7 @@ QueryServer::Outcome QueryServer::advance_search(Query& query, std::int64_t& bud
     const LocalLog::Iterator entry = log.after(std::max(answer.start, log.trimmed()));
     answer.early_through = entry == log.end() ? answer.start : entry->offset;
     if (!is_within_keep(query.time)) answer = {.flow = query.flow, .is_last = true};
+    answer.clock = context_.read_time_of_day() / 1ns;
   }
   peers_.send(query.link, answer);
   return Outcome::finished;
