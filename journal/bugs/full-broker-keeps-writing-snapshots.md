@@ -21,4 +21,3 @@ The length of the wait is now forgotten only after sixteen intervals without a s
 
 **Once more.** A change of timing left one broker of that story with a little room after its snapshots. Half a minute later it was full again with no new entry, presumably from the disk's test records. Its waits had been forgotten,
 so it went through all of them again. They now also end 24 s after they began, unless some log has had a new entry.
-After another change of timing, one entry came while the broker had that little room, and so began them again. Entries of such a moment no longer count.

@@ -22,8 +22,9 @@ The flushes of a nearly full broker are slower, since most of them make a file l
 
 **What failed.** With only the first two causes mended, a disk still ran out in eight runs of eight.
 
-**Events larger than the reserve.** Each stream could still put one entry into the reserve, however large. A frame is now taken only if both holders would keep half of the reserve were each of their streams to take as much
-(`Replica::has_room_for`). The backup says what it has to spare in each `Progress`. `DisksWithLittleToSpare.KeepRoomThroughLargeEventsInEveryStream` shows it.
-With a reserve of a few MiB, large events are therefore refused shortly before their broker is full. The default reserve is not affected.
+**What is not covered.** Each stream may still put one entry into the reserve, so the reserve must be larger than the largest event times the streams of a file system.
+`SmallDisksThatRunOut.*` is expected to fail. One fix was built: the backup said what it had to spare in each `Progress`, and a frame was refused unless both holders would keep half of the reserve were each of their streams to take as much.
+That kept disks that were 62%, 70% and 90% full from running out. But `SmallDisks.DoNotKeepWritingTheSameSnapshots...` then failed, so it was taken out. In that run a group logged one entry while its broker had 345 bytes to spare,
+which began the [retries](full-broker-keeps-writing-snapshots.md) afresh. Ignoring such entries still left a late write.
 
 **Found by** a tester of the first attempt to fix [crowded-broker-stays-full](crowded-broker-stays-full.md).

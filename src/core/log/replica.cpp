@@ -268,18 +268,6 @@ bool Replica::could_overrun_reserve(std::uint64_t waiting_bytes) const {
          bytes > spare_bytes() / kShareOfSpare;
 }
 
-bool Replica::has_room_for(std::uint64_t bytes) const {
-  const std::uint64_t needed = bytes * context_.cluster.layout.most_streams_held();
-  const std::uint64_t in_reserve = context_.settings[setting::disk_reserve_bytes] / 2;
-  if (needed <= in_reserve) return true;
-  std::uint64_t spare = spare_bytes();
-  // The backup may have taken many entries since its last heartbeat.
-  if (state_.backup() &&
-      context_.clock.now - state_.backup()->progress_at() < 2 * context_.settings[setting::heartbeat])
-    spare = std::min(spare, state_.backup()->progress().spare_bytes);
-  return needed - in_reserve <= spare;
-}
-
 std::uint64_t Replica::disk_capacity() const {
   const std::uint64_t ours = storage_.services().journal.capacity();
   const std::uint64_t theirs = state_.backup() ? state_.backup()->progress().disk_capacity : 0;

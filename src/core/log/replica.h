@@ -53,8 +53,6 @@ class Replica {
   /// Journal::capacity() of the holder that has less.
   std::uint64_t disk_capacity() const;
   bool is_disk_nearly_full() const { return state_.is_disk_nearly_full(); }
-  /// Whether both holders would keep half of the reserve, if each of their streams took so many bytes at once.
-  bool has_room_for(std::uint64_t bytes) const;
   /// Whether a holder has no room even for refusals.
   bool is_disk_exhausted() const;
   /// How far the log's two holders need it trimmed.

@@ -132,7 +132,6 @@ void Follower::work() {
   if (but_for_head == reported_) return;
   reported_ = progress;
   progress.time_of_day = services.context.read_time_of_day() / 1ns;
-  progress.spare_bytes = services.journal.spare_bytes();
   services.peers.send(link_, progress);
 }
 

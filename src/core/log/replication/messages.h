@@ -106,7 +106,7 @@ enum class Intent : std::uint8_t {
 /// Sent only by a follower that is in sync.
 struct Progress {
   static constexpr auto kType = PeerType::progress;
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 20, 21, 23, 30, 31, 32, 33};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 20, 21, 23, 30, 31, 32};
   LogId log;
   ReplicationId replication_id;
   Offset head, flushed;
@@ -119,8 +119,7 @@ struct Progress {
   bool is_warming = false;          ///< See StateMachine::is_warming().
   std::uint64_t disk_capacity = 0;  ///< Journal::capacity(), rounded down so that it seldom changes.
   Offset trimmed = 0;
-  std::int64_t time_of_day = 0;   ///< In nanoseconds, when this was sent.
-  std::uint64_t spare_bytes = 0;  ///< Journal::spare_bytes() at that time.
+  std::int64_t time_of_day = 0;  ///< In nanoseconds, when this was sent.
 
   friend bool operator==(const Progress&, const Progress&) = default;
 };

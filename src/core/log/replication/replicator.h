@@ -34,7 +34,6 @@ class Replicator {
   bool is_in_sync() const { return progress_.replication_id == replication_id_; }
   /// All zeros until it is in sync.
   const replication::Progress& progress() const { return progress_; }
-  Instant progress_at() const { return progress_at_; }
   Duration followers_time_of_day() const {
     return progress_.time_of_day * 1ns + (storage_.services().context.clock.now - progress_at_);
   }

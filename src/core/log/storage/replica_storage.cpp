@@ -175,9 +175,6 @@ bool ReplicaStorage::is_backing_off() {
   const bool is_full = services_.journal.is_nearly_full();
   // A broker that is just full has room for a moment after some snapshots, and that must not begin the waits afresh.
   if (!is_full && waited > 2 * kMostIntervalsOfBackoff * context.settings[setting::watermark_interval]) backoff_ = {};
-  // Nor must what a group logs in such a moment, which may follow the last retry.
-  if (!is_full && context.clock.now < retries_end_ + 2 * context.settings[setting::watermark_interval])
-    entries_at_retries_ = services_.journal.entries_written();
   const bool has_no_news =
       entries_at_retries_ == services_.journal.entries_written() && context.clock.now >= retries_end_;
   return is_full && (waited < backoff_ || has_no_news) &&

@@ -12,8 +12,8 @@ namespace {
 /// Taking a frame is about as much work as taking this many bytes of events.
 constexpr std::size_t kBytesOfAFrame = 256;
 
-/// Nothing tells us when a disk has room for more keys or a large event, so their publisher tries again after so long.
-constexpr Duration kWaitForMoreRoom = 2s;
+/// Nothing tells us when a disk has room for more keys, so their publisher tries again after so long.
+constexpr Duration kWaitForRoomForKeys = 2s;
 
 const Error kOutOfSequence{Code::protocol_error, "events were sent out of sequence"};
 
@@ -187,22 +187,20 @@ void StreamWriter::take_frame(ChannelKey key, const wire::Publish& publish) {
     return channels_.end(key, kOutOfSequence);
   if (has_too_many_events(publish)) return channels_.end(key, {Code::protocol_error, "a frame had too many events"});
 
-  const bool is_too_large = !replica_.is_disk_nearly_full() && !replica_.has_room_for(publish.events.size());
-  const bool is_full = is_too_large || replica_.is_disk_nearly_full();
+  const bool is_full = replica_.is_disk_nearly_full();
   // A refusal is logged like any other answer, so it needs room too.
   // A later event would take a name's sequence beyond one that was refused, so those wait too.
   const bool must_not_refuse = !channel.sequence.empty() && !publish.events.empty();
-  if (is_full && (must_not_refuse || replica_.is_disk_exhausted()))
-    return channels_.await_room(channel, channel.name, is_too_large ? kWaitForMoreRoom : 0s);
+  if (is_full && (must_not_refuse || replica_.is_disk_exhausted())) return channels_.await_room(channel, channel.name);
   const Error stopped = take(channel, publish.events, is_full);
   wire::write(entry_.notes(), PublisherTable::RequestsTaken{channel.name, channel.taken, publish.answered,
                                                             channel.last_taken.is_known, channel.last_taken.number});
   entry_.add_answer({key, channel.taken, channel.last_taken});
-  if (stopped.code == Code::disk_full) lacks_room_for_keys_until_ = context_.clock.now + 2 * kWaitForMoreRoom;
+  if (stopped.code == Code::disk_full) lacks_room_for_keys_until_ = context_.clock.now + 2 * kWaitForRoomForKeys;
   if (stopped.code == Code::unavailable)
     channels_.redirect(key);
   else if (stopped.code == Code::disk_full)
-    channels_.await_room(channel, channel.name, kWaitForMoreRoom);
+    channels_.await_room(channel, channel.name, kWaitForRoomForKeys);
   else if (stopped.code != Code::ok)
     end_once_saved(key, stopped);
   else if (channel.taken - publish.answered > wire::kMaxUnansweredEvents)
