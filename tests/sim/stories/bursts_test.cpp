@@ -65,6 +65,15 @@ TEST_F(ABurstToManySessions, OfLargeEventsReachesOneReaderWhileTheOthersStall) {
   read_everything();
 }
 
+TEST_F(ABurstToManySessions, OfLargeEventsStillMakesAReaderWaitForThoseThatStall) {
+  publish_two_megabytes(2);
+  desks.back().connection->resume();
+  secure.world().run_for(2s);
+  std::size_t bytes = 0;
+  for (const std::string& frame : desks.back().connection->frames()) bytes += frame.size();
+  EXPECTED_TO_FAIL(EXPECT_GT(bytes, 2'000'000u));
+}
+
 TEST_F(ABurstToManySessions, OfLargeEventsStillDisconnectsReadersThatStall) {
   publish_two_megabytes(2);
   secure.world().run_for(30s);
