@@ -74,7 +74,7 @@ class EtcdState final : private Rebuild::Owner {
   std::optional<Entries> names() override { return names_(); }
   std::optional<Member> wanted_move(const Membership& membership) override { return wanted_move_(membership); }
   bool is_out_of_reach(const std::string& broker) override;
-  bool is_known_to_share_history() const override { return has_been_in_use_ || has_joined_a_rebuild_; }
+  bool is_known_to_share_history() const override { return is_enrolled() || has_joined_a_rebuild_; }
   void on_foreign_root() override;
   void on_left_behind() override { lifetime_.stop_as_left_behind(); }
   void on_generation(std::uint64_t generation) override;

@@ -41,7 +41,7 @@ class Rebuild {
     virtual void on_foreign_root() = 0;
     /// The cluster has been restored to before what this broker knows, and has gone on from there.
     virtual void on_left_behind() = 0;
-    /// Whether this process has used etcd, or has already joined a rebuild of it.
+    /// Whether etcd has shown this process all that its folder knew of, or the process has joined a rebuild.
     virtual bool is_known_to_share_history() const = 0;
     /// etcd has no root. Returns whether this broker has enough of its cluster to begin a rebuild.
     virtual bool on_empty_etcd() = 0;

@@ -32,6 +32,10 @@ TEST(Simulation, ABrokerThatHasJustRebuiltAForkedEtcdIsNotTakenToHaveMissedARest
   EXPECT_FALSE(run_batch(options, fail).counts.contains("broker.folder_missed_a_restore"));
 }
 
+TEST(Simulation, ABrokerWithAnEmptiedDiskIsNotTakenToHaveMissedARestore) {
+  EXPECT_FALSE(run_batch(seeds(1'320'528, 1'320'528), fail).counts.contains("broker.folder_missed_a_restore"));
+}
+
 TEST(Simulation, KeepsEveryPromiseWhileSitesAreLost) {
   BatchOptions options = seeds(1, 80);
   options.loses_sites = true;
