@@ -23,6 +23,11 @@ std::string tombstones_key(std::string_view session, bool is_secure) {
   return DeletedRanks::key_of(tenant, session).replace(0, kDeletedRankKeys.size(), kDeletedSessionKeys);
 }
 
+/// A session group that was reset may have gone on from an older copy, with names that have been made again elsewhere.
+Directory::Revision reset_of_group(const Replica& replica, const Membership& membership) {
+  return membership.is_stream(replica.id()) ? 0 : replica.placement().reset_revision;
+}
+
 }  // namespace
 
 void BindingAudit::work() {
@@ -30,7 +35,7 @@ void BindingAudit::work() {
   const KnownWrite& newest = directory_.local_copy().header().newest;
   for (const auto& [log, replica] : logs_.replicas()) {
     if (!replica->is_leading()) continue;
-    if (directory_.generation() > 0) advance(*replica);
+    if (directory_.generation() > 0 || reset_of_group(*replica, context_.cluster.membership) != 0) advance(*replica);
     const LogStart* const latest =
         context_.clock.housekeeping ? replica->state_machine().history().latest_break() : nullptr;
     if (latest && latest->must_be_reported())
@@ -66,7 +71,9 @@ void BindingAudit::advance(Replica& replica) {
   std::shared_ptr<Pass>& pass = passes_[replica.id()];
   if (!pass || pass->epoch != replica.placement().epoch || pass->generation != directory_.generation())
     pass = std::make_shared<Pass>(Pass{replica.placement().epoch, directory_.generation()});
-  if (generation_of(pass->key_revision) == pass->generation) return replica.clear_doubt_about_names();
+  if (generation_of(pass->key_revision) == pass->generation &&
+      pass->key_revision >= reset_of_group(replica, context_.cluster.membership))
+    return replica.clear_doubt_about_names();
   if (!context_.clock.due(pass->resume_at)) return;
   if (pass->in_flight == 0 && pass->unchecked.empty()) take_step(replica, pass);
   offer_names(replica, pass);
@@ -94,8 +101,10 @@ void BindingAudit::take_step(Replica& replica, const std::shared_ptr<Pass>& pass
       // A primary that was deposed before the rebuild lacks the names that its successor made.
       if (placements_.of(log).epoch != pass->epoch) return;
       pass->unchecked = bindings_in(replica, context_.cluster.membership, replica.placement().reset_count);
-      std::erase_if(pass->unchecked,
-                    [&](const Name& name) { return generation_of(name.second.revision) >= pass->generation; });
+      std::erase_if(pass->unchecked, [&](const Name& name) {
+        return generation_of(name.second.revision) >= pass->generation &&
+               name.second.revision >= reset_of_group(replica, context_.cluster.membership);
+      });
       pass->step = Step::report_loss;
       return context_.clock.wake_at(context_.clock.now);
     case Step::report_loss:
@@ -166,7 +175,10 @@ bool BindingAudit::is_still_held(LogId log, const Name& name) const {
 
 bool BindingAudit::on_answer(LogId log, const Name& name, const Directory::Answer& answer) {
   if (!is_still_held(log, name)) return true;
-  if (!answer.reached || answer.value.revision < name.second.revision) return false;
+  if (!answer.reached) return false;
+  // A binding of this generation is never put back. If it is missing, it has been deleted.
+  if (answer.value.revision < name.second.revision)
+    return generation_of(name.second.revision) >= directory_.generation();
   if (answer.swapped) context_.telemetry.notice("name_bound_again", name.first);
   const auto stored = decode_directory_value<NameBinding>(answer.value.bytes);
   if (!stored || stored->log == log || answer.value.revision == name.second.revision) return true;

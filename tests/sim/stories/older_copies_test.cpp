@@ -72,6 +72,21 @@ TEST_P(OlderCopies, OfAGroupHaveEverySessionToldThatTheyLack) {
   EXPECT_EQ(ending_of(successor(late)), Code::data_lost);
 }
 
+TEST_P(OlderCopies, OfAGroupGiveUpASessionThatWasMadeAgainElsewhere) {
+  begin();
+  Subscriber& deleted = reader("desk");
+  back_up(kGroup);
+  deleted.erase();
+  ASSERT_EQ(ending_of(deleted), Code::closed);
+  pass(1s);
+  Subscriber& remade = subscriber("desk", "a4");
+  restore_and_recover(kGroup);
+  until_replicated();
+  pass(2s);
+  app_near("b5").subscriber(remade.life());
+  EXPECT_EQ(ending_of(remade), Code::fenced);
+}
+
 TEST_P(OlderCopies, OfAStreamKeepItsEventsAndItsReadersAreTold) {
   begin();
   Subscriber &running = reader("running"), &absent = absent_reader();
