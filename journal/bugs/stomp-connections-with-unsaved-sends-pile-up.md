@@ -5,15 +5,15 @@ With one of two brokers paused and `stomp_bytes=32MiB`, the 257th got `quota_exc
 
 **Cause.** Ending one would drop its SENDs.
 
-**Fix.** Once its close has timed out, a connection without a `client-id` passes its SENDs to an earlier one with the same credential, and ends. That one takes up to 64 KiB,
-and publishes them after its own. They count as kept memory until then, since full buffers would slow the tenant's subscribers and in the end drop them.
-At ten connections a second, 144 of 400 were refused before, and now none is.
+**Fix.** None yet, and none can be complete. While a stream is down, each SEND that has been read must be kept or dropped, and
+memory is bounded. So a long enough outage must refuse new work, which loses nothing.
 
-**What remains.** SENDs that a broker may have seen cannot move, since they could be saved twice. Those of a `client-id` need its name and their connection's rank, so each would still need
-a publisher of its own. Opening those one at a time has not been tried. No fix can be complete: memory is bounded, so a long enough outage must refuse new work, which loses nothing.
+**Tried and undone.** Closed connections without a `client-id` passed their SENDs to an earlier one with the same credential, and ended. Of 400 connections none was then refused, against 144.
+But an independent test showed that the one which held them could be shed for its own large backlog: 0 of 30 small SENDs were published, against 30 before. A refusal is better than a loss.
+A publisher that belongs to no connection would avoid that, and has not been tried.
 
-**Test.** `Stomp.OneClosedConnectionPublishesTheSendsOfMany...` and the two after it. `Stomp.AConnectionWithUnsavedSendsStill...` has a `client-id`, and is expected to fail.
+**Test.** `Stomp.AConnectionWithUnsavedSendsStillKeepsItsPlaceThroughAnOutage`, which is expected to fail.
 
-**Cost.** SENDs that were passed on wait for the other connection's stream too.
+**Cost.** None.
 
 **Found by** independent tests and reviews.

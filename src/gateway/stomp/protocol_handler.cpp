@@ -66,7 +66,7 @@ void ProtocolHandler::refuse(const Error& why) {
 
 Instant ProtocolHandler::advance(Instant now) {
   now_ = now;
-  if (stage_ == Stage::saving) return go_on_saving();
+  if (stage_ == Stage::saving && !may_still_publish()) finish();
   if (has_said_all()) return kNever;
   subscriptions_.advance(now);  // A frame may be waiting for a session to close.
   read_frames();
@@ -84,7 +84,7 @@ Instant ProtocolHandler::advance(Instant now) {
   is_disconnect_overdue_ |= now >= deadline && is_disconnect_waiting();
   if (stage_ == Stage::closing && (is_settled || now >= deadline || is_disconnect_overdue_)) {
     send_last_frame();
-    if (unanswered_.empty() || !may_still_publish() || pass_sends_on()) finish();
+    if (unanswered_.empty() || !may_still_publish()) finish();
     return kNever;
   }
   if (now >= deadline) client_.fail({Code::unavailable, "the cluster did not answer in time"});
@@ -349,12 +349,14 @@ void ProtocolHandler::open_publisher() {
 }
 
 /// A borrowed name is lent again, unless somebody else has it or the cluster had no room to make it.
-void ProtocolHandler::return_name() {
+void ProtocolHandler::release_publisher() {
   if (publisher_ && client_.client_id.empty()) {
     const Code ending = publisher_->ending().code;
     const bool was_never_made = ending == Code::quota_exceeded && !publisher_->search.ever_opened;
     if (ending != Code::fenced && !was_never_made) client_.environment.return_name(publisher_->name());
   }
+  publisher_ = nullptr;
+  native_client_.reset();
 }
 
 bool ProtocolHandler::is_disconnect_waiting() const {
@@ -492,56 +494,9 @@ void ProtocolHandler::send_last_frame() {
   stage_ = Stage::saving;
 }
 
-/// Returns true if another connection has taken over its SENDs. Otherwise it offers to take those of later ones. SENDs
-/// can move to another publisher only if they need no name of their own, and no broker can have seen them.
-bool ProtocolHandler::pass_sends_on() {
-  if (!client_.client_id.empty()) return false;
-  AdoptedSends::Table& adopters = client_.environment.adopters();
-  const client::Outbox& outbox = publisher_->outbox();
-  const auto adopter = adopters.find(client_.credential);
-  if (adopter == adopters.end() || outbox.awaits_broker() || !adopter->second->add(outbox.all_bytes(), outbox.size())) {
-    adopted_.emplace(adopters, client_.credential, [this] { client_.environment.wake(); });
-    return false;
-  }
-  unanswered_.clear();
-  return true;
-}
-
-/// Returns when it is next due.
-Instant ProtocolHandler::go_on_saving() {
-  constexpr Duration kPollForBuffers = 100ms;
-  if (may_still_publish()) return kNever;
-  if (is_refused_ || !adopted_ || adopted_->count() == 0) {
-    finish();
-    return kNever;
-  }
-  // If all published theirs at once, some would be shed.
-  if (!client_.environment.has_ample_buffers()) return now_ + kPollForBuffers;
-  publish_adopted();
-  return kNever;
-}
-
-void ProtocolHandler::publish_adopted() {
-  return_name();
-  native_client_->core().release(*publisher_);
-  if (!unanswered_.empty()) client_.environment.on_sends_given_up(std::exchange(unanswered_, {}).size());
-  open_publisher();
-  const std::string events = adopted_->take();
-  for (Reader in(events); !in.empty();) {
-    WEIR_CHECK(publisher_->room() == Queued::yes);
-    publisher_->publish(in.sized_bytes());
-    unanswered_.push_back(client_.reserve_receipt({}));
-  }
-  publisher_->close_after_events();
-}
-
 void ProtocolHandler::finish() {
-  const std::size_t unsaved = unanswered_.size() + (adopted_ ? adopted_->count() : 0);
-  if (unsaved > 0) client_.environment.on_sends_given_up(unsaved);
-  return_name();
-  publisher_ = nullptr;
-  native_client_.reset();
-  adopted_.reset();
+  if (!unanswered_.empty()) client_.environment.on_sends_given_up(unanswered_.size());
+  release_publisher();
   place_.reset();
   stage_ = Stage::over;
 }

@@ -25,7 +25,6 @@ constexpr std::size_t kLarge = 100'000;
 struct Gateway {
   Instant now{1h};
   SendOrder order;
-  AdoptedSends::Table adopters;
   Bytes connect_command = "CONNECT";
   Lines returned_names;
   std::size_t sends_given_up = 0;
@@ -174,7 +173,6 @@ class Caller final : private Environment {
   std::string borrow_name() override { return "borrowed"; }
   void return_name(std::string name) override { gateway_.returned_names.push_back(std::move(name)); }
   SendOrder& send_order() override { return gateway_.order; }
-  AdoptedSends::Table& adopters() override { return gateway_.adopters; }
 
   Gateway& gateway_;
   std::vector<Client*> clients_;
@@ -1161,56 +1159,6 @@ TEST_F(Stomp, AConnectionWithUnsavedSendsStillKeepsItsPlaceThroughAnOutage) {
   caller.turn();
   for (int wait = 0; wait < 4; ++wait) caller.pass(kCloseTimeout);
   EXPECTED_TO_FAIL(EXPECT_TRUE(caller.protocol.is_over()));
-}
-
-void send_and_leave_during_an_outage(Caller& caller) {
-  caller.send("SEND\ndestination:d");
-  caller.protocol.transport().on_hung_up();
-  caller.turn();
-  caller.pass(kCloseTimeout);
-}
-
-TEST_F(Stomp, OneClosedConnectionPublishesTheSendsOfManyAfterAnOutage) {
-  Caller first(gateway, "passcode:a");
-  send_and_leave_during_an_outage(first);
-  for (int count = 0; count < 100; ++count) {
-    Caller later(gateway, "passcode:a");
-    send_and_leave_during_an_outage(later);
-    ASSERT_TRUE(later.protocol.is_over());
-  }
-  EXPECT_GT(first.protocol.kept_bytes(), 1000u);
-
-  gateway.has_ample_buffers = false;
-  first.say(0, wire::Opened{1, kLog});
-  first.say(0, wire::Answered{1, 1});
-  EXPECT_THAT(first.heard(0), Not(Contains(StartsWith("open 2"))));
-  gateway.has_ample_buffers = true;
-  first.turn();
-  first.say(0, wire::Opened{2, kLog});
-  first.say(0, wire::Answered{2, 99});
-  EXPECT_FALSE(first.protocol.is_over());
-  first.say(0, wire::Answered{2, 100});
-  EXPECT_TRUE(first.protocol.is_over());
-  EXPECT_EQ(gateway.sends_given_up, 0u);
-  EXPECT_THAT(gateway.adopters, IsEmpty());
-}
-
-TEST_F(Stomp, SendsAreNotPassedOnToAnotherCredentialOrIfABrokerMayHaveThem) {
-  Caller first(gateway, "passcode:a"), other(gateway, "passcode:b"), opened(gateway, "passcode:a");
-  opened.send("SEND\ndestination:d");
-  opened.say(0, wire::Opened{1, kLog});
-  for (Caller* caller : {&first, &other, &opened}) {
-    send_and_leave_during_an_outage(*caller);
-    EXPECT_FALSE(caller->protocol.is_over());
-  }
-}
-
-TEST_F(Stomp, ARevocationAlsoEndsTheSendsThatWerePassedOn) {
-  Caller first(gateway, "passcode:a"), second(gateway, "passcode:a");
-  for (Caller* caller : {&first, &second}) send_and_leave_during_an_outage(*caller);
-  first.protocol.refuse({Code::unauthenticated, "revoked"});
-  first.turn();
-  EXPECT_EQ(gateway.sends_given_up, 2u);
 }
 
 TEST_F(Stomp, SendsAreStillSavedAfterADisconnectHasTimedOut) {
