@@ -141,7 +141,8 @@ std::int64_t Literal::integer() const {
   return nearest < 0x1p63 ? static_cast<std::int64_t>(nearest) + residual : INT64_MAX + (residual + 1);
 }
 
-std::partial_ordering compare_by_digits(const Literal& one, const Literal& other) {
+// Inlined into the sort that encode_if_plain() flattens, this takes a quarter of an hour to compile with sanitizers.
+[[gnu::noinline]] std::partial_ordering compare_by_digits(const Literal& one, const Literal& other) {
   if (const auto order = one.without_digits() <=> other.without_digits(); order != 0 || !one.is_large()) return order;
   if (has_digits(one) == has_digits(other)) return compare_close_decimals(one.text, other.text, one.nearest);
   return has_digits(one) ? compare_with_its_double(one) : 0 <=> compare_with_its_double(other);
