@@ -13,5 +13,6 @@ A fixed timeout of seconds was not chosen, since it would delay every failover t
 With a round trip of a second, two members served 31 s after they started, and 72 s after their path had grown.
 
 **What failed.** At first the ten checks had to be in a row, but leaders came and went in between.
+The launcher also overrode a timeout that was given as two words, as an independent test found (`test_keeps_an_election_timeout...`).
 
 **Found by** a review of the documents against the code.

@@ -10,4 +10,6 @@
 
 **Cost.** A retired broker that is running while all the others move exits once, and enrols again at its next start.
 
+**What remains.** The client address stays. After `weir drain --undo` in the copy, its clients learn that, and show the original a false loss. No fix has been tried.
+
 **Found by** an independent test of backup, restore and recovery.

@@ -144,6 +144,13 @@ class LoneMemberWithoutCertificates(LoneMember):
 class OnlyMember(EtcdTest):
     hosts = ["127.8.0.1", "127.8.0.1"]
 
+    def test_keeps_an_election_timeout_that_is_given_as_two_words(self):
+        file = next(self.folder.glob("plan/hosts/*/etcd/*.toml"))
+        text = file.read_text().replace('interval=50"', 'interval=500"')
+        file.write_text(text.replace('timeout=400"', 'timeout", "2500"'))
+        self.start("etcd-1")
+        self.await_serving("etcd-1")
+
     def test_waits_for_the_ports_of_its_predecessor(self):
         self.start_while_its_port_is_held("etcd-1")
         self.await_serving("etcd-1")

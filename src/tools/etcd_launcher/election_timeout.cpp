@@ -1,5 +1,6 @@
 #include "tools/etcd_launcher/election_timeout.h"
 
+#include <algorithm>
 #include <future>
 
 #include "tools/etcd_launcher/waiting.h"
@@ -20,8 +21,14 @@ Duration time_a_call(const Member& member) {
 
 }  // namespace
 
+Duration given_election_timeout(const Config& config) {
+  const auto name = std::ranges::find(config.options, "--election-timeout");
+  if (config.options.end() - name > 1) return 1ms * std::strtoull(name[1].c_str(), nullptr, 10);
+  return 1ms * config.number_in_option("--election-timeout=").value_or(1000);
+}
+
 Duration needed_election_timeout(const Config& config) {
-  const Duration least = 1ms * config.number_in_option("--election-timeout=").value_or(1000);
+  const Duration least = given_election_timeout(config);
   // One slow call may have lost a packet, or waited for a name server.
   const auto needed_for = [least](const Member& member) {
     const Duration first = kRoundTripsInTimeout * time_a_call(member);

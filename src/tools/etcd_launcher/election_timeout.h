@@ -5,6 +5,9 @@
 
 namespace weir::launcher {
 
+/// From the member's options, or else etcd's default.
+Duration given_election_timeout(const Config& config);
+
 /// The one in the member's options, or a longer one if another member is too far away for that. An etcd leader steps
 /// down unless it is answered within this time. Measuring the paths takes a few seconds at most.
 Duration needed_election_timeout(const Config& config);

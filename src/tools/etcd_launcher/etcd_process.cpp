@@ -10,6 +10,7 @@
 #include <csignal>
 
 #include "runtime/os/process.h"
+#include "tools/etcd_launcher/election_timeout.h"
 
 namespace weir::launcher {
 namespace {
@@ -42,7 +43,8 @@ std::vector<std::string> command_for(const Config& config, const Bootstrap& boot
   }
   if (config.moves > 0) command.push_back(fmt::format("{}{}", kMovesOption, config.moves));
   command.insert(command.end(), config.options.begin(), config.options.end());
-  command.push_back(fmt::format("--election-timeout={}", config.election_timeout / 1ms));
+  if (config.election_timeout > given_election_timeout(config))
+    command.push_back(fmt::format("--election-timeout={}", config.election_timeout / 1ms));
   return command;
 }
 
