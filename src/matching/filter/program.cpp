@@ -141,8 +141,7 @@ std::int64_t Literal::integer() const {
   return nearest < 0x1p63 ? static_cast<std::int64_t>(nearest) + residual : INT64_MAX + (residual + 1);
 }
 
-// Inlined into the sort that encode_if_plain() flattens, this takes a quarter of an hour to compile with sanitizers.
-[[gnu::noinline]] std::partial_ordering compare_by_digits(const Literal& one, const Literal& other) {
+std::partial_ordering compare_by_digits(const Literal& one, const Literal& other) {
   if (const auto order = one.without_digits() <=> other.without_digits(); order != 0 || !one.is_large()) return order;
   if (has_digits(one) == has_digits(other)) return compare_close_decimals(one.text, other.text, one.nearest);
   return has_digits(one) ? compare_with_its_double(one) : 0 <=> compare_with_its_double(other);
@@ -154,7 +153,8 @@ Key Literal::key() const {
 
 bool Literal::has_own_key() const { return text.size() <= kMaxPlainKeyBytes && std::abs(nearest) < 0x1p53; }
 
-void Members::write(Buffer& out, std::span<Literal> literals) {
+// If encode_if_plain() inlines this sort, it takes a quarter of an hour to compile with sanitizers.
+[[gnu::noinline]] void Members::write(Buffer& out, std::span<Literal> literals) {
   std::ranges::sort(
       literals, [](const Literal& a, const Literal& b) { return a.is_large() ? compare_by_digits(a, b) < 0 : a < b; });
   out.append_fixed(static_cast<std::uint32_t>(literals.size()));
