@@ -148,8 +148,6 @@ std::optional<std::uint64_t> FileDisk::take_flushed() {
   if (!has_batch_ended()) return std::nullopt;
   executor_ = Executor::none;
   const std::optional<std::uint64_t> token = current_.token;
-  if (current_.has_run_out)
-    for (const Write& write : current_.writes) reader_.forget(write.segment);
   for (const std::uint64_t segment : current_.removals) post_removal(segment);
   if (appends_.empty())
     for (const std::uint64_t segment : std::exchange(next_.removals, {})) post_removal(segment);
@@ -162,8 +160,7 @@ bool FileDisk::write_when_there_is_room(const Write& write) {
   os::log("disk_full", "writes wait until there is room");
   free_bytes_ = 0;
   writer_.free_spare_space();
-  current_.has_run_out = true;
-  while (!writer_.write(write, current_.is_busy) && !writer_.write_in_reserve(write)) {
+  while (!writer_.write(write, current_.is_busy)) {
     if (stopping_) return false;
     std::unique_lock lock(removals_mutex_);
     const std::set<std::uint64_t> removals = removals_to_do_;

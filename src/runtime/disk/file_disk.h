@@ -58,7 +58,6 @@ class FileDisk final : public Disk {
     std::vector<std::uint64_t> removals;  ///< They follow the writes, and the flush does not wait for them.
     std::optional<std::uint64_t> token;
     bool is_busy = false;
-    bool has_run_out = false;  ///< Its segments' files may have been replaced.
   };
   enum class Executor { none, aio, thread };
 

@@ -14,7 +14,6 @@
 #include <random>
 
 #include "runtime/os/files.h"
-#include "tests/support/known_issue.h"
 #include "tests/support/scratch_folder.h"
 
 namespace weir::disk {
@@ -25,7 +24,7 @@ class FileDiskTest : public testing::Test {
   void open() {
     disk.reset();
     disk.emplace(std::move(*os::lock_folder(folder.path())),
-                 FileDisk::Options{*event_fd, 1 << 20, false, recent_bytes, reserve_bytes});
+                 FileDisk::Options{*event_fd, 1 << 20, false, recent_bytes});
   }
 
   void append(std::uint64_t segment, Bytes bytes) {
@@ -118,7 +117,7 @@ class FileDiskTest : public testing::Test {
   os::ScratchFolder folder;
   os::Descriptor event_fd{eventfd(0, 0)};
   std::size_t recent_bytes = 0;
-  std::uint64_t reserve_bytes = 0, flushed = 0, asked = 0;
+  std::uint64_t flushed = 0, asked = 0;
   std::optional<FileDisk> disk;
 };
 
@@ -364,44 +363,6 @@ TEST_F(FileDiskTest, SpaceThatIsHeldCanBeWrittenThoughAnotherProcessTakesAllThat
   });
 }
 
-TEST_F(FileDiskTest, SegmentsTakeTurnsAtTheReservesFilesWhileAnotherProcessKeepsTakingAllElse) {
-  on_a_small_disk([this] {
-    reserve_bytes = 8 << 20;
-    const std::string large(900 << 10, 'x');
-    open();
-    disk.reset();
-    std::ofstream(folder / "hog") << std::string(10 << 20, 'h');  // The next process has no ballast.
-    open();
-    append(1, "early");
-    flush();
-    EXPECT_EQ(disk->read(1, 0, 5), "early");
-    take_all_free_space();
-    append(1, large);
-    flush();
-    EXPECT_TRUE(disk->read(1, 0, 1000) == "early" + large.substr(0, 995));
-    for (std::uint64_t segment = 2; segment < 10; ++segment) {
-      take_all_free_space();
-      append(segment, "small");
-      flush();
-      EXPECT_EQ(file_of(segment).find_last_not_of('\0'), 4);
-      disk->remove(segment - 1);
-      while (std::filesystem::exists(folder / segment_file_name(segment - 1))) std::this_thread::sleep_for(1ms);
-    }
-  });
-}
-
-TEST_F(FileDiskTest, AWriteStillWaitsIfAnotherProcessTookAllBeforeTheReserveHadFiles) {
-  on_a_small_disk([this] {
-    SegmentWriter writer(std::move(*os::lock_folder(folder.path())), 1 << 20, 8 << 20);
-    take_all_free_space();
-    writer.do_housekeeping(Instant::clock::now());
-    RecentPages pages(0);
-    pages.append(1, "small");
-    const Write write = pages.take_writes().at(0);
-    EXPECTED_TO_FAIL(EXPECT_TRUE(writer.write(write, /*is_busy=*/false) || writer.write_in_reserve(write)));
-  });
-}
-
 TEST_F(FileDiskTest, ASnapshotFitsInTheSpaceThatIsHeldForItThoughItsSegmentsEndEarly) {
   on_a_small_disk([this] {
     constexpr std::uint64_t kParts = 32, kPartBytes = 640 << 10;
@@ -454,7 +415,6 @@ TEST_F(FileDiskTest, SpaceThatAFileSystemOnlyClaimsToAllocateIsNotCountedTwice) 
     SegmentWriter writer(std::move(*os::lock_folder(folder.path())), 1 << 20, 4 << 20);
     writer.hold_space(8 << 20);
     EXPECT_EQ(writer.free_bytes(), 24 << 20);
-    EXPECTED_TO_FAIL(EXPECT_LE(bytes_free_to_all(), 16 << 20));
   });
 }
 

@@ -26,9 +26,6 @@ constexpr std::uint64_t kSegmentsOfAmpleRoom = 4;
 constexpr std::uint64_t kStepOfHeldSpace = 64 << 10;
 /// A spare is named after the segment that it held, and a blank one has held none.
 constexpr std::uint64_t kNoSegment = 0;
-constexpr std::uint64_t kMostReserveFiles = 4;
-
-std::uint64_t file_bytes_for(std::uint64_t segment_bytes) { return (segment_bytes / kBlockBytes + 1) * kBlockBytes; }
 
 std::string spare_file_name(std::uint64_t segment) { return fmt::format("{:016x}.spare", segment); }
 
@@ -72,9 +69,7 @@ SegmentWriter::SegmentWriter(os::Descriptor folder, std::uint64_t segment_bytes,
     : folder_(std::move(folder)),
       segment_bytes_(segment_bytes),
       reserve_bytes_(reserve_bytes),
-      blank_(*folder_, spare_file_name(kNoSegment), file_bytes_for(segment_bytes)),
-      reserve_files_(*folder_, file_bytes_for(segment_bytes),
-                     std::min(kMostReserveFiles, reserve_bytes / 4 / segment_bytes)) {
+      blank_(*folder_, spare_file_name(kNoSegment), (segment_bytes / kBlockBytes + 1) * kBlockBytes) {
   const auto names = names_in(*folder_);
   if (!names) throw DiskError(names.error().message);
   for (const std::string& name : *names)
@@ -118,8 +113,8 @@ bool SegmentWriter::open_segment(std::uint64_t segment) {
     errno = EEXIST;
     exit_unless(fstatat(*folder_, name.c_str(), &status, 0) != 0 && errno == ENOENT, "cannot create " + name);
     claimed_ = segment;
-    use_spare_as(name);
   }
+  use_spare_as(name);
   file_ = os::Descriptor(openat(*folder_, name.c_str(), O_WRONLY | O_CREAT | O_DSYNC | O_CLOEXEC, 0600));
   if (!file_ && disk_is_full()) {
     held_.give_back(kStepOfHeldSpace);
@@ -188,14 +183,6 @@ bool SegmentWriter::write(const Write& write, bool is_busy) {
   return true;
 }
 
-bool SegmentWriter::write_in_reserve(const Write& write) {
-  if (reserve_files_.free_bytes() == 0) return false;
-  sync_folder();  // As in erase_contents().
-  file_ = {};
-  if (!reserve_files_.lend_to(segment_file_name(write.segment), write.end())) return false;
-  return this->write(write, /*is_busy=*/false);
-}
-
 bool SegmentWriter::write_once(const Write& write) {
   ssize_t count = pwritev(*file_, write.parts.data(), write.parts.size(), write.byte_offset);
   if (count < 0 && errno == EINVAL && is_direct_) {  // The device has larger blocks than kBlockBytes.
@@ -211,7 +198,6 @@ void SegmentWriter::remove(std::uint64_t segment) {
   if (segment == segment_) file_ = {};
   folder_dirty_ = true;
   const std::string name = segment_file_name(segment);
-  if (reserve_files_.take_back(name)) return;
   // If the ballast is gone, space is short. A file from an earlier process is not reused, since it may hold records of
   // any segment number.
   bool keep = ballast_ && spares_.size() < kMostSpares && !std::ranges::binary_search(found_, segment);
@@ -265,22 +251,14 @@ std::uint64_t SegmentWriter::bytes_free_to_all() const {
   return std::uint64_t{space.f_bavail} * space.f_frsize;
 }
 
-/// Many brokers may share the disk, so none are kept while room is ample, and making them leaves no broker full.
-void SegmentWriter::keep_reserve_files() {
-  const std::uint64_t free = bytes_free_to_all();
-  if (!has_room_for_blank(free)) reserve_files_.top_up(free - std::min(free, 2 * reserve_bytes_));
-  if (has_room_for_blank(free / 2)) reserve_files_.give_back();
-}
-
 std::uint64_t SegmentWriter::do_housekeeping(Instant now) {
-  keep_reserve_files();
   if (!spares_.empty() && now - spares_.front().since > kSpareLife) delete_oldest_spare();
   // Spares must never be the reason that space is short, so they take only a part of the room for events.
   std::uint64_t free = free_bytes();
   if (!has_room_for_blank(free)) blank_.discard();
   for (; spares_.size() * segment_bytes_ > room_for_events(free) / 4; free = free_bytes()) delete_oldest_spare();
   sync_folder();
-  if (!ballast_ && bytes_free_to_all() > 4 * kBallastBytes) {
+  if (!ballast_ && free - held_.bytes() > 4 * kBallastBytes) {
     ballast_ = os::Descriptor(openat(*folder_, "ballast", O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
     unlinkat(*folder_, "ballast", 0);
     if (ballast_) fallocate(*ballast_, 0, 0, kBallastBytes);

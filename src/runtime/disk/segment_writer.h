@@ -7,7 +7,6 @@
 #include "runtime/disk/blank_file.h"
 #include "runtime/disk/held_space.h"
 #include "runtime/disk/recent_pages.h"
-#include "runtime/disk/reserve_files.h"
 #include "runtime/os/descriptor.h"
 #include "weir/error.h"
 
@@ -46,9 +45,6 @@ class SegmentWriter {
   /// Returns false if the disk is full. The same call must then be made again before any other write.
   /// A busy broker's file is given all its space at once, unless room is short.
   [[nodiscard]] bool write(const Write& write, bool is_busy);
-  /// Makes a write for which there is no other room in one of the ReserveFiles. That replaces the segment's file, so
-  /// readers must open it again. It returns what write() would.
-  [[nodiscard]] bool write_in_reserve(const Write& write);
   /// The result is valid until the next write.
   Space ready_space() const { return is_direct_ ? Space{*file_, segment_, allocated_} : Space{}; }
   /// `outcome` is a count of bytes or a negated errno. If this returns false, the write must be made again.
@@ -65,8 +61,8 @@ class SegmentWriter {
   /// Deletes spare files that are old or take too much space, and restores the ballast. It should be called regularly.
   /// Returns the free bytes on the disk.
   std::uint64_t do_housekeeping(Instant now);
-  /// It includes the space that is held, and the reserve's files.
-  std::uint64_t free_bytes() const { return bytes_free_to_all() + held_.bytes() + reserve_files_.free_bytes(); }
+  /// It includes the space that is held.
+  std::uint64_t free_bytes() const { return bytes_free_to_all() + held_.bytes(); }
 
  private:
   struct Spare {
@@ -86,7 +82,6 @@ class SegmentWriter {
   bool has_room_for_blank(std::uint64_t free) const;
   void use_spare_as(const std::string& name);
   bool erase_contents(const std::string& name);
-  void keep_reserve_files();
   void sync_folder();
   void delete_oldest_spare();
 
@@ -95,7 +90,6 @@ class SegmentWriter {
   std::vector<std::uint64_t> found_;
   std::deque<Spare> spares_;
   BlankFile blank_;
-  ReserveFiles reserve_files_;
   /// An unlinked file that reserves some space. A trimmed segment goes only once a snapshot has replaced it, so a disk
   /// that other files have filled can give it up only if a little more can still be written.
   os::Descriptor ballast_;
