@@ -57,8 +57,11 @@ TEST_F(Conflating, ASnapshotThatStartsAgainDoesNotUndoALongCatchUp) {
   edge().host().distance = 20ms;
   Subscriber& second = successor(first);
   const Change& change = second.send({{}, ChangeOp::modify, 1, everything(), false, {true, true}});
-  for (int step = 0; step < 15'000 && change.answered == kNotYet; ++step, pass(3ms))
+  for (int step = 0; step < 15'000 && change.answered == kNotYet; ++step, pass(3ms)) {
     feed.publish({.topic = "oak", .payload_bytes = 1000});
+    second.app().set_confirming(step % 250 == 0);
+  }
+  second.app().set_confirming(true);
   EXPECT_NE(change.answered, kNotYet);
   EXPECT_GT(cluster->report().totals["snapshot_restarted"], 0u);
   EXPECT_LT(cluster->report().totals["events_replayed"], 3 * cluster->history().events.size());
