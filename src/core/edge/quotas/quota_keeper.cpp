@@ -197,8 +197,11 @@ Error QuotaKeeper::charge(const Session& session, Change& change, const Compiled
   const std::uint32_t record_growth = growth_of_record(change.selector, replaces);
   if (record_growth > 0 && !has_room_to_store(&account)) return too_much_stored(account);
   // The broker has asked for such a one.
-  const bool is_owed = change.is_renewal && session.record().has_outdated_snapshot(change.id) &&
-                       filters_.phase(replaces) == FilterTable::Phase::steady;
+  const bool is_owed = change.is_renewal && change.wants_snapshot &&
+                       session.record().has_outdated_snapshot(change.id) &&
+                       filters_.phase(replaces) == FilterTable::Phase::steady &&
+                       Selectors::Iterator(session.record().selectors.run_from(change.id, 1).records)->selector ==
+                           Bytes(change.selector);
   if (!is_owed && !account.spend_change(context_.clock.now)) {
     const std::string most = std::to_string(account.tenant.quotas.changes_per_second);
     return {Code::quota_exceeded, account.name + " may make at most " + most + " changes a second"};
