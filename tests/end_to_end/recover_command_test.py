@@ -37,7 +37,7 @@ class Recover(SecureTest):
         _, errors = command.communicate(timeout=PATIENCE)
         self.assertEqual(command.returncode, 0, errors)
 
-    def test_all_keeps_the_sessions_of_older_copies_even_with_empty(self) -> None:
+    def test_all_keeps_the_sessions_of_older_copies(self) -> None:
         shape = ("--brokers", 3, "--sites", 1)
         self.up(*shape)
         self.await_health()
@@ -57,7 +57,7 @@ class Recover(SecureTest):
             self.launcher.start(name)
         server = ("--server", self.brokers["a1"]["client"])
         wait_until(lambda: sum(broker["up"] for broker in brokers_in_status(*server)) == 3, "every broker")
-        wait_until(lambda: weir("recover", "--all", "--empty", *server).returncode == 0, "the recovery")
+        wait_until(lambda: weir("recover", "--all", *server).returncode == 0, "the recovery")
         self.await_health()
         desk = self.resume("a1", "desk")
         events = []

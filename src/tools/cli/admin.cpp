@@ -186,14 +186,6 @@ Result<std::string> recover(const RecoverFlags& flags) {
   return fmt::format("{} is taking over {}. weir status will tell when it has two copies.", flags.broker, flags.log);
 }
 
-/// A holder may be able to go on from a copy that is old or has holes, which keeps more than starting afresh.
-Result<std::string> recover_from_copy_if_possible(const RecoverFlags& flags) {
-  RecoverFlags from_copy = flags;
-  from_copy.empty = false;
-  const Result<std::string> outcome = recover(from_copy);
-  return flags.empty && !outcome && outcome.error().code == Code::data_lost ? recover(flags) : outcome;
-}
-
 /// Whether --all or --site covers this log, which waits.
 Result<bool> is_named_by(const RecoverFlags& flags, const admin::Health& health, std::string_view log) {
   if (flags.site.empty()) return true;
@@ -232,8 +224,7 @@ Result<std::string> recover_all(const RecoverFlags& flags) {
     one.log = log;
     one.broker = broker;
     one.empty = empty && flags.empty;
-    under_way.emplace_back(log,
-                           std::async(std::launch::async, is_holder ? recover_from_copy_if_possible : recover, one));
+    under_way.emplace_back(log, std::async(std::launch::async, recover, one));
   }
   while (!under_way.empty()) finish_one();
   if (!failures.empty() || !lost.empty()) {
