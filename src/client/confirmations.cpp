@@ -33,10 +33,6 @@ void Confirmations::on_delivery(const Listener& listener, const Delivery& delive
   unconfirmed_.back().marks[{session->serial(), std::move(name), wire::series_of(delivery.number)}] = delivery.number;
 }
 
-void Confirmations::on_opened(SessionChannel& session) {
-  if (!session.handled().empty() || sessions_.contains(session.serial())) session.unsettle_through(issue());
-}
-
 void Confirmations::on_checkpoint(Link& link, std::uint64_t number) {
   // A later checkpoint stands for all before it, so it can replace the last.
   constexpr std::size_t kMaxUnconfirmed = 1024;
@@ -135,12 +131,11 @@ void Confirmations::send_confirmed() {
 
 void Confirmations::on_confirmed(const Link& link, Checkpoint checkpoint) {
   for (const auto& [serial, session] : sessions_)
-    if (session->search.current.link == &link) session->handled().settle_through(checkpoint);
+    if (session->search.current.link == &link) session->note_confirmed(checkpoint);
   for (auto next = unsaved_.begin(); next != unsaved_.end();) {
     const auto entry = next++;
     const SessionChannel& session = *sessions_.at(entry->first);
     if (session.search.current.link != &link) continue;
-    if (session.handled().has_grown_much()) continue;
     if (entry->second.through <= checkpoint)
       unsaved_.erase(entry);
     else
@@ -157,7 +152,7 @@ void Confirmations::save_due_bookmarks() {
       return false;
     }
     SessionChannel& session = *sessions_.at(serial);
-    if (session.listening() && !session.ended()) session.save_handled();
+    if (session.listening() && !session.ended()) session.save_bookmark(session.handled().encode_with({}).text);
     return true;
   });
 }

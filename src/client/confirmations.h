@@ -27,8 +27,6 @@ class Confirmations final : private Inbox::Observer {
   /// Call it before the session is destroyed.
   void forget(const SessionChannel& session);
 
-  void on_opened(SessionChannel& session);
-  void on_caught_up(SessionChannel& session) const { session.handled().on_caught_up(Checkpoint{raw(issued_) + 1}); }
   void on_checkpoint(Link& link, std::uint64_t number);
   /// Tells the application of the latest checkpoint that has come from a broker, unless it has been told.
   void announce() {

@@ -104,6 +104,7 @@ void Checkpoints::add_routine_items(ClientConnection& connection) {
   connection.checkpoints.edit().next.reserve(connection.sessions().size());
   for (const auto& [channel, session] : connection.sessions()) {
     if (!session->is_active() || session->batch_size()) continue;
+    if (session->group->log().is_congested()) continue;  // While a disk hangs, the offsets would pile up in memory.
     if (session->was_refused() && session->changes().pending.empty()) ask_if_refusals_were_heard(*session);
     if (!session->logged()) continue;
     OffsetVector reached = offsets_.reached(*session);
@@ -244,16 +245,11 @@ void Checkpoints::act_on(const CheckpointItem& item, Listener& listener) {
   if (item.kind == Kind::gap)
     return sessions_.stop_at_gap(session, without_gaps(*item.offsets, *session.progress().beyond_gaps));
   const bool is_closing = item.kind == Kind::close;
-  if (item.offsets && session.logged()) {
-    SessionGroup& group = *session.group;
-    // Until a session has stopped, its record stays before any gap, so that another edge would find that too.
-    OffsetVector offsets = has_gap(item.offsets) ? without_gaps(*item.offsets, *session.logged()) : item.offsets;
-    // While a disk hangs, the entries would pile up in memory.
-    if (is_closing || (!group.log().is_congested() && group.reserve_allowance().admit_progress(session.number())))
-      group.write_offsets(session, offsets);
-    else
-      group.put_off_offsets(session, std::move(offsets));
-  }
+  // Until a session has stopped, its record stays before any gap, so that another edge would find that too.
+  if (item.offsets && session.logged() &&
+      (is_closing || session.group->reserve_allowance().admit_progress(session.number())))
+    session.group->write_offsets(session,
+                                 has_gap(item.offsets) ? without_gaps(*item.offsets, *session.logged()) : item.offsets);
   if (item.renewed && session.record().has_outdated_snapshot(*item.renewed))
     session.group->write(SessionTable::LeavesWanted{session.number(), *item.renewed, SessionTable::Snapshot::current});
   if (item.answered) forget_refusals(session, item.answered);

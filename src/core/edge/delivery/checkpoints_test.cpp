@@ -3,7 +3,6 @@
 #include "core/cluster/settings.h"
 #include "core/edge/sessions/settings.h"
 #include "tests/support/edge_fixtures.h"
-#include "tests/support/known_issue.h"
 
 namespace weir {
 namespace {
@@ -105,37 +104,6 @@ TEST_F(CheckpointsTest, StoresNothingWhileTheLogIsCongested) {
   deliver(0);
   routine_round();
   EXPECT_EQ(stored(), 100u);
-}
-
-TEST_F(CheckpointsTest, ABookmarkIsStoredWithTheConfirmedOffsetsThatWerePutOff) {
-  log->congested = true;
-  deliver(1);
-  routine_round();
-  confirm(1, *this);
-  deliver(1);
-  EXPECT_EQ(stored(), 100u);
-  group->write_bookmark(*session, "p:1\n");
-  EXPECT_EQ(stored(), 101u);
-
-  routine_round();
-  confirm(2, *this);
-  log->congested = false;
-  deliver(0);
-  routine_round();
-  group->write_bookmark(*session, "p:2\n");
-  EXPECT_EQ(stored(), 103u);
-}
-
-/// This shows a known issue. The client cannot tell that the checkpoint has nothing for this session.
-TEST_F(CheckpointsTest, OneForAnotherSessionsChangeStillStoresNoOffsetsWithABookmark) {
-  const SessionRef other = add_session("other", {kClient, 2});
-  deliver(1);
-  checkpoints.add(*other, CheckpointItem::Kind::change_batch, offsets.current());
-  checkpoints.send(*this);
-  ASSERT_THAT(clients.read(kClient), ElementsAre("event 101 to 1:7", "checkpoint 1"));
-  confirm(1, *this);
-  group->write_bookmark(*session, "p:1\n");
-  EXPECTED_TO_FAIL(EXPECT_EQ(stored(), 101u));
 }
 
 TEST_F(CheckpointsTest, AnItemWaitsForTheLastCheckpointIfNothingHasBeenDeliveredSince) {
