@@ -94,7 +94,7 @@ class FileDisk final : public Disk {
   std::set<std::uint64_t> removals_to_do_;  ///< All that were asked for and have not been done, wherever they wait.
   std::atomic<std::uint64_t> bytes_to_hold_ = 0, free_bytes_;
   std::optional<AioWriter> aio_;
-  Worker worker_;
+  os::Worker worker_;
 };
 
 }  // namespace weir::disk

@@ -3,7 +3,7 @@
 #include <atomic>
 
 #include "ports/disk.h"
-#include "runtime/disk/worker.h"
+#include "runtime/os/worker.h"
 
 namespace weir::disk {
 
@@ -24,7 +24,7 @@ class Inspector {
   const int folder_;
   Disk::Inspection result_;  ///< It belongs to the worker until `has_ended_` is set.
   std::atomic<bool> has_ended_ = false;
-  Worker worker_{"weir-scrub"};
+  os::Worker worker_{"weir-scrub"};
 };
 
 }  // namespace weir::disk

@@ -5,8 +5,8 @@
 #include <optional>
 
 #include "base/time.h"
-#include "runtime/disk/worker.h"
 #include "runtime/os/descriptor.h"
+#include "runtime/os/worker.h"
 
 namespace weir::disk {
 
@@ -47,7 +47,7 @@ class SegmentReader {
   Piece ahead_of_;  ///< The piece from which the last read-ahead started.
   std::uint64_t requested_ = 0;
   std::atomic<std::uint64_t> fetched_ = 0;
-  std::optional<Worker> worker_;  ///< It is started on demand, since most brokers never need it.
+  std::optional<os::Worker> worker_;  ///< It is started on demand, since most brokers never need it.
 };
 
 }  // namespace weir::disk

@@ -1,6 +1,7 @@
 #include "runtime/etcd/etcd_store.h"
 
 #include "ports/name_keys.h"
+#include "runtime/etcd/compression.h"
 
 namespace weir::etcd {
 
@@ -25,8 +26,11 @@ void EtcdStore::swap(std::string key, Revision expected, std::string bytes, Writ
 void EtcdStore::submit(Operation operation) {
   const std::string_view key = std::string_view(operation.key).substr(options_.prefix.size());
   Transactions& queue = is_name_key(key) ? name_transactions_ : transactions_;
-  // The callback is only moved on the other thread. It is neither copied nor destroyed there.
-  http_.run([&queue, operation = std::move(operation)]() mutable { queue.add(std::move(operation)); });
+  // The callback is only moved on the other threads. It is neither copied nor destroyed there.
+  compressor_.post([this, &queue, operation = std::move(operation)]() mutable {
+    operation.compressed = compressed(operation.bytes);
+    http_.run([&queue, operation = std::move(operation)]() mutable { queue.add(std::move(operation)); });
+  });
 }
 
 void EtcdStore::on_finished(std::vector<Operation> operations, std::vector<Answer> answers) {

@@ -3,6 +3,7 @@
 #include "runtime/etcd/inspection.h"
 #include "runtime/etcd/transactions.h"
 #include "runtime/etcd/watch.h"
+#include "runtime/os/worker.h"
 
 namespace weir::etcd {
 
@@ -48,6 +49,9 @@ class EtcdStore final : public Store {
   /// Name bindings come in bursts, so they have their own queue, and other operations do not wait behind them.
   Transactions transactions_, name_transactions_;
   Watch watch_{http_, members_};
+  /// On the HTTP client's thread, compressing would use up the time that other requests have for their answers. Every
+  /// operation passes through here, so that they keep their order.
+  os::Worker compressor_{"weir-compress"};
 };
 
 }  // namespace weir::etcd

@@ -4,6 +4,7 @@
 
 #include <fmt/core.h>
 #include <gtest/gtest.h>
+#include <lzma.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
@@ -13,8 +14,23 @@
 #include <future>
 #include <random>
 
+#include "runtime/etcd/transaction_sender.h"
 #include "runtime/http/server.h"
 #include "tests/support/scratch_folder.h"
+
+namespace {
+std::function<void()> before_compressing;
+}
+
+// The linker puts the second in place of liblzma's function, and gives that the first name.
+extern "C" decltype(lzma_stream_buffer_encode) real_encode __asm__("__real_lzma_stream_buffer_encode");
+extern "C" decltype(lzma_stream_buffer_encode) watched_encode __asm__("__wrap_lzma_stream_buffer_encode");
+
+lzma_ret watched_encode(lzma_filter* filters, lzma_check check, const lzma_allocator* allocator, const std::uint8_t* in,
+                        std::size_t in_size, std::uint8_t* out, std::size_t* written, std::size_t out_size) noexcept {
+  if (before_compressing) before_compressing();
+  return real_encode(filters, check, allocator, in, in_size, out, written, out_size);
+}
 
 namespace weir::etcd {
 namespace {
@@ -25,6 +41,7 @@ class EtcdStoreTest : public testing::Test {
  protected:
   ~EtcdStoreTest() override {
     store.reset();
+    before_compressing = nullptr;
     stop_members();
   }
 
@@ -419,6 +436,66 @@ TEST_F(EtcdStoreTest, ARequestThatIsRefusedForGoodSaysWhyAndFailsNoOther) {
   EXPECT_TRUE(std::ranges::all_of(small, &Answer::reached));
   EXPECT_FALSE(large->reached);
   EXPECT_EQ(large->refusal, "etcdserver: request is too large");
+}
+
+TEST_F(EtcdStoreTest, AValueIsCompressedOnceAndMeanwhileOtherRequestsAreAnswered) {
+  const auto compressions = std::make_shared<std::atomic<int>>();
+  std::promise<void> began, may_end;
+  const std::future<void> has_begun = began.get_future();
+  before_compressing = [&began, compressions, end = may_end.get_future().share()] {
+    if (++*compressions == 1) began.set_value();
+    end.wait();
+  };
+  // This member fails the first transaction and answers the probe, so it is sent again.
+  std::atomic<int> transactions = 0;
+  http::Server member([&](const http::Server::Request& request, const http::Server::Respond& respond) {
+    if (request.path != "/v3/kv/txn") return respond({200, R"({"header": {"revision": "1"}, "leader": "7"})"});
+    if (++transactions == 1) return respond({503, ""});
+    respond({400, R"({"message": "refused"})"});
+  });
+  auto socket = os::listen_on({"127.0.0.1", 0});
+  members = {os::local_address(*socket)};
+  std::vector<accept::Listener> listeners;
+  listeners.push_back(member.listener(std::move(*socket), {}));
+  accept::Metrics metrics;
+  const accept::Acceptor acceptor(std::move(listeners), {.capacity = [] { return std::size_t{128}; }}, metrics);
+  connect();
+
+  bool is_listed = false, is_answered = false;
+  store->swap("large", 0, std::string(5000, 'x'), {}, [&](const Answer&) { is_answered = true; });
+  has_begun.wait();
+  store->list("a", "b", [&](const Store::Page&) { is_listed = true; });
+  EXPECT_TRUE(run_until([&] { return is_listed; }));
+  may_end.set_value();
+  EXPECT_TRUE(run_until([&] { return is_answered; }));
+  EXPECT_EQ(*compressions, 1);
+}
+
+TEST(TransactionSender, GivesAMemberTimeToReadALargeRequestBeforeItSendsThatAgain) {
+  const auto reading = os::listen_on({"127.0.0.1", 0});
+  http::Server other([](const http::Server::Request&, const http::Server::Respond& respond) { respond({200, "{}"}); });
+  auto socket = os::listen_on({"127.0.0.1", 0});
+  const std::vector addresses{os::local_address(*reading), os::local_address(*socket)};
+  std::vector<accept::Listener> listeners;
+  listeners.push_back(other.listener(std::move(*socket), {}));
+  accept::Metrics metrics;
+  const accept::Acceptor acceptor(std::move(listeners), {.capacity = [] { return std::size_t{128}; }}, metrics);
+
+  http::Client client;
+  Members members(
+      client, addresses, [](auto, auto) {}, [] {});
+  std::promise<Instant> resent;
+  int requests = 0;
+  const auto make_request = [&](bool) {
+    if (++requests == 2) resent.set_value(Instant::clock::now());
+    return std::string(1 << 20, ' ');
+  };
+  const auto sender = std::make_shared<TransactionSender>(client, members, make_request, [](auto...) { return false; });
+  std::future<Instant> resent_at = resent.get_future();
+  const Instant began = Instant::clock::now();
+  client.run([sender] { sender->send(0); });
+  EXPECT_GT(resent_at.get() - began, 1s);
+  client.stop();
 }
 
 TEST(Interruptions, AreElectionsFailuresAndChangesOfMember) {

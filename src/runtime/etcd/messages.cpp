@@ -63,16 +63,17 @@ std::string get_request(std::string_view key) {
   return fmt::format(R"({{"request_range":{{"key":"{}"}}}})", to_base64(key));
 }
 
-std::string put_request(std::string_view key, std::string_view bytes) {
-  return fmt::format(R"({{"request_put":{{"key":"{}","value":"{}"}}}})", to_base64(key), to_base64(compressed(bytes)));
+std::string put_request(std::string_view key, std::string_view stored) {
+  return fmt::format(R"({{"request_put":{{"key":"{}","value":"{}"}}}})", to_base64(key), to_base64(stored));
 }
 
 std::string request_for(const Operation& operation) {
   const std::string key = fmt::format(R"("key":"{}")", to_base64(operation.key));
   std::string get = get_request(operation.key);
   if (!operation.is_swap) return get;
-  const std::string write = operation.bytes.empty() ? fmt::format(R"({{"request_delete_range":{{{}}}}})", key)
-                                                    : put_request(operation.key, operation.bytes);
+  const std::string write = operation.bytes.empty()
+                                ? fmt::format(R"({{"request_delete_range":{{{}}}}})", key)
+                                : put_request(operation.key, operation.compressed.value_or(operation.bytes));
   return fmt::format(
       R"({{"request_txn":{{"compare":[{{{},"target":"MOD","mod_revision":"{}"}}],"success":[{}],"failure":[{}]}}}})",
       key, operation.expected, write, get);

@@ -16,6 +16,7 @@ struct Operation {
   std::string bytes;
   Store::Writes required;
   Store::Done done;
+  std::optional<std::string> compressed;  ///< `bytes` as etcd keeps them. A short text needs none.
 };
 
 /// The identity under which a transaction is sent. A transaction with a swap also writes two keys under the prefix:

@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kLate = 100ms;
 constexpr Duration kProbeRetry = 50ms;
+/// etcd accepts a request only when it has parsed it, and until then a probe overtakes it.
+constexpr std::size_t kBytesReadBeforeLate = 64 << 10;
 
 }  // namespace
 
@@ -23,8 +25,10 @@ void TransactionSender::send(std::size_t member) {
     self->members_.interruptions().note_failure(member);
     if (attempt == 1 && attempt == self->attempts_.size()) self->probe_all();
   };
-  attempts_.push_back(http_.send({members_[member], "/v3/kv/txn", make_request_(!attempts_.empty())}, on_response));
-  later(members_.paced(kLate) * attempts_.size() + members_.round_trip(), [this] { probe_all(); });
+  std::string request = make_request_(!attempts_.empty());
+  const Duration late = members_.paced(kLate) + kLate * (request.size() / kBytesReadBeforeLate);
+  attempts_.push_back(http_.send({members_[member], "/v3/kv/txn", std::move(request)}, on_response));
+  later(late * attempts_.size() + members_.round_trip(), [this] { probe_all(); });
 }
 
 void TransactionSender::probe_all() {

@@ -7,10 +7,10 @@
 
 #include "runtime/os/process.h"
 
-namespace weir::disk {
+namespace weir::os {
 
-/// A thread that runs, in order, blocking tasks that the event loop must not wait for. FileDisk, SegmentReader and
-/// Inspector each own one. The destructor waits for the tasks that have been posted.
+/// A thread that runs, in order, blocking tasks that an event loop must not wait for.
+/// The destructor waits for the tasks that have been posted.
 class Worker {
  public:
   using Task = std::function<void()>;
@@ -33,7 +33,7 @@ class Worker {
 
  private:
   void work(const char* name) {
-    os::name_this_thread(name);
+    name_this_thread(name);
     while (const Task task = next()) task();
   }
 
@@ -52,4 +52,4 @@ class Worker {
   std::thread thread_;
 };
 
-}  // namespace weir::disk
+}  // namespace weir::os
