@@ -12,6 +12,6 @@ For a session group it also counts as a reset, so later sessions, whose names et
 **What failed.** The comparison took both holders for spares, so as not to wait for a retired one. But a spare's damaged copy is ignored, so the later events on a damaged holder
 were given up (`AHoldersInterruptedRecovery.DoesNotLetAnOldCopy...`). A holder that answers now counts as one.
 
-**Test.** `OlderCopies.*`, and `test_all_keeps_the_sessions_of_older_copies_even_with_empty` in `recover_command_test.py`.
+**Test.** `OlderCopies.*`, and `test_all_keeps_the_sessions_of_older_copies` in `recover_command_test.py`.
 
 **Cost.** Sessions that were deleted since the backup return without their names, and hold events back until etcd is rebuilt and they are deleted again.

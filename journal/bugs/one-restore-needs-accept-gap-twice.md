@@ -12,6 +12,6 @@ neither told nor served while any stream was down, so that was undone. That wait
 **Why it stays.** Letting one acceptance cover the later gap would hide where the events are missing. An application that has fetched its state afresh would be given the backup's older events, and never the ones that followed.
 Where no owed event lies between the two, one notice would do. That has not been built.
 
-**Test.** `RestoreFaults.ASessionWhoseProcess...` is expected to fail.
+**Test.** `RestoreFaults.ASessionWhoseProcess...` and `.AnAbsentSessionIsStillToldTwice...` are expected to fail.
 
 **Found by** an independent test of restores, which also found the fault of that attempt.

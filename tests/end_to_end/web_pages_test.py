@@ -8,6 +8,7 @@ from pathlib import Path
 
 from harness import WeirTest, is_listening, stop, wait_until
 
+CLIENT_PORT, PEER_PORT = 0, 1  # Of an etcd member, counted from its client port.
 EVIL = {"Origin": "https://evil.example"}
 UPGRADE = {"Upgrade": "websocket", "Connection": "Upgrade", "Sec-WebSocket-Version": "13",
            "Sec-WebSocket-Key": "AAAAAAAAAAAAAAAAAAAAAA=="}
@@ -28,11 +29,11 @@ class WebPages(WeirTest):
         self.assertEqual(self.ask(web, "/status", EVIL).status, 403)
         self.assertEqual(self.ask(web, "/status", {"Host": "evil.example"}).status, 403)
 
-    def expect_etcd_to_hang_up(self, path, headers, body=None, ports=2):
-        """On its client port and then its peer port, and also if the browser has been made to trust it."""
+    def expect_etcd_to_hang_up(self, path, headers, body=None, ports=(CLIENT_PORT, PEER_PORT)):
+        """Also if the browser has been made to trust it."""
         host, port = self.etcd[0]["client"].split(":")
         trusting = ssl.create_default_context(cafile=self.folder / "cluster" / "tls" / "ca.pem")
-        for number in range(int(port), int(port) + ports):
+        for number in (int(port) + offset for offset in ports):
             for connection in (http.client.HTTPConnection(host, number, timeout=60),
                                http.client.HTTPSConnection(host, number, timeout=60, context=trusting)):
                 self.addCleanup(connection.close)
@@ -74,10 +75,22 @@ class WebPages(WeirTest):
 
         shutil.rmtree(self.etcd[2]["data"])
         self.up()
-        self.expect_etcd_to_hang_up("/v3/kv/put", EVIL, '{"key": "YQ==", "value": "Yg=="}', ports=1)
+        self.expect_etcd_to_hang_up("/v3/kv/put", EVIL, '{"key": "YQ==", "value": "Yg=="}', ports=[CLIENT_PORT])
+        with self.expected_to_fail("not raised"):
+            self.expect_etcd_to_hang_up("/version", EVIL, ports=[PEER_PORT])
         self.await_health()
         self.assertEqual(self.ask_etcd(self.etcd[2], "/v3/kv/range", {"key": "YQ=="})["kvs"][0]["value"], "YQ==")
+        stop(self.subscribe("a1", "away", "n > 0").process)
         self.publish("b1", [{"n": 1}])
+
+        self.await_health()
+        stop(self.process)
+        for member in self.etcd:  # Only a new etcd can ask its peers for certificates too.
+            shutil.rmtree(member["data"])
+        inventory.write_text(inventory.read_text().replace("etcd_plain_peers = true", ""))
+        self.up()
+        self.expect_etcd_to_hang_up("/version", EVIL)
+        self.assertEqual(self.resume("c1", "away").events(1), [{"n": 1}])
 
 
 if __name__ == "__main__":

@@ -1161,6 +1161,33 @@ TEST_F(Stomp, AConnectionWithUnsavedSendsStillKeepsItsPlaceThroughAnOutage) {
   EXPECTED_TO_FAIL(EXPECT_TRUE(caller.protocol.is_over()));
 }
 
+void send_and_leave_during_an_outage(Caller& caller) {
+  caller.send("SEND\ndestination:d");
+  caller.protocol.transport().on_hung_up();
+  caller.turn();
+  caller.pass(kCloseTimeout);
+}
+
+TEST_F(Stomp, SendsAreNotPassedOnToAnotherCredentialOrIfABrokerMayHaveThem) {
+  Caller first(gateway, "passcode:a"), other(gateway, "passcode:b"), opened(gateway, "passcode:a");
+  opened.send("SEND\ndestination:d");
+  opened.say(0, wire::Opened{1, kLog});
+  for (Caller* caller : {&first, &other, &opened}) {
+    send_and_leave_during_an_outage(*caller);
+    EXPECT_FALSE(caller->protocol.is_over());
+  }
+}
+
+TEST_F(Stomp, ARevocationAlsoEndsTheSendsOfClientsThatHaveLeft) {
+  Caller first(gateway, "passcode:a"), second(gateway, "passcode:a");
+  for (Caller* caller : {&first, &second}) send_and_leave_during_an_outage(*caller);
+  for (Caller* caller : {&first, &second}) {
+    caller->protocol.refuse({Code::unauthenticated, "revoked"});
+    caller->turn();
+  }
+  EXPECT_EQ(gateway.sends_given_up, 2u);
+}
+
 TEST_F(Stomp, SendsAreStillSavedAfterADisconnectHasTimedOut) {
   Caller caller(gateway);
   caller.send("SEND\ndestination:d");

@@ -319,7 +319,7 @@ std::string settlement_of(const std::string& order) {
 TEST_F(LateOrder, ThatWasRecordedIsNotTakenForAFailureByItsCommand) {
   begin();
   for (Machine* holder : {&primary(), &backup()}) kill_for_good(*holder);
-  pass(70s);  // Their lease runs out.
+  pass(50s);  // Their lease runs out.
   const std::string order =
       conditional(*cluster, relay(), R"({"op":"placement","log":"stream-0"})",
                   R"({"op":"recover","log":"stream-0","empty":true,"order":77})", /*is_timed=*/true);

@@ -63,6 +63,25 @@ TEST_F(RestoreFaults, ASessionWhoseProcessRanThroughItIsStillToldTwice) {
   EXPECTED_TO_FAIL(EXPECT_FALSE(next.ending()));
 }
 
+TEST_F(RestoreFaults, AnAbsentSessionIsStillToldTwiceOfWhatItsGroupAndAStreamHaveLost) {
+  begin();
+  Subscriber &running = reader("running"), &absent = absent_reader();
+  const Publication& kept = publish_once();
+  pass(3s);
+  back_up_all();
+  const Publication& lost = publish_once();
+  until_received(running, lost);
+  acknowledged(running.modify(1, topic_is("red")));
+  restore_all();
+  EXPECT_EQ(ending_of(successor(absent)), Code::data_lost);
+  excuse(lost);
+  Subscriber& next = accept_gap(absent);
+  pass(10s);
+  EXPECTED_TO_FAIL(EXPECT_FALSE(next.ending()));
+  EXPECT_THAT(next.received(), testing::ElementsAre(kept.serial));
+  until_received(accept_gap(absent), publish_once());
+}
+
 TEST_F(RestoreFaults, ANumberIsStillPublishedAgainBeforeTheEvidenceComes) {
   begin();
   Subscriber& running = reader("running");

@@ -481,14 +481,13 @@ TEST_F(SmallDisks, AnswerAPublisherThatOpensWhileTheyAreExhausted) {
     ASSERT_LT(second, 60);
     keep_publishing(1s, 50ms);
   }
-  // The first few may fit in what happens to be left. If one takes the last of that, its event is held back.
-  bool is_answered = true, was_one_held = false;
+  // The first few may fit in what happens to be left.
+  bool is_answered = true;
   for (int opened = 0; opened < 200 && is_answered; ++opened) {
     pubs[0]->app().kill();
     pubs[0] = &app_near("a1").publisher(pubs[0]->name());
     const Publication& event = pubs[0]->publish({"red"});
     is_answered = world.run_until([&] { return event.answered != kNotYet; }, 30s, 10ms);
-    if (!is_answered && pubs[0]->opened()) is_answered = !std::exchange(was_one_held, true);
   }
   EXPECT_TRUE(is_answered);
   expect_recovery_once_the_subscriber_is_back();
@@ -509,7 +508,6 @@ TEST_F(SmallDisks, KeepRoomIfManySessionsConfirmTheirChangesAtOnce) {
   app.set_confirming(true);
   pass(5s);
   EXPECT_FALSE(world.counts().contains("disk.ran_out"));
-  pass(1min);
   for (Machine* machine : cluster->machines()) machine->drive().set_capacity(1 << 30);
   expect_recovery_once_the_subscriber_is_back();
 }

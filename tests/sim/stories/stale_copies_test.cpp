@@ -384,7 +384,7 @@ TEST_F(AHolderThatReturnsDuringARecovery, StopsAFreshStartWhoseRecordIsOnItsWayT
   const auto [gone, intact] = holders_of(kStream);
   kill_for_good(*gone);
   intact->crash();
-  pass(70s);  // Their lease runs out.
+  pass(50s);  // Their lease runs out.
   cluster->etcd().hold_swaps(relay().host());
   cluster->ask(relay(), kStartAfresh);
   ASSERT_GT(cluster->etcd().held_swaps(), 0u);
