@@ -4,12 +4,13 @@
 
 **Cause.** Only brokers that start are moved, so the retired one kept its address. The copy called it, and it passed the copy's tenures and generation on.
 
-**Fix.** If every broker in service moves in a rebuild, retired brokers lose their peer address until they next start.
+**Fix.** If every broker in service moves in a rebuild, retired brokers lose their addresses until they next start.
 
 **Test.** `test_such_a_copy_never_calls_the_address_of_a_retired_broker`.
 
 **Cost.** A retired broker that is running while all the others move exits once, and enrols again at its next start.
 
-**What remains.** The client address stays. After `weir drain --undo` in the copy, its clients learn that, and show the original a false loss. No fix has been tried.
+**Later.** At first only the peer address went. After `weir drain --undo` in the copy, its clients learned the client address, and `weir status`, `top` and `tenant` called it
+(`test_nor_does_it_send_clients_or_commands_to_that_broker`). A revocation in the copy now counts that broker as unconfirmed until it is recorded as stopped.
 
 **Found by** an independent test of backup, restore and recovery.

@@ -12,7 +12,7 @@ import unittest
 from pathlib import Path
 
 from etcd_harness import ALL, EtcdTest
-from harness import PATIENCE, WEIR, WeirTest, is_healthy, stop, wait_until, weir
+from harness import PATIENCE, WEIR, Subscriber, WeirTest, is_healthy, stop, wait_until, weir
 from secure_harness import SecureTest
 
 
@@ -225,6 +225,67 @@ class NewMachines(WeirTest):
         weir("drain", "a4", "--undo", "--server", self.brokers["a1"]["client"])  # Now the others have reason to call it.
         self.publish("a1", [{"n": 1}])
         self.assertEqual(select.select([original], [], [], 5)[0], [])
+
+    def test_nor_does_it_send_clients_or_commands_to_that_broker(self):
+        nodes = self.start_on([f"127.6.0.{n}" for n in range(1, 5)], self.folder / "old", etcd=["127.6.0.1"])
+        self.init(self.folder / "old")
+        self.await_health()
+        self.assertEqual(weir("drain", "a4", "--retire", "--server", self.brokers["a1"]["client"]).returncode, 0)
+        self.back_up(nodes)
+        host, port = self.brokers["a4"]["client"].split(":")
+        original = self.enterContext(socket.create_server((host, int(port))))
+
+        self.start_on([f"127.6.1.{n}" for n in range(1, 4)], self.folder / "new", etcd=["127.6.1.1"], data="copy")
+        self.await_health()
+        server = self.brokers["a1"]["client"]
+        weir("drain", "a4", "--undo", "--server", server)
+        listed = json.loads(weir("status", "--json", "--server", server).stdout)["brokers"][3]
+        self.assertEqual([listed[field] for field in ("name", "retired", "up", "client", "http")], ["a4", False, False, "", ""])
+        self.assertEqual(select.select([original], [], [], 0)[0], [])
+
+    def test_clients_that_come_back_from_such_a_copy_stop_nobody_in_the_original(self):
+        old_hosts, old_plan = ["127.6.0.1", "127.6.0.2"], self.folder / "old"
+        nodes = self.start_on(old_hosts, old_plan, etcd=old_hosts[:1])
+        self.init(old_plan)
+        self.await_health()
+        stop(self.subscribe("a1", "desk", "n > 0").process)
+        self.publish("a1", [{"n": 0}])
+        self.back_up(nodes)
+        node = self.start_on(old_hosts, old_plan, etcd=old_hosts[:1])[1]
+        self.await_health()
+        original, live = self.brokers["a2"]["client"], self.resume("a1", "desk")
+        self.publish("a1", [{"n": 1}], name="live")
+        self.assertEqual(live.events(1), [{"n": 1}])
+
+        copy = self.start_on(["127.6.1.1", "127.6.1.2"], self.folder / "new", etcd=["127.6.1.1"], data="copy")
+        self.await_health()
+        # The clients know both clusters, and must not reach the original yet.
+        paused = int(Path(f"/proc/{node.pid}/task/{node.pid}/children").read_text())
+        os.kill(paused, signal.SIGSTOP)
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        both = "--server", f"{self.brokers['a1']['client']},{original}", "--json"
+        desk = Subscriber(self.spawn(WEIR, "sub", *both, "--session", "desk", "--stdin", **pipes))
+        feed = Subscriber(self.spawn(WEIR, "pub", *both, "--name", "feed", **pipes))
+        for client in desk, feed:
+            self.addCleanup(client.process.stdin.close)
+        self.assertEqual(desk.change("modify", 1, "n = 2")["type"], "ack")
+        print('{"n": 2}', file=feed.process.stdin, flush=True)
+        self.assertEqual((feed.next()["type"], desk.events(1)), ("ack", [{"n": 2}]))
+        os.kill(paused, signal.SIGCONT)
+        for node in copy:
+            stop(node)
+        self.assertEqual([client.next().get("code") for client in (desk, feed)], ["data_lost"] * 2)
+
+        self.adopt(old_plan / "cluster.json")
+        self.publish("a1", [{"n": 3}], name="live")
+        self.assertEqual(live.events(1), [{"n": 3}])
+        self.subscribe("a1", "new", "n > 0")
+
+    def back_up(self, nodes):
+        for node in nodes:
+            stop(node)
+        for name in self.brokers:
+            shutil.copytree(self.folder / "data" / name, self.folder / "copy" / name)
 
 
 if __name__ == "__main__":

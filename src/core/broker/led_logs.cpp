@@ -82,7 +82,8 @@ bool LedLogs::show_receipt(LogId stream, Bytes receipt) {
   const std::optional<LogPosition> position = replicas_.at(stream)->read_receipt(receipt);
   if (!position) return false;
   streams_.at(stream).stream_sender.breaks().note(*position);
-  return replicas_.at(stream)->state_machine().history().start_that_lacks(*position) != nullptr;
+  const LogHistory& history = replicas_.at(stream)->state_machine().history();
+  return history.start_that_lacks(*position) || history.is_of_a_copy(*position);
 }
 
 void LedLogs::open(LogId log, ChannelKey key, const wire::Open& open, Account* account, NameResolver::Binding binding) {

@@ -8,6 +8,12 @@
 
 namespace weir {
 
+constexpr std::uint64_t kRelocationBits = 0xff;
+
+std::uint64_t LogStart::id_above(std::uint64_t least, std::uint32_t relocations) {
+  return (least | kRelocationBits) + 1 + std::min<std::uint64_t>(relocations, kRelocationBits);
+}
+
 void LogHistory::note(const LogStart& start) {
   const auto place = std::ranges::lower_bound(starts_, start.first, {}, &LogStart::first);
   if (place != starts_.end() && place->first == start.first)
@@ -30,7 +36,14 @@ const LogStart* LogHistory::found_at(Offset entry) const {
   return found != starts_.end() ? &*found : nullptr;
 }
 
+/// The time alone would not do, since a machine that has just been restored may well have a slow clock.
+bool LogHistory::is_of_a_copy(LogPosition position) const {
+  const std::uint64_t latest = latest_id();
+  return position.start > latest && (position.start & kRelocationBits) > (latest & kRelocationBits);
+}
+
 const LogStart* LogHistory::start_that_lacks(LogPosition position) const {
+  if (is_of_a_copy(position)) return nullptr;
   const auto is_later = [&](const LogStart& start) { return start.id > position.start; };
   const auto next = std::ranges::find_if(starts_, is_later);
   // The earlier starts are not known any more, and the recovery has told everybody of what it gave up.

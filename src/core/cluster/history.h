@@ -32,7 +32,7 @@ struct LogStart {
 
   static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7};
   /// About the time of day, which no restore takes back. It rises from one start to the next. It is zero for a break at
-  /// a start that an earlier release made.
+  /// a start that an earlier release made. Its lowest byte is Membership::relocations.
   std::uint64_t id = 0;
   Loss loss = Loss::none;
   bool is_afresh = false;          ///< An operator has given up the log's state here, with its list of starts.
@@ -40,6 +40,8 @@ struct LogStart {
   Offset found_at = 0;             ///< The entry that recorded the loss, if that is not `first`.
   bool is_inferred = false;        ///< Only a WholeRestore says that there may be a loss.
 
+  /// Returns an id that is a little above `least`.
+  static std::uint64_t id_above(std::uint64_t least, std::uint32_t relocations);
   bool is_break() const { return loss != Loss::none; }
   /// Whether etcd may have gone back with this break. An operator gives up holes in a log that etcd has outlived.
   bool must_be_reported() const { return loss != Loss::holes && !is_inferred; }
@@ -67,7 +69,11 @@ class LogHistory {
   const LogStart* at(Offset first) const;
   /// The break that was recorded by that later entry, or null.
   const LogStart* found_at(Offset entry) const;
-  /// Returns null if the position is in this history. Otherwise it returns the start before which it was lost.
+  /// Whether the position is of a copy of the cluster, which was started at other addresses after this log's latest
+  /// start. That shows no loss here.
+  bool is_of_a_copy(LogPosition position) const;
+  /// Returns null if the position is in this history, or of a copy. Otherwise it returns the start before which it was
+  /// lost.
   const LogStart* start_that_lacks(LogPosition position) const;
   bool has_break_after(Offset offset) const;
   /// The start that is nearest in time to another log's, if it is near enough to have followed the same outage.

@@ -81,7 +81,7 @@ struct Shape {
 /// Who is in the cluster. A BrokerId is an index into `members`, which only grows.
 struct Membership {
   static constexpr const char* kKey = "membership";  ///< In the directory.
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 10, 30, 31, 32, 33, 34};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 10, 30, 31, 32, 33, 34, 35};
 
   Shape shape;
   std::vector<Member> members;
@@ -99,6 +99,8 @@ struct Membership {
   bool has_lost_publishers = false;  ///< Some stream has a break, so an unknown name may have had sequence numbers.
   WholeRestore last_restore = {};
   std::vector<std::uint64_t> lone_breaks = {};  ///< The ids of broken starts through which some stream kept running.
+  /// How often all brokers have come up at new addresses at once, as a copy of the cluster does. See LogStart::id.
+  std::uint32_t relocations = 0;
 
   bool has_lost_names() const { return names_lost_in != 0 || names_lost_at != 0; }
   bool has_lost_names_since(std::uint64_t known_break) const {

@@ -21,6 +21,7 @@ bool is_listed(const Membership& membership, const Member& self) {
 void leave_address(Member& listed) {
   if (listed.peer_address.empty()) return;
   listed.has_former_machine_here = false;
+  listed.client_address = listed.http_address = {};
   if (listed.is_stopped) listed.stopped_addresses.push_back(listed.peer_address);
   listed.former_addresses.push_back(std::exchange(listed.peer_address, {}));
 }

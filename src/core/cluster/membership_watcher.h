@@ -7,7 +7,7 @@
 
 namespace weir {
 
-/// Makes the entry's peer address a former one. No broker can call it until it has moved.
+/// Makes the entry's peer address a former one, and empties the others. Nobody can call it until it has moved.
 void leave_address(Member& listed);
 /// Gives an entry of the membership another's addresses. A new peer address begins a new tenure.
 void move_member(Member& listed, const Member& to);

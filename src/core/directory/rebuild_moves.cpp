@@ -32,8 +32,10 @@ void Rebuild::move_with_others(Membership membership, const Store::Value& stored
   }
   if (!attempt.waiting_for.empty()) return;
   // If all others have moved, this may be a copy, and a retired broker's address may still be in use in the original.
-  if (attempt.staying.empty())
+  if (attempt.staying.empty()) {
+    ++membership.relocations;
     for (Member* member : retired) leave_address(*member);
+  }
   replace_membership(membership, stored);
 }
 

@@ -8,6 +8,10 @@
 
 namespace weir {
 
+/// The answer to a process whose receipt LogHistory::is_of_a_copy(). Nothing else that it says of its name holds here.
+inline const Error kHasUsedACopy{
+    Code::data_lost, "this process has used a restored copy of the cluster, and what it did there is not here"};
+
 /// A *receipt* goes with a client's answers, and proves that one log was once saved up to some position. The client
 /// brings its last when it resumes, and so shows whether the log has gone back. A Replica owns this.
 class Receipts {

@@ -237,6 +237,20 @@ TEST_P(RestoreOfSnapshotsWithoutEtcd, KeepsTheSessionsOfTheEarlierOnes) {
   until_received(accept_gap(absent), publish_once());
 }
 
+TEST_F(PartialRestore, UnderASlowClockDoesNotPassForADrill) {
+  begin();
+  Subscriber& absent = absent_reader();
+  back_up_all();
+  for (Machine* machine : cluster->machines()) machine->time_of_day_error = 1h;
+  restart_all();
+  Publisher& pub = feed();
+  acknowledged(pub.publish({"red"}));
+  for (Machine* machine : cluster->machines()) machine->time_of_day_error = {};
+  restore_all();
+  EXPECT_EQ(ending_of(pub), Code::data_lost);
+  EXPECT_EQ(ending_of(successor(absent)), Code::data_lost);
+}
+
 /// The parameter says whether the broker joins again, with an empty folder.
 class RestoreToBeforeAJoin : public Restore, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(, RestoreToBeforeAJoin, testing::Bool());

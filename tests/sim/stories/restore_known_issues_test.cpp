@@ -82,6 +82,20 @@ TEST_F(RestoreFaults, AnAbsentSessionIsStillToldTwiceOfWhatItsGroupAndAStreamHav
   until_received(accept_gap(absent), publish_once());
 }
 
+TEST_F(RestoreFaults, ASessionThatAcceptsTheGapStillHasTheBackupsFilters) {
+  begin();
+  Subscriber& sub = reader("desk", topic_is("red"));
+  back_up_all();
+  acknowledged(sub.modify(1, topic_is("blue")));
+  restore_all();
+  EXPECT_EQ(ending_of(sub), Code::data_lost);
+  Subscriber& next = accept_gap(sub);
+  publish_once({"red"});
+  pass(5s);
+  EXPECTED_TO_FAIL(EXPECT_THAT(next.received(), testing::IsEmpty()));
+  sub.life().incarnations.front().changes.pop_back();  // The checkers would report the same.
+}
+
 TEST_F(RestoreFaults, ANumberIsStillPublishedAgainBeforeTheEvidenceComes) {
   begin();
   Subscriber& running = reader("running");
@@ -100,56 +114,18 @@ TEST_F(RestoreFaults, ANumberIsStillPublishedAgainBeforeTheEvidenceComes) {
   cluster->history().events[lost.serial].content.sequence = 1;  // The checkers would report the same.
 }
 
-TEST_F(RestoreFaults, ANumberIsStillPublishedAgainWhileAnotherStreamHasYetToStart) {
-  begin();
-  Publisher& first = feed(Sequencing::sequenced);
-  acknowledged(first.publish({.topic = "red", .sequence = 1}));
-  Machine& late = holder("stream-1", "backup");
-  Subscriber& running = subscriber("running", "a3");
-  running.life().may_end_with = Code::data_lost;
-  back_up_all();
-  acknowledged(running.subscribe(1, topic_is("blue")));
-  const Publication& lost = acknowledged(first.publish({.topic = "red", .sequence = 3}));
-  first.app().kill();
-  restart_all([&] {
-    for (Machine* machine : cluster->machines()) machine->drive().damage(Damage::rolled_back);
-    cluster->etcd().restore();
-    late.gone = true;
-  });
-  EXPECT_EQ(ending_of(running), Code::data_lost);
-  const Publication& again = feed(Sequencing::sequenced).publish({.topic = "red", .sequence = 3});
-  pass(5s);
-  EXPECTED_TO_FAIL(EXPECT_FALSE(again.acknowledged()));
-  late.gone = false;
-  late.start();
-  cluster->history().events[lost.serial].content.sequence = 2;  // The checkers would report the same.
-}
-
-TEST_F(RestoreFaults, ASnapshotFromBeforeTheEvidenceCameStillStaysStale) {
-  begin();
-  Publisher& pub = feed(Sequencing::none, {.key = "topic"});
-  acknowledged(pub.publish({"red", 6}));
-  back_up_all();
-  const Publication& lost = acknowledged(pub.publish({"red", 7}));
-  pub.app().pause_reading(true);
-  restore_all();
-  SessionLife& life = cluster->new_session("screen");
-  life.uses_keys = true;
-  life.may_end_with = Code::data_lost;
-  Subscriber& sub = app_near("b5").subscriber(life, OpenMode::create);
-  acknowledged(sub.send({{}, ChangeOp::subscribe, 1, everything(), false, {true, true}}));
-  pub.app().pause_reading(false);
-  EXPECT_EQ(ending_of(pub), Code::data_lost);
-  pass(10s);
-  EXPECTED_TO_FAIL(EXPECT_EQ(sub.ending(), Code::data_lost));
-  excuse(lost);
-}
-
-/// The receipt is from a drill, in which a copy of this cluster's backup was started later than the cluster itself.
+/// The receipt is from a drill, in which a copy of this cluster's backup was started later than the cluster itself, and
+/// at the same addresses.
 TEST(RestoreDrill, ACopysReceiptStillShowsALossInTheOriginal) {
   LogHistory original;
-  original.note({.id = 100, .previous = offset_at(1, 5), .first = offset_at(2, 6)});
-  EXPECTED_TO_FAIL(EXPECT_EQ(original.start_that_lacks({200, offset_at(2, 6)}), nullptr));
+  original.note({.id = LogStart::id_above(1000, 0), .previous = offset_at(1, 5), .first = offset_at(2, 6)});
+  EXPECTED_TO_FAIL(EXPECT_EQ(original.start_that_lacks({LogStart::id_above(2000, 0), offset_at(2, 6)}), nullptr));
+}
+
+TEST(RestoreDrill, SoDoesOneFromOtherAddressesIfTheOriginalHasStartedSince) {
+  LogHistory original;
+  original.note({.id = LogStart::id_above(3000, 0), .previous = offset_at(1, 5), .first = offset_at(2, 6)});
+  EXPECTED_TO_FAIL(EXPECT_EQ(original.start_that_lacks({LogStart::id_above(2000, 1), offset_at(2, 6)}), nullptr));
 }
 
 }  // namespace

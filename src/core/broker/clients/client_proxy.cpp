@@ -13,6 +13,7 @@ ClientProxy::ClientProxy(Context& context, Network& network, FrameProxy::OnClose
                    std::bind_front(&ClientProxy::forget, this)) {}
 
 BrokerId ClientProxy::broker_at(std::string_view address) const {
+  if (address.empty()) return kNoBroker;  // See leave_address().
   for (std::uint32_t id = 0; id < context_.cluster.membership.members.size(); ++id) {
     const Member& member = context_.cluster.membership[BrokerId{id}];
     if (member.client_address == address && !member.retired && BrokerId{id} != context_.cluster.self)

@@ -12,11 +12,13 @@ std::vector<std::string> addresses_of_neighbours(const ClusterView& cluster) {
   std::vector<std::string> addresses;
   for (const BrokerId neighbour : cluster.layout.neighbours(cluster.self))
     addresses.push_back(cluster.membership[neighbour].client_address);
+  std::erase(addresses, "");  // See leave_address().
   if (!addresses.empty()) return addresses;
   // All the others are draining. They can still tell a client where to go if this broker is replaced.
   constexpr std::size_t kMostDraining = 4;
   for (const Member& member : cluster.membership.members)
-    if (!member.retired && &member != &cluster.membership[cluster.self] && addresses.size() < kMostDraining)
+    if (!member.retired && !member.client_address.empty() && &member != &cluster.membership[cluster.self] &&
+        addresses.size() < kMostDraining)
       addresses.push_back(member.client_address);
   return addresses;
 }

@@ -52,7 +52,7 @@ class NameResolver {
     /// This broker must lead the stream.
     virtual std::optional<std::uint64_t> taken_from(LogId stream, std::string_view name,
                                                     std::uint64_t instance) const = 0;
-    /// Shows a publisher's receipt to a stream that this broker leads, and returns whether that has gone back.
+    /// Shows a publisher's receipt to a stream that this broker leads, and returns whether that lacks it.
     virtual bool show_receipt(LogId stream, Bytes receipt) = 0;
     /// Returns the log that knows the name, or kNoLog.
     virtual LogId find(wire::Role role, std::string_view name) const = 0;

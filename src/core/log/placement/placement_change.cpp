@@ -281,7 +281,8 @@ LogStart PlacementChange::next_start(const Placement& next) const {
   // A start that our copy lacks passes on what was known of it.
   LogStart start = placement_.start.id > logged ? placement_.start : LogStart{};
   const std::uint64_t now = std::max<std::int64_t>(context_.read_time_of_day() / 1ns, 0);
-  start.id = std::max({now, logged, placement_.start.id}) + 1 + next.replication_id % kRandomRange;
+  start.id = LogStart::id_above(std::max({now, logged, placement_.start.id}) + next.replication_id % kRandomRange,
+                                context_.cluster.membership.relocations);
   start.is_afresh |= next.reset_count > placement_.reset_count;
   if (const auto* taking_over = state_.get_if<TakingOver>()) start.loss = std::max(start.loss, taking_over->loss);
   return start;

@@ -57,6 +57,8 @@ void PublisherOpener::open(ChannelKey key, const wire::Open& open, Account* acco
   }
   entry_.append();  // Append what has been gathered, so that the publisher table is up to date.
 
+  const std::optional<LogPosition> position = replica_.read_receipt(open.receipt);
+  if (position && publisher_table_.history().is_of_a_copy(*position)) return refuse_once_saved(key, kHasUsedACopy);
   const PublisherTable::Publisher* known = record_of(open.name);
   const NameHolder present = known ? known->holder() : NameHolder{};
   const NameHolder::Verdict verdict = known ? present.judge(open) : NameHolder::Verdict::obey;
@@ -83,7 +85,6 @@ void PublisherOpener::open(ChannelKey key, const wire::Open& open, Account* acco
   // If a publisher has had more answers than the table records, and its claim shows that the name has not changed
   // hands, then the log has lost them.
   if (verdict != NameHolder::Verdict::obey || (open.resuming && (!known || open.answered > known->outcomes.taken))) {
-    const std::optional<LogPosition> position = replica_.read_receipt(open.receipt);
     const bool has_gone_back = position && publisher_table_.history().start_that_lacks(*position);
     const bool is_lost = !known || has_gone_back || verdict == NameHolder::Verdict::other_life ||
                          present.has_forgotten(open) ||
