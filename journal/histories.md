@@ -13,7 +13,7 @@ and each reader consulted another one.
 3. A recovery keeps all the state that is intact.
 4. An order is no proof that a machine has stopped.
 
-`tests/model/history.pml` checks the first two for a stream in 42,024 states, and shows four ways to get them wrong. Session groups and the other two rules are left to the
+`tests/model/history.pml` checks the first two for a stream in 42,024 states, and shows four ways to get them wrong. `notice.pml` checks how a break reaches the other logs. The other two rules are left to the
 simulator's `restore_test.cpp`.
 
 ## Naming a history

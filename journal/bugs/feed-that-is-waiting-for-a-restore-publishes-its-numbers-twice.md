@@ -9,11 +9,12 @@
 **What no fix can mend.** Numbers that it publishes before the evidence arrives are repeated. Until then the disks are byte for byte those of a power cut at the time of the backup, after which the feed must go on
 unaided, however long a subscriber stays away ([rule 2](../fault-model.md)).
 
-**Still open.** If only another log has shown the restore, numbers are repeated until every stream has started, since one that is silent may have stayed up. Sequenced names could wait for it, but would then wait after any
-log's break during a site's outage. That has not been tried.
+**Later.** If only another log had shown the restore, numbers were repeated until every stream had started, since one that is silent may have stayed up. The membership now records such a break as
+`suspected_restore`, and sequenced names wait meanwhile. The first idea was to leave the verdict to the broken log's primary, as before. But that hears from other streams only if it has sessions, so the wait might never end.
+Each stream's primary now speaks for itself.
 
-**Test.** `Restore.ASequencedPublisherThatOpenedBefore...`. `RestoreFaults.ANumberIsStill...` shows the repeats, and is expected to fail.
+**Test.** `Restore.ASequencedPublisherThatOpenedBefore...`, `LateNotice.NoNumberIsPublishedAgain...` and `tests/model/notice.pml`. `RestoreFaults.ANumberIsStill...` shows the repeats that remain, and is expected to fail.
 
-**Cost.** One more number for each name.
+**Cost.** One more number for each name. If some log has a break, a stream is down and all other streams have restarted, a new sequenced process waits for that stream, unless it says where to go on.
 
 **Found by** an independent check of clients' records across restores.

@@ -8,7 +8,10 @@
 
 **Test.** `ForkedEtcd.ABrokerThatStartedDuringARebuild...`, and `Simulation.ABrokerThatHasJustRebuiltAForkedEtcd...`, which runs the seed.
 
-**Cost.** None. A broker that also restarts at that moment cannot be told from a folder that missed a restore. It exits, and its folder must be moved aside.
+**Cost.** None.
+
+**After a restart.** A broker that also restarted at that moment still exited. Its folder now records when it last took part in a rebuild, and only a stream's start after that time counts against it
+(`LateNotice.ABrokerThatRestartsAsEtcd...`). Like the rest of this check, that needs the clocks to be roughly right.
 
 **Later.** In plain seed 1320528, a broker with an emptied disk heard of a confirmed write from its peers, and etcd was restored before it had finished a check. It exited in the same way. A folder now remembers that verdict, so it
 stayed out. The check is therefore not made by a process that has enrolled, for which etcd must have had all that its folder knew of (`Simulation.ABrokerWithAnEmptiedDisk...`).

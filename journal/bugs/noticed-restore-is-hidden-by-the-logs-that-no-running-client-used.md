@@ -16,7 +16,7 @@ without filters. Snapshots, replays and new sequenced processes heed the record 
 **Test.** `Restore.ThatOnly...`.
 
 **Cost.** Every session and sequenced name is told of a noticed restore, though it may have lost nothing. The same holds if only two disks go back while the whole cluster is down, since that looks no different.
-A session is told twice if it is owed events of the backup's last moments. Starts are paired by their times of day. A group that stays down for a day, or until lost names are cleared, logs no break,
-so the notice of a stream's gap now says to check the filters too.
+A session is told twice if it is owed events of the backup's last moments. Starts are paired by their times of day. A group that [started late](group-that-starts-late-after-a-restore-logs-no-break.md) at first logged no break.
+The notice of a stream's gap may come before the group's break, so it says to check the filters too.
 
 **Found by** independent tests of restores and of the operator's tools.

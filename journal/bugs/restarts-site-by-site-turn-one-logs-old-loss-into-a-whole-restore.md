@@ -4,7 +4,7 @@
 
 **Cause.** [A break counts for all logs](noticed-restore-is-hidden-by-the-logs-that-no-running-client-used.md) once every stream has started within a day of it. That was asked again and again, and nothing recorded that a stream had been running meanwhile.
 
-**Fix.** If the broken log's primary has heard from a stream that has no such start, it lists the break in `Membership::lone_breaks`.
+**Fix.** The primary of a stream that has no such start lists the break in `Membership::lone_breaks`.
 
 **Test.** `PartialRestore.OfOneStreamDoesNotBecome...`.
 

@@ -1,14 +1,15 @@
-# A snapshot that is taken before a restore is revealed stays stale
+# A snapshot that was taken before a restore was revealed stayed stale
 
-**Status: open.**
+**How it showed.** A new session took a snapshot after a restore, before any running client had reconnected. It showed a value that had been replaced, and was not told when the loss came to light.
 
-**How it shows.** A new session takes a snapshot after a restore, before any running client has reconnected. It shows a value that had been replaced, and is not told when the loss comes to light.
+**Cause.** A stream's late notice concerned only sessions that had read across the break. A group's break spared those that are temporary or were made since with `create`.
 
-**Cause.** A stream's late notice concerns only sessions that have read across the break. A group's break spares those that are temporary or were made since with `create`.
+**Fix.** A snapshot rests on the whole of every stream, so `SessionTable::SnapshotTaken` makes its session count as having read from the start. Any loss that is found later then concerns it.
 
-**Why it is not fixed.** No fix has been built. Telling every session that wants leaves would tell an older one twice, since only epochs show who has been told already.
-A snapshot could instead lower its session's `sure_since`, as a replay does.
+**Rejected.** Telling every session that wants leaves would tell an older one twice, and would miss a snapshot without leaves.
 
-**Test.** `RestoreFaults.ASnapshotFromBefore...` is expected to fail.
+**Test.** `LateNotice.ASessionIsToldIfItTookASnapshot...` and `LateNotice.SoItIs...`.
+
+**Cost.** One small note for each batch of changes that takes a snapshot. Such a session is also told of a late loss in its own group that it is too new to have suffered.
 
 **Found by** an independent check of clients' records across restores.

@@ -400,6 +400,36 @@ class ReleasedClientThroughARestore(UpgradeTest):
         change = {"op": "subscribe", "filter": "n < 0"}
         self.assertEqual(self.told_to_an_absent_session(["sub", "--session", "running", "--stdin"], change), "data_lost")
 
+    def ending_of_a_session_that_is_newer_than_the_backup(self, is_revealed):
+        cluster, backup = self.folder / "cluster", self.folder / "backup"
+        self.start(False)
+        stop(self.process)
+        subprocess.run(["cp", "-a", "--sparse=always", cluster, backup], check=True)
+        self.start(False)
+        if is_revealed:
+            self.subscribe("a1", "witness", "n > 0")
+        with self.released():
+            newer = self.subscribe("a1", "newer", "n > 0")
+        newer.process.send_signal(signal.SIGSTOP)
+        self.addCleanup(newer.process.send_signal, signal.SIGCONT)
+        stop(self.process)
+        cluster.rename(self.folder / "replaced")
+        backup.rename(cluster)
+        self.start(False)
+        if is_revealed:
+            wait_until(lambda: "names_lost" in weir("status", "--json", "--server", self.brokers["a2"]["client"]).stdout,
+                       "the restore to be noticed")
+        newer.process.send_signal(signal.SIGCONT)
+        return newer.next().get("code")
+
+    def test_a_session_that_is_newer_than_the_backup_is_not_called_deleted(self):
+        self.assertEqual(self.ending_of_a_session_that_is_newer_than_the_backup(is_revealed=True), "data_lost")
+
+    def test_it_still_is_until_somebody_reveals_the_restore(self):
+        ending = self.ending_of_a_session_that_is_newer_than_the_backup(is_revealed=False)
+        with self.expected_to_fail("'session_deleted' != 'data_lost'"):
+            self.assertEqual(ending, "data_lost")
+
     def test_a_tenants_released_client_does_not_yet_reveal_it(self):
         told = self.told_to_an_absent_session(["pub", "--name", "running"], {"n": 0}, is_secure=True)
         with self.expected_to_fail("None != 'data_lost'"):

@@ -32,39 +32,50 @@ Directory::Revision reset_of_group(const Replica& replica, const Membership& mem
 
 void BindingAudit::work() {
   if (directory_.rebuild()) return;
-  const KnownWrite& newest = directory_.local_copy().header().newest;
   for (const auto& [log, replica] : logs_.replicas()) {
     if (!replica->is_leading()) continue;
     if (directory_.generation() > 0 || reset_of_group(*replica, context_.cluster.membership) != 0) advance(*replica);
-    const LogStart* const latest =
-        context_.clock.housekeeping ? replica->state_machine().history().latest_break() : nullptr;
-    if (latest && latest->must_be_reported())
-      membership_watcher_.report_break(log, latest->id, restore_shown_by(replica->state_machine().history(), *latest),
-                                       directory::revision_of(newest.generation, newest.write.revision));
+    if (!context_.clock.housekeeping) continue;
+    const LogHistory& history = replica->state_machine().history();
+    if (const LogStart* const latest = history.latest_break(); latest && latest->must_be_reported())
+      report(log, {latest->id, latest == history.starts().data() ? 0 : std::prev(latest)->id},
+             extent_of(history, *latest));
+    if (context_.cluster.membership.is_stream(log)) judge_suspected_restore(log);
   }
   if (context_.clock.housekeeping)
     std::erase_if(passes_, [this](const auto& pass) { return !logs_.replicas().contains(pass.first); });
 }
 
+void BindingAudit::report(LogId log, WholeRestore restore, BreakExtent extent) {
+  const KnownWrite& newest = directory_.local_copy().header().newest;
+  membership_watcher_.report_break(log, restore, extent,
+                                   directory::revision_of(newest.generation, newest.write.revision));
+}
+
 /// One log's break may be all that shows a restore of everything, but not if some stream has stayed up.
-WholeRestore BindingAudit::restore_shown_by(const LogHistory& history, const LogStart& broken) {
+BreakExtent BindingAudit::extent_of(const LogHistory& history, const LogStart& broken) {
   const auto is_simultaneous = [&](const Restart& restart) { return history.at_about(restart.id) == &broken; };
   const Membership& membership = context_.cluster.membership;
-  if (std::ranges::count(membership.lone_breaks, broken.id) > 0) return {};
-  bool have_all_started = true;
+  if (std::ranges::count(membership.lone_breaks, broken.id) > 0) return BreakExtent::lone;
+  BreakExtent extent = BreakExtent::whole;
   for (std::uint32_t stream = 0; stream < membership.shape.streams; ++stream) {
     const Placement& placement = placements_.of(LogId{stream});
     if (std::ranges::any_of(placement.restarts, is_simultaneous)) continue;
-    have_all_started = false;
-    // A stream that is silent may yet start. One that is running must not pass for such a one at its next restart.
-    if (const Offset heard = edge_.upstream().wants(stream) ? edge_.upstream().cursor(stream) : 0;
-        heard != 0 && epoch_of(heard) <= placement.epoch) {
-      membership_watcher_.report_lone_break(broken.id);
-      break;
-    }
+    if (placement.start.id > broken.id) return BreakExtent::lone;
+    extent = BreakExtent::unknown;
   }
-  if (!have_all_started) return {};
-  return {broken.id, &broken == history.starts().data() ? 0 : std::prev(&broken)->id};
+  return extent;
+}
+
+/// Every stream that runs takes part, so the question is open only while some stream is down.
+void BindingAudit::judge_suspected_restore(LogId led_stream) {
+  const WholeRestore suspected = context_.cluster.membership.suspected_restore;
+  if (suspected.start == 0) return;
+  const auto has_started = [&](LogId stream) { return suspected.may_precede(placements_.of(stream).start.id); };
+  if (!has_started(led_stream)) return membership_watcher_.rule_out_suspected_restore();
+  for (std::uint32_t stream = 0; stream < context_.cluster.membership.shape.streams; ++stream)
+    if (!has_started(LogId{stream})) return;
+  report(led_stream, suspected, BreakExtent::whole);
 }
 
 void BindingAudit::advance(Replica& replica) {

@@ -54,7 +54,9 @@ class BindingAudit {
     Instant resume_at;
   };
 
-  WholeRestore restore_shown_by(const LogHistory& history, const LogStart& broken);
+  void report(LogId log, WholeRestore restore, BreakExtent extent);
+  BreakExtent extent_of(const LogHistory& history, const LogStart& broken);
+  void judge_suspected_restore(LogId led_stream);
   void advance(Replica& replica);
   void take_step(Replica& replica, const std::shared_ptr<Pass>& pass);
   /// Counts a request as in flight. If it succeeds, the pass goes on to `next`.

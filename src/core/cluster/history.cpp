@@ -9,9 +9,14 @@
 namespace weir {
 
 constexpr std::uint64_t kRelocationBits = 0xff;
+constexpr std::uint64_t kMostApartNs = std::chrono::nanoseconds(std::chrono::hours(24)).count();
 
 std::uint64_t LogStart::id_above(std::uint64_t least, std::uint32_t relocations) {
   return (least | kRelocationBits) + 1 + std::min<std::uint64_t>(relocations, kRelocationBits);
+}
+
+bool WholeRestore::may_precede(std::uint64_t id) const {
+  return start != 0 && id > std::midpoint(start_before, start) && id + kMostApartNs > start;
 }
 
 void LogHistory::note(const LogStart& start) {
@@ -58,19 +63,24 @@ bool LogHistory::has_break_after(Offset offset) const {
   return std::ranges::any_of(starts_, [&](const LogStart& start) { return start.is_break() && start.first > offset; });
 }
 
-static const LogStart* nearest_to(std::uint64_t id, std::span<const LogStart> starts) {
-  constexpr std::uint64_t kMostApartNs = std::chrono::nanoseconds(std::chrono::hours(24)).count();
-  const auto distance = [id](const LogStart& start) { return std::max(start.id, id) - std::min(start.id, id); };
-  const auto nearest = std::ranges::min_element(starts, {}, distance);
-  return nearest != starts.end() && distance(*nearest) < kMostApartNs ? &*nearest : nullptr;
+static std::uint64_t distance_between(std::uint64_t one, std::uint64_t other) {
+  return std::max(one, other) - std::min(one, other);
 }
 
-const LogStart* LogHistory::at_about(std::uint64_t id) const { return nearest_to(id, starts_); }
+static const LogStart* nearest_to(std::uint64_t id, std::span<const LogStart> starts) {
+  const auto distance = [id](const LogStart& start) { return distance_between(start.id, id); };
+  return starts.empty() ? nullptr : &*std::ranges::min_element(starts, {}, distance);
+}
+
+const LogStart* LogHistory::at_about(std::uint64_t id) const {
+  const LogStart* const nearest = nearest_to(id, starts_);
+  return nearest && distance_between(nearest->id, id) < kMostApartNs ? nearest : nullptr;
+}
 
 const LogStart* LogHistory::after(const WholeRestore& restore) const {
-  const auto first = std::ranges::find_if(
-      starts_, [&](const LogStart& start) { return start.id > std::midpoint(restore.start_before, restore.start); });
-  return restore.start != 0 ? nearest_to(restore.start, {first, starts_.end()}) : nullptr;
+  const auto first =
+      std::ranges::find_if(starts_, [&](const LogStart& start) { return restore.may_precede(start.id); });
+  return nearest_to(restore.start, {first, starts_.end()});
 }
 
 const LogStart* LogHistory::latest_break() const {

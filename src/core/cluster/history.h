@@ -53,6 +53,9 @@ struct WholeRestore {
   static constexpr int kFieldNumbers[] = {1, 2};
   /// The ids of that log's broken start and of the one before it. Zero means that there is none.
   std::uint64_t start = 0, start_before = 0;
+
+  /// Whether another log's start with that id is too late to be one from before the backup.
+  bool may_precede(std::uint64_t id) const;
 };
 
 /// The starts that lead to a log's present state. Its state machine owns it, so it goes back with the disks. Whoever
@@ -78,10 +81,11 @@ class LogHistory {
   bool has_break_after(Offset offset) const;
   /// The start that is nearest in time to another log's, if it is near enough to have followed the same outage.
   const LogStart* at_about(std::uint64_t id) const;
-  /// The start that followed it, or null.
+  /// The start that followed it, however late, or null.
   const LogStart* after(const WholeRestore& restore) const;
   /// The last one that has an id, or null.
   const LogStart* latest_break() const;
+  std::uint64_t id_of_latest_break() const { return latest_break() ? latest_break()->id : 0; }
   /// The worst loss before any start that is later than the one with that id.
   LogStart::Loss loss_since(std::uint64_t id) const;
 

@@ -81,7 +81,7 @@ struct Shape {
 /// Who is in the cluster. A BrokerId is an index into `members`, which only grows.
 struct Membership {
   static constexpr const char* kKey = "membership";  ///< In the directory.
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 10, 30, 31, 32, 33, 34, 35};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 10, 30, 31, 32, 33, 34, 35, 36};
 
   Shape shape;
   std::vector<Member> members;
@@ -101,6 +101,8 @@ struct Membership {
   std::vector<std::uint64_t> lone_breaks = {};  ///< The ids of broken starts through which some stream kept running.
   /// How often all brokers have come up at new addresses at once, as a copy of the cluster does. See LogStart::id.
   std::uint32_t relocations = 0;
+  /// A break that will become `last_restore` if all streams start from their disks, or else join `lone_breaks`.
+  WholeRestore suspected_restore = {};
 
   bool has_lost_names() const { return names_lost_in != 0 || names_lost_at != 0; }
   bool has_lost_names_since(std::uint64_t known_break) const {

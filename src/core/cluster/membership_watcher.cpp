@@ -271,15 +271,21 @@ void MembershipWatcher::set_names_lost_in(std::uint64_t generation, std::functio
                   encode_directory_value(membership, cluster.membership_bytes), finish);
 }
 
-void MembershipWatcher::report_break(LogId log, std::uint64_t start, WholeRestore restore, Directory::Revision now) {
+void MembershipWatcher::report_break(LogId log, WholeRestore restore, BreakExtent extent, Directory::Revision now) {
   const ClusterView& cluster = context_.cluster;
-  const bool is_stream = cluster.membership.is_stream(log);
-  const bool is_new_restore = restore.start > cluster.membership.last_restore.start;
-  const bool loses_names = (!is_stream || restore.start != 0) && start > cluster.membership.last_reported_break;
-  if (!loses_names && !is_new_restore && (!is_stream || cluster.membership.has_lost_publishers)) return;
+  const std::uint64_t start = restore.start;
+  const bool is_stream = cluster.membership.is_stream(log), is_whole = extent == BreakExtent::whole;
+  const bool is_new = start > cluster.membership.last_restore.start;
+  const bool is_new_restore = is_new && is_whole;
+  const bool is_suspected = is_new && extent == BreakExtent::unknown && cluster.membership.suspected_restore.start == 0;
+  const bool loses_names = (!is_stream || is_whole) && start > cluster.membership.last_reported_break;
+  if (!loses_names && !is_new_restore && !is_suspected && (!is_stream || cluster.membership.has_lost_publishers))
+    return;
   Membership membership = cluster.membership;
   membership.has_lost_publishers |= is_stream || is_new_restore;
   if (is_new_restore) membership.last_restore = restore;
+  if (is_new_restore && start >= membership.suspected_restore.start) membership.suspected_restore = {};
+  if (is_suspected) membership.suspected_restore = restore;
   if (loses_names) {
     membership.last_reported_break = start;
     membership.names_lost_at = std::max(now, cluster.membership_revision);
@@ -287,9 +293,9 @@ void MembershipWatcher::report_break(LogId log, std::uint64_t start, WholeRestor
   report(membership);
 }
 
-void MembershipWatcher::report_lone_break(std::uint64_t start) {
+void MembershipWatcher::rule_out_suspected_restore() {
   Membership membership = context_.cluster.membership;
-  membership.lone_breaks.push_back(start);
+  membership.lone_breaks.push_back(std::exchange(membership.suspected_restore, {}).start);
   report(membership);
 }
 

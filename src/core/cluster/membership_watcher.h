@@ -7,6 +7,9 @@
 
 namespace weir {
 
+/// Whether a log's break shows a restore of everything. That is unknown while some stream has yet to start.
+enum class BreakExtent : std::uint8_t { lone, unknown, whole };
+
 /// Makes the entry's peer address a former one, and empties the others. Nobody can call it until it has moved.
 void leave_address(Member& listed);
 /// Gives an entry of the membership another's addresses. A new peer address begins a new tenure.
@@ -55,9 +58,9 @@ class MembershipWatcher {
   void update(std::string name, std::function<Error(Member&)> change, std::function<void(Error)> done);
   /// Has the membership say that the log has that break, since the directory may have gone back with it. Call it again
   /// and again. A stream's break loses no session's name unless it shows a restore.
-  void report_break(LogId log, std::uint64_t start, WholeRestore restore, Directory::Revision now);
-  /// Adds it to Membership::lone_breaks. Call it until that has happened.
-  void report_lone_break(std::uint64_t start);
+  void report_break(LogId log, WholeRestore restore, BreakExtent extent, Directory::Revision now);
+  /// Moves it to Membership::lone_breaks. Call it until that has happened.
+  void rule_out_suspected_restore();
   /// Sets Membership::names_lost_in. It fails unless the directory still has the membership of the ClusterView.
   void set_names_lost_in(std::uint64_t generation, std::function<void(bool is_set)> done,
                          Directory::Revision cleared_at = 0);

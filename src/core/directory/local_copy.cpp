@@ -107,9 +107,10 @@ void LocalCopy::merge_unconfirmed(const Store::Writes& shown) {
                 [&](const Store::WriteId& kept) { return std::ranges::count(shown, kept) && kept != shown.back(); });
 }
 
-void LocalCopy::set_contributed_to(std::uint64_t generation) {
+void LocalCopy::set_contributed_to(std::uint64_t generation, std::uint64_t time_of_day_ns) {
   if (header_.contributed_to == generation) return;
   header_.contributed_to = generation;
+  header_.contributed_at = time_of_day_ns;
   write({.header = header_});
   contribution_mark_ = journal_.written();
 }

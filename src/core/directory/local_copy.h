@@ -21,7 +21,7 @@ class LocalCopy {
   static constexpr LogId kLog{raw(kNoLog) - 1};
 
   struct Header {
-    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 10, 11, 30, 31, 40};
+    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 10, 11, 30, 31, 32, 40};
     bool has_cluster = false;
     std::uint64_t identity = 0;
     KnownWrite newest;
@@ -34,7 +34,8 @@ class LocalCopy {
     /// FolderCheck.
     std::vector<LogPosition> unchecked_streams = {};
     bool is_left_behind = false;  ///< etcd has shown that this folder missed a restore, and has not accepted it since.
-    std::uint64_t folder = 0;     ///< A random id of this data folder, which its copies share.
+    std::uint64_t contributed_at = 0;  ///< When `contributed_to` last rose, in nanoseconds since 1970.
+    std::uint64_t folder = 0;          ///< A random id of this data folder, which its copies share.
   };
   /// The body of one journal record.
   struct Update {
@@ -91,7 +92,7 @@ class LocalCopy {
   Journal::Mark newest_value_mark() const { return newest_value_mark_; }
   Journal::Mark flushed() const { return journal_.flushed(); }
   bool is_on_disk(Journal::Mark mark) const { return mark <= flushed(); }
-  void set_contributed_to(std::uint64_t generation);
+  void set_contributed_to(std::uint64_t generation, std::uint64_t time_of_day_ns);
   /// Whether a restart would find the present value of `contributed_to`.
   bool is_contribution_on_disk() const { return is_on_disk(contribution_mark_); }
   /// Keeps the value unless one at least as new is here already. Returns whether it did.

@@ -102,7 +102,8 @@ void Rebuild::check_for_another_history(const Root& root, const Store::Value& st
   const auto start_in = [](Bytes value) {
     return decode_directory_value<Placement>(value).value_or(Placement{}).start.id;
   };
-  std::uint64_t known_start = 0;
+  // A broker may have missed a start, and then helped in a rebuild, which etcd has lost. It shares that history.
+  std::uint64_t known_start = local_.header().contributed_at;
   for (const auto& [key, value] : local_.values())
     if (key.starts_with(kStreamKeys)) known_start = std::max(known_start, start_in(value.bytes));
 
@@ -209,7 +210,7 @@ void Rebuild::finish_own_part(const std::string& key) {
   }
   // A broker that restarts without this record believes that it was left out, and forgets what it knew. If its disk
   // hangs, that is still better than holding up every failover in the cluster.
-  local_.set_contributed_to(attempt.generation);
+  local_.set_contributed_to(attempt.generation, std::max<std::int64_t>(context_.read_time_of_day() / 1ns, 0));
   context_.names_listed_in = attempt.generation;
   attempt.disk_deadline =
       std::min(attempt.disk_deadline, context_.clock.now + context_.settings[setting::failback_delay]);

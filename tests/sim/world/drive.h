@@ -52,6 +52,8 @@ class Drive : public Disk {
   void back_up() { backup_ = files_; }
   /// No process may have the disk mounted.
   void restore_backup_of(const Drive& other) { files_ = other.backup_; }
+  /// Restores the backup, and keeps what that replaces as the next. No process may have the disk mounted.
+  void swap_with_backup() { std::swap(files_, backup_); }
   /// Damages the files. No process may have the disk mounted.
   void damage(Damage damage);
   /// These three may be used while a process has the disk mounted. What it goes on writing to a deleted file is lost.

@@ -40,6 +40,8 @@ class Etcd {
   void back_up() { backup_ = contents_; }
   /// Goes back to the last backup, or to nothing if there is none. Revisions go back too, and are handed out again.
   void restore() { go_back_to(backup_); }
+  /// The same, and what that replaces becomes the backup.
+  void swap_with_backup() { go_back_to(std::exchange(backup_, contents_)); }
   void lose_data() { go_back_to({}); }
   /// Gives etcd a second branch, which is at first a copy of the leading one. A member that is on it answers reads. It
   /// passes swaps to the leading branch and never answers them, unless `both_take_writes`.

@@ -99,7 +99,8 @@ void log_start_of_replay(const Session& session, const WholeRestore& restore) {
   const bool spans_it = restore.start != 0 && std::cmp_less(start.time, restore.start);
   session.group->write(SessionTable::ReplayStarted::of(session.number(), start, spans_it));
   const LogStart* const restart = session.group->session_table().history().after(restore);
-  if (spans_it && !(restart && restart->is_break())) session.group->write(SessionTable::StoppedAtGap{session.number()});
+  if (spans_it && !(restart && restart->is_break()))
+    session.group->write(session.group->session_table().note_of_a_stop(session.number()));
 }
 
 }  // namespace
@@ -395,6 +396,9 @@ void ChangeCommitter::log_batch(Session& session, const OffsetVector& offsets) {
     const SessionTable::Snapshot snapshot = change.wants_snapshot ? current : none;
     group.write(SessionTable::LeavesWanted{number, change.id, is_renewal ? outdated : snapshot});
   }
+  if (changes.may_need_queries &&
+      std::ranges::any_of(batch, [](const ChangePtr& change) { return change->wants_snapshot && !change->refusal; }))
+    group.write(SessionTable::SnapshotTaken{number, group.session_table().history().id_of_latest_break()});
   group.write_cost(session, cost);
   const std::uint64_t heard = must_prove_refusals_heard(session) ? changes.answered : changes.client_has;
   group.write(SessionTable::RequestsTaken{number, request, heard, session.has_written_bookmark});

@@ -245,7 +245,8 @@ void StreamQueries::take_answer(Task& task, flow::Stream stream, const flow::Que
 
 void StreamQueries::take_rows(Task& task, Query::Page& page, std::int64_t& budget) {
   const Session& session = *task.session;
-  if (page.answer.may_lack_values)
+  // This group may have logged its break for a restore before the stream has heard of that.
+  if (page.answer.may_lack_values || flows_.context.cluster.membership.last_restore.start != 0)
     for (Snapshot& snapshot : task.snapshots)
       mark_incomplete(
           task, snapshot,

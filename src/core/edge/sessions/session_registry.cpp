@@ -186,7 +186,7 @@ void SessionRegistry::stop_at_gap(Session& session, const OffsetVector& beyond) 
   if (is_temporary(session.name) || has_gap(beyond)) return end_permanently(group, session.record(), Code::data_lost);
   telemetry_.notice(name_of(Code::data_lost), session.name);
   group.write_offsets(session, beyond);
-  group.write(SessionTable::StoppedAtGap{session.number()});
+  group.write(group.session_table().note_of_a_stop(session.number()));
   const Offsets& sent = *session.progress().sent;
   const SessionTable::Session& record = session.record();
   Offsets read_since = record.read_since ? *record.read_since : *beyond;

@@ -91,6 +91,11 @@ void SessionTable::apply(Session& session, const ReadSince& note) {
   session.read_since = offset_vector_at(std::move(offsets));
 }
 
+void SessionTable::apply(Session& session, const SnapshotTaken& note) {
+  session.sure_since = std::min(session.sure_since, note.known_break);
+  if (session.cursor) session.read_since = offset_vector_at(Offsets(session.cursor->size()));
+}
+
 void SessionTable::apply(Session& session, const ReplayStarted& note) {
   session.exact_start = std::make_shared<const ExactStart>(
       ExactStart{note.time, std::string(note.publisher), note.number, note.early_through});
@@ -289,7 +294,7 @@ void SessionTable::restate(Buffer& out, const Session& session) {
   if (!session.unfinished_loads.empty())
     wire::write(out, LoadAttempts{number, session.unfinished_loads, session.are_loads_blamed});
   if (session.reported_by) wire::write(out, CrashReported{number, true, *session.reported_by});
-  if (session.is_stopped_at_gap) wire::write(out, StoppedAtGap{number, session.lacks_changes});
+  if (session.is_stopped_at_gap) wire::write(out, StoppedAtGap{number, session.lacks_changes, session.told_in});
   for (const auto& [version, until] : session.widening_points) wire::write(out, Widened{number, version, until});
   if (session.exact_start) wire::write(out, ReplayStarted::of(number, *session.exact_start));
   if (session.sent_through) wire::write(out, SentThrough{number, *session.sent_through, session.has_holder_left});
@@ -324,6 +329,7 @@ bool SessionTable::write_snapshot_part(Buffer& out, Cursor& cursor) const {
   if (cursor.number == 0) {
     for (const LogStart& start : history().starts()) wire::write(out, Started{start});
     for (const auto& [start, through] : settled_) wire::write(out, Settled{start, *through});
+    if (last_restore_ != 0) wire::write(out, RestoreNoted{last_restore_});
   }
   auto next = sessions().lower_bound(cursor.number);
   for (std::size_t count = 0, end = out.size() + kBytes; next != sessions_.end(); ++next) {

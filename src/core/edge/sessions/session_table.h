@@ -56,6 +56,7 @@ class SessionTable : public StateMachine {
     std::uint64_t log_start = 0;   ///< The latest in which it was opened. See wire::Opened.
     std::uint64_t sure_since = 0;  ///< The latest start of this log before which it is known to have lost no change.
     std::uint64_t opened_in = 0;   ///< The latest start since which it has been opened.
+    std::uint64_t told_in = 0;     ///< See StoppedAtGap.
     bool was_meant_new = false;    ///< It was made with OpenMode::create.
     /// For each stream, where it began to be owed events, or the end of the last gap that it was told of. Only the
     /// epochs count.
@@ -95,6 +96,8 @@ class SessionTable : public StateMachine {
     started = 50,
     read_since,
     settled,
+    restore_noted,
+    snapshot_taken,
     filter_cost = 32,
     load_attempts,
     crash_reported,
@@ -120,6 +123,19 @@ class SessionTable : public StateMachine {
     static constexpr auto kType = Note::started;
     static constexpr int kFieldNumbers[] = {1};
     LogStart start;
+  };
+  /// The group has logged any break that this WholeRestore calls for. Its later starts have nothing to do with that.
+  struct RestoreNoted {
+    static constexpr auto kType = Note::restore_noted;
+    static constexpr int kFieldNumbers[] = {1};
+    std::uint64_t start;
+  };
+  /// A snapshot rests on all that the streams have ever saved, so any loss that is found later concerns the session.
+  struct SnapshotTaken {
+    static constexpr auto kType = Note::snapshot_taken;
+    static constexpr int kFieldNumbers[] = {1, 2};
+    Number session;
+    std::uint64_t known_break;  ///< The id of the group's latest.
   };
   struct ReadSince {
     static constexpr auto kType = Note::read_since;
@@ -254,9 +270,10 @@ class SessionTable : public StateMachine {
   /// It holds until the session is next opened.
   struct StoppedAtGap {
     static constexpr auto kType = Note::stopped_at_gap;
-    static constexpr int kFieldNumbers[] = {1, 2};
+    static constexpr int kFieldNumbers[] = {1, 2, 3};
     Number session;
     bool lacks_changes = false;  ///< A process has shown that the record is out of date.
+    std::uint64_t told_in = 0;   ///< The log's latest start. Accepting the gap covers no later break.
   };
   /// See WideningPoint. It is dropped if the session is opened under that version again.
   struct Widened {
@@ -277,6 +294,10 @@ class SessionTable : public StateMachine {
   bool is_in_doubt(const Session& session) const {
     return history().loss_since(session.sure_since) != LogStart::Loss::none;
   }
+  StoppedAtGap note_of_a_stop(Number session, bool lacks_changes = false) const {
+    return {session, lacks_changes, history().latest_id()};
+  }
+  bool has_noted(const WholeRestore& restore) const { return current().last_restore_ >= restore.start; }
   /// The offsets up to which no break since that start can have taken a change. Null if none are known.
   OffsetVector settled_through(std::uint64_t start) const;
   /// One more than the highest that has been used, so that no lost entry can make one session take the notes of
@@ -317,7 +338,8 @@ class SessionTable : public StateMachine {
  private:
   using Notes = wire::NoteReader<OffsetsReached, FilterPut, RequestsTaken, CurrentOffsets, FilterRemoved, FilterCost,
                                  ReplayStarted, SentThrough, SessionOpened, Started, Settled, ReadSince, Refused, Ended,
-                                 Erased, LoadAttempts, CrashReported, StoppedAtGap, FilterRun, LeavesWanted, Widened>;
+                                 Erased, LoadAttempts, CrashReported, StoppedAtGap, FilterRun, LeavesWanted, Widened,
+                                 RestoreNoted, SnapshotTaken>;
 
   /// Writes the notes that rebuild all of a session except its filters.
   static void restate(Buffer& out, const Session& session);
@@ -330,6 +352,7 @@ class SessionTable : public StateMachine {
   void apply(const SessionOpened& note);
   void apply(const Started& note) { history_.note(note.start); }
   void apply(const Settled& note) { settled_[note.start] = offset_vector_at(note.through); }
+  void apply(const RestoreNoted& note) { last_restore_ = std::max(last_restore_, note.start); }
   void apply(const CurrentOffsets& note) { at_ = offset_vector_at(note.offset_vector); }
   template <class AboutOne>
   void apply(const AboutOne& note);
@@ -366,7 +389,9 @@ class SessionTable : public StateMachine {
   void apply(Session& session, const StoppedAtGap& note) {
     session.is_stopped_at_gap = true;
     session.lacks_changes = note.lacks_changes;
+    session.told_in = note.told_in;
   }
+  static void apply(Session& session, const SnapshotTaken& note);
   static void apply(Session& session, const ReadSince& note);
   void apply(Session& session, const Widened& note);
   void apply(Session& session, const Ended& note);
@@ -382,6 +407,7 @@ class SessionTable : public StateMachine {
   boost::unordered_flat_map<Number, Session*> by_number_;  ///< Every note looks here, and a tree is too slow.
   OffsetVector at_;
   std::map<std::uint64_t, OffsetVector> settled_;  ///< The last Settled note after each start.
+  std::uint64_t last_restore_ = 0;                 ///< See RestoreNoted.
   std::uint64_t turnover_ = 0;
   Number highest_number_ = 0;
   Session* last_found_ = nullptr;  ///< Most notes are about the same session as the one before.

@@ -95,6 +95,9 @@ void PublisherOpener::open(ChannelKey key, const wire::Open& open, Account* acco
   }
   if (!open.sequence.empty() && is_sequence_lost(open))
     return refuse_once_saved(key, lost_sequence(known ? known->last_sequence() : wire::LastSequence{}));
+  // It asks again until the stream that is down has shown whether everything was restored.
+  if (!open.sequence.empty() && may_lose_sequence_in(context_.cluster.membership.suspected_restore, open))
+    return channels_.send(key, wire::Redirect{key.channel, replica_.id()});
   if (open.resuming && is_before_a_break(known->taken_in))
     return refuse_once_saved(
         key, {Code::data_lost,
@@ -141,12 +144,18 @@ bool PublisherOpener::is_sequence_lost(const wire::Open& open) const {
   const bool was_recovered =
       std::min(placement.recovery.epoch, placement.recovered_in) >= known.claimed_in + kEpochsSkippedByForce ||
       history.has_break_after(offset_at(known.claimed_in + 1, 0));
-  // A process that has had the name since before a restore would itself show this stream's loss.
-  const LogStart* const restart = history.after(context_.cluster.membership.last_restore);
-  const bool was_restored = restart && known.sequence_given_in < epoch_of(restart->first) &&
-                            (!open.resuming || known.taken_in >= epoch_of(restart->first));
-  return known.is_sequence_lost || is_before_a_break(known.sequence_given_in) || was_restored ||
-         (was_recovered && !open.resuming);
+  return known.is_sequence_lost || is_before_a_break(known.sequence_given_in) ||
+         may_lose_sequence_in(context_.cluster.membership.last_restore, open) || (was_recovered && !open.resuming);
+}
+
+bool PublisherOpener::may_lose_sequence_in(const WholeRestore& restore, const wire::Open& open) const {
+  const LogStart* const restart = publisher_table_.history().after(restore);
+  if (!restart || open.resume_after.is_known) return false;
+  if (!knows(open.name)) return true;
+  const PublisherTable::Publisher& known = *publisher_table_.find(open.name);
+  // A process that has had the name since before the restore would itself show this stream's loss.
+  return known.sequence_given_in < epoch_of(restart->first) &&
+         (!open.resuming || known.taken_in >= epoch_of(restart->first));
 }
 
 bool PublisherOpener::is_before_a_break(Epoch epoch) const {
@@ -156,8 +165,7 @@ bool PublisherOpener::is_before_a_break(Epoch epoch) const {
 
 void PublisherOpener::work() {
   const LogStart* const latest = publisher_table_.history().latest_break();
-  const std::uint64_t restore = context_.cluster.membership.last_restore.start;
-  if (std::exchange(judged_restore_, restore) != restore) channels_.redirect_all();
+  if (std::exchange(judged_restores_, known_restores()) != known_restores()) channels_.redirect_all();
   if (!latest || latest->found_at <= judged_through_) return;
   judged_through_ = latest->found_at;
   channels_.redirect_all();

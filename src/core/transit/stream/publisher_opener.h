@@ -35,6 +35,10 @@ class PublisherOpener {
     return knows(name) && !publisher_table_.find(name)->is_lost ? publisher_table_.find(name) : nullptr;
   }
   bool is_sequence_lost(const wire::Open& open) const;
+  bool may_lose_sequence_in(const WholeRestore& restore, const wire::Open& open) const;
+  std::pair<std::uint64_t, std::uint64_t> known_restores() const {
+    return {context_.cluster.membership.last_restore.start, context_.cluster.membership.suspected_restore.start};
+  }
   void refuse_once_saved(ChannelKey key, Error why);
   void note_holder(const wire::Open& open, const NameHolder& holder, const Account* account);
   Instant active_until(std::string_view name) const;
@@ -49,7 +53,7 @@ class PublisherOpener {
   EntryBuilder& entry_;
   StandbyService& standby_service_;
   Offset judged_through_ = replica_.local_log().head();
-  std::uint64_t judged_restore_ = context_.cluster.membership.last_restore.start;
+  std::pair<std::uint64_t, std::uint64_t> judged_restores_ = known_restores();
 };
 
 }  // namespace weir
