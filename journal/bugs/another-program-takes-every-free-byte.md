@@ -6,7 +6,7 @@
 
 **Tried and undone.** Four segments' worth of the reserve became files, which were renamed and overwritten but never given back. The reproduction passed.
 But an independent test put nine empty brokers on a disk with 750 MiB free. Their files took 576 MiB, and every publish was refused, where none had been before.
-Giving the files back when they alone make a broker full has not been tried.
+Giving the files back when they alone make a broker full was weighed, and not built. A broker cannot tell other brokers' files from the other program's, so it would also give its own back when it needs them.
 
 **Test.** `tests/known_issues/other-program-fills-the-disks`, which is expected to fail.
 

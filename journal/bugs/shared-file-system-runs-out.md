@@ -17,7 +17,7 @@ broker becomes full while all of them still have room for their snapshots. Once 
 
 **What failed.** At first the held space [could run a broker's own disk out](held-space-runs-a-disk-out.md).
 
-**What is not covered.** No space is held on a file system without `fallocate`, nor while the broker is down. Brokers on one file system still share one reserve. On a very busy machine the reproduction still ran out in two runs of five, for a reason that is not known.
+**What is not covered.** No space is held on a file system without `fallocate`, nor while the broker is down. Brokers on one file system still share one reserve. The reproduction still ran out in some runs, for [another reason](both-holders-count-on-the-same-room-for-growth.md).
 If another program takes the reserve and keeps it, a broker lives on the held space. It goes on delivering until that is used up, but its next large snapshot may not fit,
 and publishes are then refused until the program gives the space back.
 

@@ -130,6 +130,19 @@ TEST_P(DisksFilledTo, RecoverFromRestartsWhileABackupHasNoRoomForTheHistory) {
   expect_recovery_once_the_subscriber_is_back();
 }
 
+/// Otherwise two brokers on one file system would both count on the same free bytes for what their states have grown
+/// by.
+TEST_F(SmallDisks, HoldTheSpaceForFiltersThatAreInNoSnapshotYet) {
+  begin();
+  Subscriber& sub = subscriber("large", "a1");
+  for (std::uint64_t count = 1; count <= 30; ++count) {
+    acknowledged(sub.subscribe(SubscriptionId(count), topic_is(std::string(4000, 'x'))));
+    pass(200ms);
+    if (count < 10) continue;  // So little would fit many times over.
+    ASSERT_GE(cluster->machine("a1").drive().held_bytes(), count * 4000) << count;
+  }
+}
+
 TEST_F(SmallDisks, MakeStatusSayBeforehandThatALogWouldHaveNowhereToGo) {
   begin_filled(80);
   EXPECT_THAT(problems(), Contains(HasSubstr("were lost, no broker would have room for a new copy of stream-")));

@@ -84,6 +84,8 @@ class Drive : public Disk {
   void remove(std::uint64_t segment) override;
   void flush(std::uint64_t token) override;
   std::uint64_t free_bytes() const override;
+  void hold_space(std::uint64_t bytes) override { held_bytes_ = bytes; }
+  std::uint64_t held_bytes() const { return held_bytes_; }
 
  private:
   static constexpr std::uint64_t kPlenty = std::uint64_t{1} << 40;
@@ -125,6 +127,7 @@ class Drive : public Disk {
   std::vector<std::uint64_t> found_;
   std::string recycled_;  ///< What the last segment to be removed held.
   std::function<void(std::uint64_t)> flushed_;
+  std::uint64_t held_bytes_ = 0;
 };
 
 }  // namespace weir::sim

@@ -204,7 +204,10 @@ void Journal::work() {
     return true;
   });
   // Otherwise brokers that share a file system would all count on the same room for their next snapshots.
-  disk_.hold_space(snapshot_bytes_);
+  // Holding what those may grow by takes a system call for every few entries, so it waits until room is getting short.
+  constexpr std::uint64_t kAmpleRoomForGrowth = 64;
+  const bool is_room_ample = free_bytes() / kAmpleRoomForGrowth > possible_growth_;
+  disk_.hold_space(snapshot_bytes_ + (is_room_ample ? 0 : possible_growth_));
   const std::uint64_t needed = unflushed_bytes() + snapshot_bytes_;
   budget_.note_shortfall(needed - std::min(needed, disk_.free_bytes()));
   budget_.note_free_bytes(free_bytes());

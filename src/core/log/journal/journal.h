@@ -102,6 +102,10 @@ class Journal {
   std::string file_system() const { return disk_.file_system(); }
   /// Says that a log's snapshot has changed in size.
   void note_snapshot(std::uint64_t bytes_before, std::uint64_t bytes) { snapshot_bytes_ += bytes - bytes_before; }
+  /// Says by how much a log's next snapshot may be larger than that. Events may use such room, but other brokers not.
+  void note_possible_growth(std::uint64_t bytes_before, std::uint64_t bytes) {
+    possible_growth_ += bytes - bytes_before;
+  }
   /// What will be free once all that has been written is on disk, and the snapshots that have been begun are too.
   std::uint64_t unclaimed_bytes() const;
   /// Says how much a snapshot that has been begun is still expected to write.
@@ -154,6 +158,7 @@ class Journal {
   std::uint64_t bytes_written_ = 0, bytes_requested_ = 0, bytes_flushed_ = 0, entries_written_ = 0;
   std::uint64_t snapshot_bytes_ = 0;  ///< Of all logs together.
   std::uint64_t claimed_bytes_ = 0;   ///< Likewise.
+  std::uint64_t possible_growth_ = 0;
   Instant flush_began_;
   Mark events_written_ = 0;  ///< Where the last entry of a stream ends.
   /// Events wait less for a flush than anything else does.

@@ -135,6 +135,8 @@ void ReplicaStorage::work() {
   if (context.cluster.membership.is_stream(id_)) assess_shortage();
   const std::uint64_t bulk = state_machine_->bulk_bytes();
   growth_.set(bulk - std::min<std::uint64_t>(bulk, local_log_->snapshot_bytes() + (draft_ ? draft_->part_bytes : 0)));
+  if (context.clock.housekeeping && services_.journal.is_session_group(id_))
+    growth_.set_possible(local_log_->bytes_since_snapshot());
   if (incoming_) return;
   // A draft's first part must be written in the turn that begins it, before any entry joins it.
   // A snapshot at the head would make a restart ignore the entries beyond it.

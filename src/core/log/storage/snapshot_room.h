@@ -35,13 +35,18 @@ class GrowthReservation {
   explicit GrowthReservation(Journal& journal) : journal_(journal) {}
   GrowthReservation(const GrowthReservation&) = delete;
   GrowthReservation& operator=(const GrowthReservation&) = delete;
-  ~GrowthReservation() { set(0); }
+  ~GrowthReservation() {
+    set(0);
+    set_possible(0);
+  }
 
-  void set(std::uint64_t bytes) { journal_.note_snapshot(std::exchange(bytes_, bytes), bytes); }
+  void set(std::uint64_t bytes) { journal_.note_snapshot(std::exchange(known_, bytes), bytes); }
+  /// For a state that does not know its size.
+  void set_possible(std::uint64_t bytes) { journal_.note_possible_growth(std::exchange(possible_, bytes), bytes); }
 
  private:
   Journal& journal_;
-  std::uint64_t bytes_ = 0;
+  std::uint64_t known_ = 0, possible_ = 0;
 };
 
 /// Finds out how large a snapshot would be, by making its parts and only counting their bytes. It does no I/O.
