@@ -8,5 +8,6 @@ its resident memory at 309. The other brokers, which held only summaries, used 7
 **Fix.** None in the code. The default limit leaves a third of the machine for this, and the manual now says that free memory is on top.
 
 **Test.** `ChargedMemory.*` compares charges with allocations, and `test_a_session_that_outgrew_one_broker_is_left_unloaded_by_the_next` bounds resident memory.
+`Heap.DoesNotYetCountAllResidentMemoryAgainstTheLimit` is expected to fail.
 
 **Found by** a review of the documents and the journal.

@@ -14,5 +14,6 @@ loaded is charged about what it would have been charged at a quiet broker.
 **Cost.** Six such tenants can still hold the streams for about six times their limit. A session that is behind, and whose tenant goes on
 making more changes than its cut share allows, is charged a part of that time even if the whole share would have been enough.
 Charging the whole wait would end an honest session because others are busy, and so drop acknowledged events. The broker cannot tell six honest tenants from six that collude.
+`RetentionTest.BusyTenantsStillStretchEachOthersTimeLimits` is expected to fail.
 
 **Found by** a reviewer of the fix for several tenants taking all of a broker's time.

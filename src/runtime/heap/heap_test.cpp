@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "runtime/os/process.h"
+#include "tests/support/known_issue.h"
 
 namespace weir::heap {
 namespace {
@@ -113,6 +114,15 @@ TEST_F(Heap, CountsSpareMemoryThatItCannotGiveBack) {
     thin_out(blocks, 4);
     return os::allocated_bytes() < 120 * kMiB && bytes_in_use() > 200 * kMiB;
   });
+}
+
+TEST_F(Heap, DoesNotYetCountAllResidentMemoryAgainstTheLimit) {
+  EXPECTED_TO_FAIL(expect_in_new_process([] {
+    auto blocks = filled(200);
+    limit_spare(128 * kMiB);
+    thin_out(blocks, 2);
+    return os::resident_bytes() < bytes_in_use() + 32 * kMiB;
+  }));
 }
 
 TEST_F(Heap, TakesNoAddressSpaceToGiveBack) {
