@@ -10,7 +10,6 @@
 
 **Cost.** A new field in the record. A name in a snapshot of format 5 counts against the first tenant of its name only.
 
-**What is left.** No name is ever deleted, since its record keeps its event IDs from being used again. A deleted tenant's pseudonyms could go, with their bindings in etcd, once their events are trimmed.
-That is not built. `APublishersName.StillTakesItsStreamsRoomAfterItsTenantIsDeleted` is expected to fail.
+**What is left.** The names still took [their streams' room](deleted-tenants-names-fill-the-streams.md).
 
 **Found by** a review of the documents and the journal.

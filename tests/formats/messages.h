@@ -105,6 +105,7 @@ void for_each_message(Visit&& visit) {
   visit("weir.stream_log.ValuesChanged", PublisherTable::ValuesChanged{});
   visit("weir.stream_log.ValuesDropped", PublisherTable::ValuesDropped{});
   visit("weir.stream_log.KeysDropped", PublisherTable::KeysDropped{});
+  visit("weir.stream_log.NameDropped", PublisherTable::NameDropped{});
   visit("weir.journal.Record", Record{});
   visit("weir.journal.Update", directory::LocalCopy::Update{});
   visit("weir.directory.Root", directory::Root{});

@@ -6,6 +6,7 @@
 #include "core/broker/group_balancer.h"
 #include "core/broker/health_check.h"
 #include "core/broker/listing_watcher.h"
+#include "core/broker/name_collector.h"
 #include "core/broker/offset_queries.h"
 #include "core/broker/usage_aggregator.h"
 #include "core/cluster/site_survey.h"
@@ -38,6 +39,7 @@ struct Roles {
   ListingWatcher listing_watcher;
   SiteSurvey site_survey;
   GroupBalancer group_balancer;
+  NameCollector name_collector{services.context, directory, logs};
   OffsetQueries offset_queries{flows, edge};
   UsageAggregator usage_aggregator{services.context, services.peers, services.placements};
   RankIssuer rank_issuer{directory, services.context.cluster.membership[services.context.cluster.self].name,

@@ -44,6 +44,15 @@ void StreamWriter::give_up(std::string_view name) {
   opener_.give_up(name);
 }
 
+bool StreamWriter::drop(std::string_view name) {
+  // Its last values go first, a part at a time.
+  const bool is_in_use = channels_.holder_of(name) || channels_.standbys().waiting().contains(name) ||
+                         publisher_table_.last_values().tables().contains(name);
+  if (is_in_use || !is_accepting() || replica_.is_disk_exhausted()) return false;
+  wire::write(entry_.notes(), PublisherTable::NameDropped{name});
+  return true;
+}
+
 Error StreamWriter::check_event(const PublisherChannel& channel, Bytes event, bool is_full) const {
   if (is_full)
     return {Code::disk_full, "a disk that holds this stream is nearly full; `weir status` says what fills it"};

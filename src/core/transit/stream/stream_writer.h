@@ -41,6 +41,8 @@ class StreamWriter {
   void open(ChannelKey key, const wire::Open& open, Account* account);
   /// Fences out the name's holder, and has new processes look the name up. Call only while is_accepting().
   void give_up(std::string_view name);
+  /// Deletes the record of a name that nobody can use again. Returns false if that cannot be done just now.
+  bool drop(std::string_view name);
   /// Returns false if the channel is not open on this stream.
   bool publish(ChannelKey key, const wire::Publish& publish);
   void close(ChannelKey key, const wire::Close& close);
