@@ -1,13 +1,20 @@
-# A fatal filter costs a broker for each session
+# A fatal filter cost a broker for each session
 
-**How it showed.** A filter that crashed one broker crashed another when a second session subscribed to it.
+**How it showed.** A filter that crashed one broker crashed another when a second session subscribed to it. A tenant with a hundred such sessions could crash brokers a hundred times.
 
-**Cause.** Quarantine is for a session, and not for a filter or a tenant.
+**Cause.** Quarantine was for a session, and not for a filter or a tenant.
 
-**Fix.** None yet. It takes another bug, which the test plants. Two designs were weighed, and neither was built. Refusing the blamed text at every broker would cover only a crash while
-that very text is compiled, since matching blames a session and not a filter, and one event reaches all twins at once. Putting the whole tenant in quarantine would stop its sound sessions, which
-`fatal_session_test.py` requires to go on.
+**Fix.** Each broker counts a tenant's sessions that are in quarantine for a crash or a hang, and the usage tree adds the counts up. At two, no broker serves or indexes any of the tenant's sessions.
 
-**Test.** `test_a_second_session_with_the_same_filter_costs_no_further_broker` is expected to fail.
+Two other designs were weighed. Refusing the blamed text would cover only a crash while that very text is compiled, since matching blames a session and not a filter.
+Stopping the tenant at its first fatal session would stop its sound ones for a single accident.
+
+**Test.** `test_after_two_fatal_sessions_no_more_of_their_tenants_are_served_until_one_is_deleted`, and `RetentionTest.ASessionIsNotBlamedWhileItsTenantIsInQuarantine`.
+
+**Cost.** A tenant with two fatal sessions gets no deliveries until one is deleted. Its time limits stand still for ten minutes of that. When a group with one fatal session moves, two brokers may count it
+for a moment, and the tenant's other sessions then reconnect.
+
+**What is left.** The second session still costs a broker, so `test_a_second_session_with_the_same_filter_costs_no_further_broker` is expected to fail. One event can reach twins at several brokers at once.
+A cluster without security has no tenants to stop.
 
 **Found by** a review of the documents and the journal.

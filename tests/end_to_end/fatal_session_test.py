@@ -47,7 +47,7 @@ class Bugs(Cluster):
                 log.write_text(re.sub(r"Sanitizer(:DEADLYSIGNAL|: SEGV|: nested bug| can not provide)", "", text))
         super().check_logs()
 
-    def up_with_bug(self, *options):
+    def up_with_bug(self, *options, brokers=4):
         library, self.switch = self.folder / "fatal_filter.so", self.folder / "switch"
         subprocess.run(["cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("fatal_filter.c")], check=True)
         self.addCleanup(resource.setrlimit, resource.RLIMIT_CORE, limits := resource.getrlimit(resource.RLIMIT_CORE))
@@ -56,7 +56,7 @@ class Bugs(Cluster):
         self.bug = {"LD_PRELOAD": str(library), "FATAL_FILTER_SWITCH": str(self.switch),
                     "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"}
         with mock.patch.dict(os.environ, self.bug):
-            self.up("--secure", "--brokers", 4, "--sites", 1, "--set", "failback_delay=1s", *options)
+            self.up("--secure", "--brokers", brokers, "--sites", 1, "--set", "failback_delay=1s", *options)
         self.trust(self.folder / "cluster")
         self.server = self.brokers["a1"]["client"]
         self.addCleanup(self.kill_brokers)
@@ -109,6 +109,32 @@ class Bugs(Cluster):
         with self.expected_to_fail("the session was handed on|acme/twin"):
             self.assert_kept_out(twin, dead)
             self.assertEqual(self.await_notices("crashed_in_session"), ["acme/fatal"])
+
+    def test_after_two_fatal_sessions_no_more_of_their_tenants_are_served_until_one_is_deleted(self):
+        self.up_with_bug(brokers=6)
+        subscribe = json.dumps({"op": "subscribe", "id": 1, "filter": "s LIKE '%fatal:load:abort%'"})
+        self.acme, rival = self.tenant("add", "acme"), self.tenant("add", "rival")
+        self.await_health()
+        self.switch.touch()
+        for count, name in enumerate(("first", "second"), 1):
+            self.server = self.brokers[max(set(self.brokers) - self.dead())]["client"]
+            fatal = self.session(self.acme, name, via=min(set(self.brokers) - self.dead()))
+            print(subscribe, file=fatal.process.stdin, flush=True)
+            wait_until(lambda: len(self.notices("crash_reported")) == count and len(self.dead()) == count, "a crash")
+            wait_until(lambda: f"acme/{name} is in quarantine" in self.status() or self.notices("tenant_quarantined"), "its quarantine")
+        dead, via = self.dead(), min(set(self.brokers) - self.dead())
+        innocent = self.listen(rival, "innocent", via=via)
+        time.sleep(2)  # Every broker has heard by then.
+        third = self.session(self.acme, "third", via=via)
+        print(subscribe, file=third.process.stdin, flush=True)
+        self.assertIn("several of this tenant's sessions", next_status(third, "disconnected")["reason"])
+        self.publish(via, [{"s": "abc"}])
+        self.assertEqual(innocent.events(1), [{"s": "abc"}])
+        self.assertEqual(self.dead(), dead)
+
+        self.switch.unlink()
+        self.assertEqual(weir("session", "delete", "acme/first", "--server", self.server).returncode, 0)
+        self.assertEqual(third.next()["type"], "ack")
 
     def test_a_hang_while_loading(self):
         self.bring_down("load", "hang")

@@ -15,13 +15,24 @@ constexpr LogId kFirstStream{0};
 constexpr std::uint64_t kFilterBytesStep = 4096, kFilterWorkStep = 64;
 
 /// A resource that has no quota is reported as zero, so that it causes no messages.
-Usage usage_to_report(const Account& account) {
-  Usage usage = account.usage_here();
+Usage usage_to_report(const Account& account, Usage usage) {
   usage.filter_bytes -= usage.filter_bytes % kFilterBytesStep;
   usage.filter_work -= usage.filter_work % kFilterWorkStep;
   for (const Resource& resource : kResources)
     if (account.tenant.quotas.most.*resource.amount == 0) usage.*resource.amount = 0;
   return usage;
+}
+
+/// Usage that is not being reported just now counts as reserved, so that nobody else takes its room.
+Tally tally_of(const Usage& reported, const Account& account) {
+  const Usage used = usage_to_report(account, account.usage_here());
+  Usage reserved = usage_to_report(account, account.reservation.ceiling());
+  for (const Resource& resource : kResources) {
+    const auto amount = resource.amount;
+    reserved.*amount = std::max({reserved.*amount, used.*amount, reported.*amount}) - reported.*amount;
+  }
+  reserved.connections = 0;
+  return {reserved, account.reservation.is_short(), account.fatal_sessions};
 }
 
 bool is_in_use(const Usage& usage) { return usage.connections > 0 && usage.sessions + usage.publishers > 0; }
@@ -31,6 +42,7 @@ bool is_in_use(const Usage& usage) { return usage.connections > 0 && usage.sessi
 UsageAggregator::UsageAggregator(Context& context, Peers& peers, Placements& placements)
     : context_(context), peers_(peers), placements_(placements) {
   nodes_[kLeaf].usage_node.join(kOwnAccounts);
+  context.tenants.accounts.needs_reservations = true;
 }
 
 void UsageAggregator::receive(Link from, const UsageReport& message) {
@@ -49,13 +61,98 @@ void UsageAggregator::receive(Link from, const UsageReport& message) {
       attachment->second.number != message.attachment)
     return;
   node.is_unsettled |= message.is_unsettled || message.kind == Kind::leaving;
+  if (!message.route.empty()) {
+    if (!is_from_child) return pass_down(message.to_tier, message.route);
+    std::vector<std::uint64_t> route = message.route;
+    route.push_back(side);
+    return pass_up(message.to_tier, std::move(route));
+  }
   if (message.kind != Kind::leaving) return node.usage_node.receive(side, message.readings);
   node.attachments.erase(attachment);
   node.usage_node.leave(side);
 }
 
+/// A question or an answer that finds no way on is dropped, and the question is repeated.
+void UsageAggregator::pass_up(std::uint32_t tier, std::vector<std::uint64_t> route) {
+  if (tier == 0) return pass_down(tier, std::move(route));
+  Node& node = nodes_[tier];
+  if (!node.attachments.contains(kParent)) set_parent(tier, choose_parent(tier));
+  const auto parent = node.attachments.find(kParent);
+  if (parent == node.attachments.end()) return;
+  if (node.usage_node.has_updates()) send_updates(tier);
+  const Attachment& up = parent->second;
+  peers_.send(up.link, UsageReport{Kind::readings, tier, up.tier, up.number, {}, false, std::move(route)});
+}
+
+void UsageAggregator::pass_down(std::uint32_t tier, std::vector<std::uint64_t> route) {
+  Node& node = nodes_[tier];
+  if (node.usage_node.has_updates()) send_updates(tier);
+  if (tier == kLeaf) {
+    is_root_silent_ = false;
+    if (question_ && question_->number == route.front()) grant_reservations();
+    return;
+  }
+  const auto child = node.attachments.find(route.back());
+  if (child == node.attachments.end()) return;
+  route.pop_back();
+  const Attachment& down = child->second;
+  peers_.send(down.link, UsageReport{Kind::readings, tier, down.tier, down.number, {}, false, std::move(route)});
+}
+
+void UsageAggregator::review_reservations() {
+  Accounts& accounts = context_.tenants.accounts;
+  for (auto& [name, account] : accounts) {
+    if (account.tally_elsewhere.brokers_short > 0) accounts.has_unreported_usage |= account.reservation.release();
+    if (!account.reservation.expire(context_.clock.now, context_.settings[setting::heartbeat])) continue;
+    accounts.has_unreported_usage = true;
+    context_.clock.wake_at(context_.clock.now);
+  }
+}
+
+/// New sessions and publishers must not depend on the first stream. So if the root does not answer, the broker goes by
+/// the counts that it has.
+void UsageAggregator::ask_for_reservations() {
+  Accounts& accounts = context_.tenants.accounts;
+  const Instant now = context_.clock.now;
+  if (!question_ && std::exchange(accounts.has_new_wants, false)) {
+    // Even if every broker has its share, half of the room is left for those that need more.
+    const std::size_t shares = 2 * context_.cluster.membership.members.size();
+    bool has_asked = false;
+    for (auto& [name, account] : accounts) {
+      if (!account.reservation.is_pending()) continue;
+      has_asked |= account.reservation.ask(account.usage_here(), accounts.available_here(account, now),
+                                           account.tally_elsewhere.brokers_short > 0 ? 0 : shares);
+    }
+    if (!has_asked) return;
+    report_own_usage();
+    question_ = {++questions_asked_, now,
+                 is_root_silent_ ? now : now + 2 * context_.settings[setting::heartbeat_timeout]};
+  }
+  if (!question_) return;
+  if (now >= question_->repeat_at) {
+    question_->repeat_at = now + context_.settings[setting::heartbeat];
+    pass_up(kLeaf, {question_->number});
+  }
+  if (!question_ || !context_.clock.due(question_->give_up_at)) return;
+  is_root_silent_ = true;
+  grant_reservations();
+}
+
+void UsageAggregator::grant_reservations() {
+  Accounts& accounts = context_.tenants.accounts;
+  question_.reset();
+  for (auto& [name, account] : accounts)
+    if (account.reservation.is_pending())
+      account.reservation.on_answer(accounts.available_here(account, context_.clock.now), context_.clock.now,
+                                    context_.settings[setting::heartbeat], context_.random);
+  report_own_usage();
+  context_.clock.wake_at(context_.clock.now);
+}
+
 void UsageAggregator::work() {
   if (context_.tenants.accounts.empty()) return;
+  if (context_.clock.housekeeping) review_reservations();
+  ask_for_reservations();
   if (context_.clock.housekeeping && context_.tenants.accounts.has_unreported_usage) report_own_usage();
   if (context_.clock.housekeeping) context_.tenants.accounts.has_several_in_use = count_tenants_in_use() > 1;
   for (std::uint32_t tier = kLeaf + 1; tier-- > 0;) {
@@ -77,7 +174,7 @@ std::size_t UsageAggregator::count_tenants_in_use() const {
     total += account.elsewhere;
     tenants += is_in_use(total);
   }
-  for (const auto& [name, usage] : elsewhere_) tenants += is_in_use(usage);
+  for (const auto& [name, reading] : elsewhere_) tenants += is_in_use(reading.usage);
   return tenants;
 }
 
@@ -93,13 +190,19 @@ void UsageAggregator::report_own_usage() {
     has_quotas_ |= quotas.most != Usage{} || quotas.changes_per_second != 0 || quotas.limits_publishing() ||
                    quotas.lookups_per_second != 0;
     // Other brokers may have reported the tenant's usage before this broker had its record.
-    if (const auto received = elsewhere_.extract(name)) account.elsewhere = received.mapped();
-    Usage& reported = reported_[name];
-    const Usage usage = may_be_double_counted ? reported : usage_to_report(account);
+    if (const auto received = elsewhere_.extract(name)) {
+      account.elsewhere = received.mapped().usage;
+      account.tally_elsewhere = received.mapped().tally;
+    }
+    Reading& reported = reported_[name];
+    const Usage usage = may_be_double_counted ? reported.usage : usage_to_report(account, account.usage_here());
+    const Tally tally = tally_of(usage, account);
     const Spending spent{account.changes.take_unreported_ns(), account.publishing.take_unreported_ns(),
                          account.lookups.take_unreported_ns(), account.placement_reads.take_unreported_ns()};
-    if (reported != usage || spent != Spending{}) readings.push_back({name, usage, spent});
-    reported = usage;
+    if (reported.usage != usage || spent != Spending{} || reported.tally != tally)
+      readings.push_back({name, usage, spent, tally});
+    reported.usage = usage;
+    reported.tally = tally;
   }
   nodes_[kLeaf].usage_node.receive(kOwnAccounts, readings);
 }
@@ -109,6 +212,7 @@ void UsageAggregator::apply_usage_elsewhere(const std::vector<Reading>& elsewher
     if (Account* account = context_.tenants.accounts.named(reading.tenant)) {
       elsewhere_.erase(reading.tenant);
       account->elsewhere = reading.usage;
+      account->tally_elsewhere = reading.tally;
       account->changes.charge(Duration(reading.spent.changes_ns), context_.clock.now);
       // A reading may come after its quota has been lifted.
       if (account->tenant.quotas.limits_publishing())
@@ -116,7 +220,7 @@ void UsageAggregator::apply_usage_elsewhere(const std::vector<Reading>& elsewher
       account->lookups.charge(Duration(reading.spent.lookups_ns), context_.clock.now);
       account->placement_reads.charge(Duration(reading.spent.placement_reads_ns), context_.clock.now);
     } else {
-      elsewhere_[reading.tenant] = reading.usage;
+      elsewhere_[reading.tenant] = reading;
     }
   }
 }

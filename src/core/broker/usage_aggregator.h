@@ -9,18 +9,21 @@ namespace weir {
 
 /// Keeps `Account::elsewhere` up to date, and passes on what tenants have been charged by rate limiters, so that quotas
 /// hold across the cluster. Usage is added up over the tree of relays that carries the first stream, so no extra links
-/// are needed. Roles owns it. No request ever waits for it, so the totals may be slightly out of date.
+/// are needed. Roles owns it. The totals may be slightly out of date, so it also grants each QuotaReservation.
 class UsageAggregator {
  public:
   struct UsageReport {
     static constexpr auto kType = wire::PeerType::usage;
-    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6};
+    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7};
     enum class Kind : std::uint8_t { joining, readings, leaving };
     Kind kind;
     std::uint32_t from_tier, to_tier;
     std::uint64_t attachment;  ///< Numbers the attachment, so that late messages from an earlier one are ignored.
     std::vector<Reading> readings;
     bool is_unsettled = false;  ///< They may have fallen only because a link has broken or a log has moved.
+    /// If it is not empty, the message is a question on its way to the root, or the answer on its way back. This has
+    /// the question's number, and then the side by which it entered each node. Every node first sends its updates.
+    std::vector<std::uint64_t> route = {};
   };
 
   UsageAggregator(Context& context, Peers& peers, Placements& placements);
@@ -47,6 +50,17 @@ class UsageAggregator {
     bool is_unsettled = false;  ///< For its next update. See UsageReport.
   };
 
+  /// The one for which this broker's reservations are waiting.
+  struct Question {
+    std::uint64_t number = 0;
+    Instant repeat_at, give_up_at;
+  };
+
+  void pass_up(std::uint32_t tier, std::vector<std::uint64_t> route);
+  void pass_down(std::uint32_t tier, std::vector<std::uint64_t> route);
+  void review_reservations();
+  void ask_for_reservations();
+  void grant_reservations();
   std::size_t count_tenants_in_use() const;
   void report_own_usage();
   void apply_usage_elsewhere(const std::vector<Reading>& elsewhere);
@@ -59,7 +73,10 @@ class UsageAggregator {
   Peers& peers_;
   Placements& placements_;
   std::array<Node, kLeaf + 1> nodes_;
-  std::map<std::string, Usage> reported_, elsewhere_;
+  std::map<std::string, Reading> reported_, elsewhere_;
+  std::optional<Question> question_;
+  std::uint64_t questions_asked_ = 0;
+  bool is_root_silent_ = false;  ///< A question has been given up, and no answer has come since.
   std::uint64_t attachments_made_ = 0;
   bool has_quotas_ = false;
 };

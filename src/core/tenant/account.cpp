@@ -51,6 +51,12 @@ Error Account::refusal(const Resource& resource) const {
   return {Code::quota_exceeded, name + " may have at most " + most + ' ' + std::string(resource.noun)};
 }
 
+Error Account::reason_for_quarantine() const {
+  return {Code::unavailable,
+          "brokers have crashed or hung in the filters of several of this tenant's sessions, so none of its sessions "
+          "is served until those that are in quarantine are deleted"};
+}
+
 void Account::note_moved_usage(const Usage& before) {
   for (const Resource& resource : kResources) {
     const std::uint64_t total = least_elsewhere.*resource.amount + before.*resource.amount;
@@ -65,6 +71,8 @@ void Accounts::unsettle(Instant now, Duration heartbeat_timeout) {
     for (const Resource& resource : kResources)
       account.least_elsewhere.*resource.amount = believed_elsewhere(account, resource, now);
     account.least_elsewhere.connections = 0;  // Those of a dead broker must be made again. Any excess is closed later.
+    // The others may have lost sight of it, or its usage may be moving to them.
+    has_unreported_usage |= account.reservation.release();
   }
   unsettled_until = now + kTimeoutsToSettle * heartbeat_timeout;
 }
@@ -78,6 +86,30 @@ bool Accounts::has_room(const Account& account, const Resource& resource, std::u
   const std::uint64_t most = account.tenant.quotas.most.*resource.amount;
   const std::uint64_t elsewhere = believed_elsewhere(account, resource, now);
   return most == 0 || account.usage_here().*resource.amount + elsewhere + more <= most;
+}
+
+bool Accounts::is_reserved(const Account& account, const Resource& resource, std::uint64_t more) const {
+  return !needs_reservations || more == 0 || account.tenant.quotas.most.*resource.amount == 0 ||
+         account.reservation.covers(resource, account.usage_here().*resource.amount + more);
+}
+
+bool Accounts::reserve(Account& account, const Resource& resource, std::uint64_t more) {
+  if (is_reserved(account, resource, more)) return true;
+  account.reservation.want(resource, account.usage_here().*resource.amount + more);
+  has_new_wants = true;
+  return false;
+}
+
+Usage Accounts::available_here(const Account& account, Instant now) const {
+  Usage available = account.tenant.quotas.most;
+  for (const Resource& resource : kResources) {
+    // What may be counted twice is no reason to refuse a request, but is one to make it wait.
+    const std::uint64_t taken =
+        std::max(believed_elsewhere(account, resource, now), account.elsewhere.*resource.amount) +
+        account.tally_elsewhere.reserved.*resource.amount;
+    available.*resource.amount -= std::min(available.*resource.amount, taken);
+  }
+  return available;
 }
 
 }  // namespace weir

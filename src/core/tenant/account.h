@@ -3,9 +3,11 @@
 #include <map>
 
 #include "core/tenant/memory_reservation.h"
+#include "core/tenant/quota_reservation.h"
 #include "core/tenant/rate_limiter.h"
 #include "core/tenant/shared_time.h"
 #include "core/tenant/tenant.h"
+#include "core/tenant/usage_node.h"
 #include "core/tenant/widenings.h"
 #include "matching/filter/restriction.h"
 
@@ -24,6 +26,9 @@ struct Account {
   Usage elsewhere;  ///< At all other brokers, a moment ago.
   /// While the counts are unsettled: what was elsewhere before, allowing for the logs that have come and gone here.
   Usage least_elsewhere;
+  QuotaReservation reservation;
+  Tally tally_elsewhere;
+  std::uint64_t fatal_sessions = 0;    ///< Those here that are in quarantine because of a crash or a hang.
   std::uint64_t idle_connections = 0;  ///< The part of `here.connections` that the STOMP gateway has reported.
   RateLimiter changes, publishing;
   RateLimiter matching;  ///< Of this broker's time for matching its filters.
@@ -78,6 +83,11 @@ struct Account {
   /// The error for a request that would exceed the quota on `resource`.
   Error refusal(const Resource& resource) const;
 
+  /// One fatal session may be an accident. A second suggests that more have the same filter, and each would cost a
+  /// broker. None of the tenant's sessions is served then.
+  bool is_in_quarantine() const { return fatal_sessions + tally_elsewhere.fatal_sessions >= 2; }
+  Error reason_for_quarantine() const;
+
   /// Whether `matching` and `loading` apply. An operator who lifts the quota on work lifts these too.
   bool has_time_quota() const { return tenant.quotas.most.filter_work != 0; }
   /// Each of those two limiters allows a quarter of the broker's time, and so a burst of a quarter of a second.
@@ -105,6 +115,12 @@ struct Accounts : std::map<std::string, Account, std::less<>> {
 
   bool has_room(const Account& account, const Resource& resource, std::uint64_t more, Instant now) const;
   std::uint64_t believed_elsewhere(const Account& account, const Resource& resource, Instant now) const;
+  /// Whether the room is reserved for this broker, so that no other can be taking it too.
+  bool is_reserved(const Account& account, const Resource& resource, std::uint64_t more) const;
+  /// The same, but if it is not, it is asked for. The request must then wait while the reservation is pending.
+  bool reserve(Account& account, const Resource& resource, std::uint64_t more);
+  /// What the quotas leave for this broker, beside what the others use or have reserved.
+  Usage available_here(const Account& account, Instant now) const;
   /// Call it before taking in counts that may be too low.
   void unsettle(Instant now, Duration heartbeat_timeout);
   /// Without security there is no account, and all clients count as one tenant.
@@ -126,7 +142,9 @@ struct Accounts : std::map<std::string, Account, std::less<>> {
   Instant double_counted_until;
   /// Until then, usage elsewhere may seem to have fallen only because a link has broken or a log has moved.
   Instant unsettled_until;
-  bool has_moved_a_log = false;  ///< Since the other brokers were last told of this one's usage.
+  bool needs_reservations = false;  ///< A UsageAggregator grants them.
+  bool has_new_wants = false;       ///< Some reservation wants more than the other brokers have been asked for.
+  bool has_moved_a_log = false;     ///< Since the other brokers were last told of this one's usage.
   /// More than one tenant is connected to the cluster, with sessions or publishers. A tenant that is alone can delay
   /// nobody else, so it is not held to a share of a broker's time.
   bool has_several_in_use = false;

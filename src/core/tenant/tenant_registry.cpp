@@ -84,6 +84,7 @@ void TenantRegistry::set_record(const std::string& name, const Directory::Value&
   if (account.tenant.quotas.publishing != before.quotas.publishing) account.publishing = {};
   if (account.tenant.quotas.lookups_per_second != before.quotas.lookups_per_second)
     account.lookups = account.placement_reads = {};
+  if (account.tenant.quotas.most != before.quotas.most) account.reservation.release();
   if (account.tenant.deletions != before.deletions) account.publishers_bound = 0;
   if (known) on_changed_(account, before);
 }

@@ -14,9 +14,10 @@ void UsageNode::leave(SideId side) {
   const auto gone = sides_.extract(side);
   if (!gone) return;
   for (std::size_t tenant = 0; tenant < gone.mapped().tenants.size(); ++tenant) {
-    const Usage& usage = gone.mapped().tenants[tenant].received.usage;
-    totals_[tenant].sum.usage -= usage;
-    if (usage != Usage{}) note_change(tenant);
+    const Sum& received = gone.mapped().tenants[tenant].received;
+    totals_[tenant].sum.usage -= received.usage;
+    totals_[tenant].sum.tally -= received.tally;
+    if (received.usage != Usage{} || received.tally != Tally{}) note_change(tenant);
   }
 }
 
@@ -35,6 +36,9 @@ void UsageNode::receive(SideId side, const std::vector<Reading>& readings) {
     total.usage -= received.usage;
     total.usage += reading.usage;
     received.usage = reading.usage;
+    total.tally -= received.tally;
+    total.tally += reading.tally;
+    received.tally = reading.tally;
     total.spent += reading.spent;
     received.spent += reading.spent;
     note_change(tenant);
@@ -42,13 +46,15 @@ void UsageNode::receive(SideId side, const std::vector<Reading>& readings) {
 }
 
 void UsageNode::add_update(std::vector<Reading>& updates, Side& side, std::size_t tenant) const {
-  auto& [received, sent] = side.tenants[tenant];
+  auto& [received, sent, sent_tally] = side.tenants[tenant];
   Sum others = totals_[tenant].sum;
   others.usage -= received.usage;
   others.spent -= std::exchange(received.spent, {});
-  if (sent != others.usage || others.spent != Spending{})
-    updates.push_back({totals_[tenant].tenant, others.usage, others.spent});
+  others.tally -= received.tally;
+  if (sent != others.usage || others.spent != Spending{} || sent_tally != others.tally)
+    updates.push_back({totals_[tenant].tenant, others.usage, others.spent, others.tally});
   sent = others.usage;
+  sent_tally = others.tally;
 }
 
 void UsageNode::send_updates(const std::function<void(SideId, std::vector<Reading>)>& send) {

@@ -12,12 +12,33 @@
 
 namespace weir {
 
+/// What is added up for each tenant besides its usage.
+struct Tally {
+  static constexpr int kFieldNumbers[] = {1, 2, 3};
+  Usage reserved;                    ///< What QuotaReservations hold beyond the usage.
+  std::uint64_t brokers_short = 0;   ///< How many have asked for room that others had reserved.
+  std::uint64_t fatal_sessions = 0;  ///< See Account.
+
+  void operator+=(const Tally& other) {
+    reserved += other.reserved;
+    brokers_short += other.brokers_short;
+    fatal_sessions += other.fatal_sessions;
+  }
+  void operator-=(const Tally& other) {
+    reserved -= other.reserved;
+    brokers_short -= other.brokers_short;
+    fatal_sessions -= other.fatal_sessions;
+  }
+  bool operator==(const Tally&) const = default;
+};
+
 /// What a tenant is using on one side of a link.
 struct Reading {
-  static constexpr int kFieldNumbers[] = {1, 2, 3};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
   std::string tenant;
   Usage usage;
   Spending spent;  ///< Since the last reading.
+  Tally tally = {};
 };
 
 /// A node of the tree that adds up tenants' usage. The UsageAggregator owns it. A side is the node's parent, one of its
@@ -40,6 +61,7 @@ class UsageNode {
   struct Sum {
     Usage usage;
     Spending spent;  ///< Not passed on yet.
+    Tally tally;
   };
   struct Total {
     std::string tenant;
@@ -49,6 +71,7 @@ class UsageNode {
   struct Exchanged {
     Sum received;
     Usage sent;
+    Tally sent_tally;
   };
   struct Side {
     std::vector<Exchanged> tenants;  ///< As in `totals_`, though it may be shorter.

@@ -105,13 +105,90 @@ TEST_F(TenantTerms, WideningsAreForgottenOnceTheStreamsAreTrimmed) {
   }
 }
 
-TEST_F(TenantTerms, AQuotasRoomCanStillBeTakenOnceAtEachBroker) {
+TEST_F(TenantTerms, AQuotasRoomIsTakenOnlyOnceByBrokersThatAllWantIt) {
   secure.add_tenant("acme", R"(,"subscriptions":10)");
   std::vector desks{open("acme", Role::subscriber, "one", "a1"), open("acme", Role::subscriber, "two", "a2")};
   for (RawChannel& desk : desks)
     for (int n = 0; n < 10; ++n) desk.subscribe("n = 1");
   world.run_for(5s);
-  EXPECTED_TO_FAIL(EXPECT_LE(listed_terms().at("used").at("subscriptions").as_int64(), 10));
+  EXPECT_EQ(listed_terms().at("used").at("subscriptions"), 10);
+}
+
+TEST_F(TenantTerms, AQuotaIsUsedUpExactlyWheneverEachBrokerBegins) {
+  std::mt19937 random(1);
+  world.run_for(10s);
+  for (int round = 0; round < 20; ++round) {
+    const std::string tenant = fmt::format("t{}", round);
+    const std::uint64_t most = 1 + random() % 40;
+    secure.add_tenant(tenant, fmt::format(R"(,"subscriptions":{})", most));
+    std::vector<RawChannel> desks;
+    for (const char* broker : {"a1", "a2", "a3"}) desks.push_back(open(tenant, Role::subscriber, broker, broker));
+    for (RawChannel& desk : desks) {
+      for (std::uint64_t n = 0; n < most; ++n) desk.subscribe("n = 1");
+      world.run_for(random() % 3 * 1ms);
+    }
+    world.run_for(10s);
+    const boost::json::value list = ask("a1", {{"op", "tenant"}, {"action", "list"}});
+    const auto& all = list.at("tenants").as_array();
+    const auto terms = std::ranges::find_if(all, [&](const auto& each) { return each.at("name") == tenant.c_str(); });
+    EXPECT_EQ(terms->at("used").at("subscriptions").as_int64(), most) << tenant;
+  }
+}
+
+TEST_F(TenantTerms, AQuotaOfConnectionsCanStillBeTakenOnceAtEachBroker) {
+  secure.add_tenant("acme", R"(,"connections":2)");
+  world.run_for(1s);
+  for (const char* broker : {"a1", "a1", "a2", "a2"}) secure.connect("acme", broker);
+  world.run_for(5s);
+  EXPECTED_TO_FAIL(EXPECT_LE(listed_terms().at("used").at("connections").as_int64(), 2));
+}
+
+TEST_F(TenantTerms, RoomThatIdleBrokersHaveReservedCanBeUsedAtAnother) {
+  secure.add_tenant("acme", R"(,"subscriptions":100)");
+  std::vector desks{open("acme", Role::subscriber, "one", "a1"), open("acme", Role::subscriber, "two", "a2"),
+                    open("acme", Role::subscriber, "three", "a3")};
+  for (RawChannel& desk : desks) desk.subscribe("n = 1");
+  world.run_for(1s);
+  for (int n = 0; n < 97; ++n) desks[1].subscribe("n = 1");
+  secure.until([&] { return desks[1].is_answered(); }, "the whole quota to be used");
+}
+
+/// The parameters are the kind of name, and its quota.
+struct AQuotaOfNames : TenantTerms, testing::WithParamInterface<std::tuple<Role, int>> {};
+INSTANTIATE_TEST_SUITE_P(, AQuotaOfNames,
+                         testing::Combine(testing::Values(Role::subscriber, Role::publisher), testing::Values(1, 4)));
+
+TEST_P(AQuotaOfNames, IsTakenOnlyOnceByBrokersThatAllWantIt) {
+  const auto [role, most] = GetParam();
+  const char* const quota = role == Role::publisher ? "publishers" : "sessions";
+  secure.add_tenant("acme", fmt::format(R"(,"{}":{})", quota, most));
+  struct Asker {
+    std::string name;
+    RawConnection* connection;
+    wire::Channel channel = 0;
+  };
+  std::vector<Asker> askers;
+  const auto send_open = [&, role = role](Asker& asker, LogId log, wire::Claim claim) {
+    asker.channel = asker.connection->new_channel();
+    asker.connection->send(wire::Open{
+        .channel = asker.channel, .role = role, .name = asker.name, .instance = 1, .log = log, .claim = claim});
+  };
+  for (const char* broker : {"a1", "a2", "a3"})
+    for (int n = 0; n < most; ++n) askers.push_back({fmt::format("{}-{}", broker, n), &secure.connect("acme", broker)});
+  world.run_for(1s);
+  for (Asker& asker : askers) send_open(asker, kNoLog, wire::kUnclaimed);
+  for (int step = 0; step < 1000; ++step) {
+    world.run_for(10ms);
+    for (Asker& asker : askers) {
+      const auto redirects = asker.connection->received<wire::Redirect>();
+      if (redirects.empty() || redirects.back().channel != asker.channel) continue;
+      const wire::Redirect& redirect = redirects.back();
+      if (!redirect.address.empty())
+        asker.connection = &secure.connect("acme", redirect.address.substr(0, redirect.address.find(':')));
+      send_open(asker, redirect.log, redirect.claim == wire::kNoClaim ? wire::kUnclaimed : redirect.claim);
+    }
+  }
+  EXPECT_EQ(listed_terms().at("used").at(quota), most);
 }
 
 TEST_F(TenantTerms, ADeletedTenantsPublishersDoNotCountAgainstItsSuccessor) {
@@ -127,16 +204,61 @@ TEST_F(TenantTerms, ADeletedTenantsPublishersDoNotCountAgainstItsSuccessor) {
   EXPECT_EQ(listed_terms().at("used").at("publishers"), 1);
 }
 
-TEST(APublishersName, StillTakesItsStreamsRoomAfterItsTenantIsDeleted) {
-  SecureCluster secure(Settings().with(setting::max_publishers, 1));
-  for (const char* tenant : {"acme", "rival"}) secure.add_tenant(tenant);
-  secure.open("acme", secure.connect("acme"), Role::publisher, "feed");
-  for (const char* action : {"revoke", "delete"}) {
-    const std::string order = fmt::format(R"({{"op":"tenant","action":"{}","name":"acme"}})", action);
-    ASSERT_EQ(secure.cluster().ask(secure.cluster().machine("a1"), order), "{}");
+/// The only stream has room for one name.
+struct APublishersName : testing::Test {
+  APublishersName() {
+    for (const char* tenant : {"acme", "rival"}) secure.add_tenant(tenant);
   }
+  RawChannel open(const std::string& tenant, std::string_view name = "feed") {
+    return secure.open(tenant, secure.connect(tenant), Role::publisher, name);
+  }
+  void delete_acme() {
+    for (const char* action : {"revoke", "delete"}) {
+      const std::string order = fmt::format(R"({{"op":"tenant","action":"{}","name":"acme"}})", action);
+      ASSERT_EQ(secure.cluster().ask(secure.cluster().machine("a1"), order), "{}");
+    }
+  }
+
+  SecureCluster secure{Settings().with(setting::max_publishers, 1)};
+};
+
+TEST_F(APublishersName, GivesItsStreamsRoomBackAfterItsTenantIsDeleted) {
+  open("acme");
+  delete_acme();
   secure.world().run_for(30s);
-  EXPECTED_TO_FAIL(EXPECT_NO_THROW(secure.open("rival", secure.connect("rival"), Role::publisher, "feed")));
+  EXPECT_NO_THROW(open("rival"));
+}
+
+TEST_F(APublishersName, StaysIfItIsPublicSinceAnotherTenantMayGoOnWithItsIds) {
+  for (const char* tenant : {"acme", "rival"}) secure.set_terms(tenant, R"(,"rights":["publish","public-names"])");
+  open("acme").publish({Event().set("n", 1)});
+  secure.world().run_for(1s);
+  delete_acme();
+  secure.world().run_for(30s);
+  const wire::Opened opened = open("rival").connection->received<wire::Opened>().back();
+  EXPECT_GE(opened.id_base + opened.taken, 1);
+}
+
+TEST_F(APublishersName, StaysIfItIsOfADeletedTenantsSuccessor) {
+  delete_acme();
+  secure.add_tenant("acme");
+  RawChannel feed = open("acme");
+  feed.publish({Event().set("n", 1)});
+  secure.world().run_for(1s);
+  feed.connection->send(wire::Close{feed.number});
+  secure.add_tenant("other");
+  for (const char* action : {"revoke", "delete"})
+    secure.cluster().ask(secure.cluster().machine("a1"),
+                         fmt::format(R"({{"op":"tenant","action":"{}","name":"other"}})", action));
+  secure.world().run_for(30s);
+  EXPECT_THROW(open("rival"), std::exception);
+}
+
+TEST_F(APublishersName, StillTakesItsStreamsRoomAfterItsLastProcessHasLeft) {
+  const RawChannel feed = open("acme");
+  feed.connection->send(wire::Close{feed.number});
+  secure.world().run_for(30s);
+  EXPECTED_TO_FAIL(EXPECT_NO_THROW(open("acme", "another")));
 }
 
 TEST(ASessionBeyondTheMemoryLimit, StillCannotBeOpenedToUnsubscribe) {

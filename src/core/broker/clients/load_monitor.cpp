@@ -6,6 +6,7 @@ namespace weir {
 
 void LoadMonitor::work() {
   if (is_reading_due()) read_memory();
+  if (context_.clock.housekeeping) close_sessions_in_quarantine();
   LoadShedder& shedder = context_.tenants.shedder;
   for (const std::string& tenant : shedder.take_newly_shed()) {
     const LoadShedder::Shed* shed = shedder.find(tenant);
@@ -15,6 +16,17 @@ void LoadMonitor::work() {
                               (tenant.empty() ? "all clients" : tenant) + ": " + shed->reason());
     if (is_unloaded) close_connections_of(tenant, *shed);
   }
+}
+
+void LoadMonitor::close_sessions_in_quarantine() {
+  const auto is_in_quarantine = [](const auto& entry) { return entry.second.is_in_quarantine(); };
+  if (std::ranges::none_of(context_.tenants.accounts, is_in_quarantine)) return;
+  std::map<ConnectionId, const Account*> to_close;
+  for (const auto& [connection, client] : connections_.all())
+    if (const Account* account = client.identity.account;
+        account && account->is_in_quarantine() && load_.has_sessions(connection))
+      to_close[connection] = account;
+  for (const auto& [connection, account] : to_close) connections_.close(connection, account->reason_for_quarantine());
 }
 
 /// Filters can be loaded at a gigabyte a second, and may take more memory than was estimated. So memory is also read as

@@ -30,6 +30,7 @@ class LoadMonitor {
   void work();
 
  private:
+  void close_sessions_in_quarantine();
   bool is_reading_due() const;
   void read_memory();
   LoadShedder::Weights weigh_tenants() const;

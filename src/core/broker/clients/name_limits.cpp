@@ -24,14 +24,22 @@ Error NameLimits::check_new_name(Account* account, wire::Role role, LogId log) {
   return counts_.check_quota(*account, resource_of(role));
 }
 
-/// A publisher's binding is never deleted, and is written before its stream learns the name. Counting only the names in
-/// streams would therefore let a tenant fill the directory, so the bindings that this process wrote are counted too.
+/// A publisher's binding outlasts its process, and is written before its stream learns the name. Counting only the
+/// names in streams would therefore let a tenant fill the directory, so the bindings that this process wrote are
+/// counted too.
 Error NameLimits::check_new_binding(Account* account, wire::Role role, LogId log) {
   if (account && role == wire::Role::publisher) {
     const std::uint64_t most = account->tenant.quotas.most.publishers;
     if (most && account->publishers_bound >= most) return account->refusal(kPublishers);
   }
   return check_new_name(account, role, log);
+}
+
+bool NameLimits::must_await_reservation(Account* account, wire::Role role) {
+  if (!account) return false;
+  if (role == wire::Role::publisher) account->here.publishers = counts_.publishers_of(*account);
+  return counts_.check_quota(*account, resource_of(role)).code == Code::ok &&
+         !context_.tenants.accounts.reserve(*account, resource_of(role), 1);
 }
 
 Error NameLimits::check_freeing(const Account* account) const {

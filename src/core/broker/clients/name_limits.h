@@ -33,6 +33,8 @@ class NameLimits {
   Error check_new_name(Account* account, wire::Role role, LogId log);
   /// The same, before the name's binding is written to the directory.
   Error check_new_binding(Account* account, wire::Role role, LogId log);
+  /// Returns true if the tenant has room for one more name, but this broker must first reserve it, and asks for that.
+  bool must_await_reservation(Account* account, wire::Role role);
   /// While names are lost, deleting an unknown session leaves a binding that frees its name. A tenant could fill the
   /// directory so, and may therefore free only as many names through this process as it may have sessions.
   Error check_freeing(const Account* account) const;

@@ -129,6 +129,7 @@ void NameResolver::route(ChannelKey key, const wire::Open& open, bool is_rank_ch
     return refuse(key, {Code::data_lost, "the stream has lost this publisher's name and its last sequence number"});
   if (log != kNoLog && has_stood_by_for_another_name(connections_.account_of(key.connection), open, wire::kUnclaimed))
     return refuse(key, kRenamed);
+  if (log != kNoLog && awaits_reservation(key, open)) return;
   if (log != kNoLog && accept_invitation(key, open)) return;
   // The name has been deleted since the client heard of it, so only a client that is still there may create it again.
   if (log != kNoLog && !open.erase && !open.resuming && wire::is_held(open.claim))
@@ -158,6 +159,28 @@ bool NameResolver::hold(const Request& request, std::deque<HeldOpen>& queue, int
 void NameResolver::work() {
   release_those_awaiting_takeover();
   release_those_awaiting_loads();
+  release_those_awaiting_reservation();
+}
+
+bool NameResolver::awaits_reservation(ChannelKey key, const wire::Open& open) {
+  Account* const account = connections_.account_of(key.connection);
+  if (open.erase || (open.resuming && !open.is_lost) || !limits_.must_await_reservation(account, open.role))
+    return false;
+  // A reservation is never pending for long, so this queue needs no time limit.
+  if (!hold({key, open, std::string(open.name), std::string(open.advertisement)}, awaiting_reservation_[account->name],
+            0))
+    redirect(key, kNoLog);
+  return true;
+}
+
+void NameResolver::release_those_awaiting_reservation() {
+  for (auto& [tenant, queue] : awaiting_reservation_) {
+    if (context_.tenants.accounts.at(tenant).reservation.is_pending()) continue;
+    for (auto held = std::exchange(queue, {}); !held.empty(); held.pop_front())
+      if (const Request& request = held.front().request; cancel(request.key)) route(request.key, request.open());
+    context_.clock.wake_at(context_.clock.now);  // What an Open has appended is sent in the next turn.
+  }
+  std::erase_if(awaiting_reservation_, [](const auto& entry) { return entry.second.empty(); });
 }
 
 void NameResolver::release_those_awaiting_takeover() {
@@ -225,6 +248,7 @@ void NameResolver::open_new_name(ChannelKey key, const wire::Open& open, LogId l
   Account* account = connections_.account_of(key.connection);
   if (const Error error = limits_.check_new_name(account, open.role, log); error.code != Code::ok)
     return refuse(key, error);
+  if (awaits_reservation(key, open)) return;
   if (account && open.role == wire::Role::subscriber) ++account->here.sessions;
   open_or_redirect(key, open, log, binding);
 }
@@ -248,6 +272,10 @@ void NameResolver::open_or_redirect(ChannelKey key, const wire::Open& open, LogI
   const LoadShedder& shedder = context_.tenants.shedder;
   if (open.role == wire::Role::subscriber && !open.erase && shedder.is_unloaded(tenant_of(account)))
     return connections_.close(key.connection, {Code::unavailable, shedder.find(tenant_of(account))->reason()});
+  if (open.role == wire::Role::subscriber && !open.erase && account && account->is_in_quarantine()) {
+    context_.telemetry.notice("tenant_quarantined", account->name);
+    return connections_.close(key.connection, account->reason_for_quarantine());
+  }
   logs_.open(log, key, open, account, binding);
 }
 

@@ -125,6 +125,9 @@ class NameResolver {
   bool hold(const Request& request, std::deque<HeldOpen>& queue, int heartbeats);
   void release_those_awaiting_takeover();
   void release_those_awaiting_loads();
+  /// Returns true if the Open would create a name for which no room is reserved yet. It is then routed again later.
+  bool awaits_reservation(ChannelKey key, const wire::Open& open);
+  void release_those_awaiting_reservation();
   /// Has the request wait for an operation. `then` is called with its answer, unless the client has gone.
   void submit(Request request, DirectoryLimiter::Operation operation, Then then);
   bool needs_rank_checked(const wire::Open& open, LogId log, bool is_known) const;
@@ -172,6 +175,7 @@ class NameResolver {
   std::map<LogId, std::deque<HeldOpen>> awaiting_takeover_;
   /// The other brokers may be getting as many new sessions as this one, which only their next heartbeats will show.
   std::deque<HeldOpen> awaiting_loads_;
+  std::map<std::string, std::deque<HeldOpen>> awaiting_reservation_;  ///< By tenant.
   LoadBalancer balancer_{context_.settings, context_.cluster};
   LogChooser chooser_{context_.cluster, placements_, balancer_};
   Invitations invitations_{std::bind_front(&Logs::release_if_unused, &logs_)};

@@ -131,6 +131,8 @@ void NameResolver::ask_directory(Request request) {
   if (may_bind)
     request.over_limit = open.erase ? limits_.check_freeing(account) : limits_.check_new_binding(account, role, choice);
   const bool only_reads = choice == kNoLog || request.over_limit.code != Code::ok;
+  // The reservation is made while etcd answers, so that the name need not wait for it afterwards.
+  if (!only_reads && !open.erase && logs_.leads(choice)) limits_.must_await_reservation(account, role);
   const bool is_counted = account && role == wire::Role::publisher && !only_reads;
   if (is_counted) ++account->publishers_bound;
   pending_bytes += request.bytes();

@@ -101,14 +101,14 @@ void WarmBackup::review(const SessionTable::Session& record, Activity* before) {
   review_.bytes += record.cost.bytes;
 
   const std::uint64_t limit = context_.settings[setting::memory_limit];
+  const Account* account = context_.tenants.accounts.owner_of(record.name);
   // The CrashGuard must see these being loaded.
   const bool is_risky = record.cost.bytes >= context_.settings[setting::heavy_session_bytes] || record.reported_by ||
-                        !record.unfinished_loads.empty();
+                        !record.unfinished_loads.empty() || (account && account->is_in_quarantine());
   const bool is_served = record.ended == Code::ok && busy_reviews_ < activity.served_until;
   if (!is_served || is_risky || (limit && review_.wanted_bytes + record.cost.bytes > limit / kShareOfMemory))
     return index_->forget(record.number);
   review_.wanted_bytes += record.cost.bytes;
-  const Account* account = context_.tenants.accounts.owner_of(record.name);
   if (account && index_->is_outdated(record.number, account->entitlement))
     index_->forget(record.number);
   else if (!index_->follows(record.number))

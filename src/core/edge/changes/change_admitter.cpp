@@ -30,6 +30,11 @@ ChangeAdmitter::ChangeAdmitter(Context& context, Upstream& upstream, FilterTable
 /// The end of a job, or of an update to the index, brings the turn in which the queues move on.
 void ChangeAdmitter::work(int& budget) {
   for (const auto& [session, work] : filters_.take_overruns()) quotas_.charge_for_loading(*session, {}, work);
+  std::erase_if(awaiting_reservation_, [this](const SessionRef& session) {
+    if (session->account->reservation.is_pending()) return false;
+    to_admit_.push_back(session);
+    return true;
+  });
   while (budget > 0) {
     if (CompileJobs::Batch* batch = compile_jobs_.take_finished()) {
       admit(*batch, budget);
@@ -141,10 +146,7 @@ void ChangeAdmitter::admit(Session& session, std::span<Compiled> results) {
     Change& change = *changes.pending[changes.admitted];
     filters_.prepare_to_add();
     if (!admit(session, change, compiled)) {
-      changes.is_on_its_way = true;  // It comes back through do_housekeeping().
-      awaiting_room_.push_back(&session);
-      allowance.note_room_awaited();
-      context_.telemetry.notice("change_awaits_room", session.name);
+      changes.is_on_its_way = true;
       break;
     }
     change.index_ticket = filters_.last_ticket();
@@ -172,7 +174,8 @@ bool ChangeAdmitter::admit(Session& session, Change& change, Compiled& compiled)
     change.refuse({code, "subscription " + std::to_string(change.id) + why});
     return true;
   };
-  change.has_found_id = change.op == wire::Op::ensure && exists && session.options.takes_existed;
+  // A change that has waited comes here a second time, when it is no longer an `ensure`.
+  change.has_found_id |= change.op == wire::Op::ensure && exists && session.options.takes_existed;
   if (change.op == wire::Op::ensure) change.op = exists ? wire::Op::modify : wire::Op::subscribe;
   if (change.op > wire::Op::unsubscribe) return refuse(Code::invalid_request, " was sent an unknown operation");
   if (change.op == wire::Op::subscribe && exists) return refuse(Code::duplicate_subscription, " already exists");
@@ -188,8 +191,18 @@ bool ChangeAdmitter::admit(Session& session, Change& change, Compiled& compiled)
     ++changes.unsaved_removals;
   } else {
     const LoadMarker::Step step(filters_.load_marker(), &session);
-    if (quotas_.lacks_disk_room(session, compiled, current)) return false;
-    if (Error error = quotas_.charge(session, change, compiled, current); error.code != Code::ok) {
+    if (quotas_.lacks_disk_room(session, compiled, current)) {
+      awaiting_room_.push_back(&session);
+      session.group->reserve_allowance().note_room_awaited();
+      context_.telemetry.notice("change_awaits_room", session.name);
+      return false;
+    }
+    Error error = quotas_.charge(session, change, compiled, current);
+    if (error.code == Code::unavailable) {
+      awaiting_reservation_.push_back(&session);
+      return false;
+    }
+    if (error.code != Code::ok) {
       change.refuse(std::move(error));
       return true;
     }

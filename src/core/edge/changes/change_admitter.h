@@ -49,7 +49,8 @@ class ChangeAdmitter : ChangeStep {
   bool has_allowance(Session& session);
   void admit(CompileJobs::Batch& batch, int& budget);
   void admit(Session& session, std::span<Compiled> results);
-  /// Returns false if the change must wait for room on the disk.
+  /// Returns false if the change must wait for room on the disk or in a quota. The session is then left where it will
+  /// be queued again.
   bool admit(Session& session, Change& change, Compiled& compiled);
 
   Context& context_;
@@ -61,7 +62,7 @@ class ChangeAdmitter : ChangeStep {
   // The queues, in the order in which a change passes through them.
   std::deque<SessionRef> to_admit_, with_long_selectors_;
   CompileJobs compile_jobs_{context_.workers, filters_};
-  std::vector<SessionRef> awaiting_allowance_, awaiting_room_;
+  std::vector<SessionRef> awaiting_allowance_, awaiting_room_, awaiting_reservation_;
   std::deque<Admitted> admitted_;
   flow::FenceNumber last_fence_ = 0;  ///< The latest that an admitted change waits for.
 };

@@ -41,6 +41,24 @@ CrashGuard::CrashGuard(Context& context, Peers& peers, SessionRegistry& sessions
 void CrashGuard::on_leading(const SessionGroup& group) {
   for (const auto& [number, record] : group.session_table().sessions())
     if (has_evidence(record)) under_review_[{group.id(), number}] = context_.clock.now;
+  count_fatal_sessions();
+}
+
+void CrashGuard::count_fatal_sessions() {
+  Accounts& accounts = context_.tenants.accounts;
+  std::map<const Account*, std::uint64_t> counts;
+  const Duration length = context_.settings[setting::crash_quarantine];
+  for (const auto& [key, since] : under_review_) {
+    const auto group = sessions_.groups().find(key.first);
+    if (group == sessions_.groups().end() || (length != kNoTimeLimit && context_.clock.now - since >= length)) continue;
+    const SessionTable& table = group->second.session_table();
+    if (table.sessions().contains(key.second) && table.at(key.second).reported_by)
+      ++counts[accounts.owner_of(table.at(key.second).name)];
+  }
+  for (auto& [name, account] : accounts) {
+    const std::uint64_t count = counts.contains(&account) ? counts.at(&account) : 0;
+    accounts.has_unreported_usage |= std::exchange(account.fatal_sessions, count) != count;
+  }
 }
 
 CrashGuard::Losses CrashGuard::losses_of(const SessionTable::Session& record) {
@@ -160,6 +178,7 @@ void CrashGuard::log_crash_reports() {
       group.write(SessionTable::CrashReported{record->number, is_blamed, by});
       under_review_[{id, record->number}] = context_.clock.now;
       group.flush();
+      count_fatal_sessions();
       record = group.session_table().find(name);
       // If the report is late, the session is open here already, and may not have run the fatal filter yet.
       Session* session = record && is_blamed ? group.attached(record->number) : nullptr;
@@ -197,6 +216,7 @@ void CrashGuard::do_housekeeping() {
     return !group.session_table().sessions().contains(number) ||
            !review(group, group.session_table().at(number), entry.second);
   });
+  count_fatal_sessions();
   quarantine_.forget_if([this](const std::string& name) {
     return std::ranges::none_of(sessions_.groups(), [&](const auto& group) {
       const SessionTable::Session* record = group.second.session_table().find(name);

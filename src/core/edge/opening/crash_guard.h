@@ -53,6 +53,7 @@ class CrashGuard {
 
   Incarnation self() const { return {context_.cluster.self, peers_.incarnation()}; }
   Losses losses_of(const SessionTable::Session& record);
+  void count_fatal_sessions();
   /// Takes back the evidence that has proved false. Returns whether any is left.
   bool review(SessionGroup& group, const SessionTable::Session& record, Instant under_review_since);
 

@@ -158,14 +158,20 @@ bool QuotaKeeper::lacks_disk_room(const Session& session, const CompiledFilter& 
 }
 
 /// A client that never confirms could pile up versions of one subscription. Beyond the quota they count as pending.
-Error QuotaKeeper::check_bytes(Account& account, Change& change, const CompiledFilter& compiled, Version replaces) {
+Error QuotaKeeper::check_bytes(Account& account, Change& change, const CompiledFilter& compiled, Version replaces,
+                               std::uint64_t& to_reserve) {
+  const Accounts& accounts = context_.tenants.accounts;
   const std::uint64_t bytes = compiled.cost.bytes;
   const std::uint64_t at_most =
       bytes + KeyCounts::most_growth(compiled.keys) + filters_.forms().growth(account, compiled.form, compiled.filter);
-  if (context_.tenants.accounts.has_room(account, kFilterBytes, at_most, context_.clock.now)) return {};
+  if (accounts.has_room(account, kFilterBytes, at_most, context_.clock.now) &&
+      accounts.is_reserved(account, kFilterBytes, at_most))
+    return {};
   const std::int64_t in_summaries = filters_.growth_of_summaries(&account, compiled, replaces);
-  Error no_room = check_room(account, kFilterBytes, bytes + std::max<std::int64_t>(in_summaries, 0));
-  if (no_room.code == Code::ok || takes_more_bytes(&account, compiled, replaces)) return no_room;
+  const std::uint64_t growth = bytes + std::max<std::int64_t>(in_summaries, 0);
+  Error no_room = check_room(account, kFilterBytes, growth);
+  if (takes_more_bytes(&account, compiled, replaces)) to_reserve = growth;
+  if (no_room.code == Code::ok || to_reserve > 0) return no_room;
   if (replaces == kNoVersion || filters_.phase(replaces) == FilterTable::Phase::steady) return {};
   if (account.pending_bytes + bytes > context_.most_pending_bytes()) return no_room;
   change.reservation = MemoryReservation(account.pending_bytes, sizeof(Change) + bytes);
@@ -191,11 +197,17 @@ Error QuotaKeeper::charge(const Session& session, Change& change, const Compiled
   if (account.has_time_quota() && !filters_.forms().has_room(account, compiled.form)) return too_many_forms(account);
   if (account.has_time_quota() && !filters_.forms().has_room_for_expressions(account, compiled.form, compiled.filter))
     return too_many_expressions(account);
-  if (Error error = check_bytes(account, change, compiled, replaces); error.code != Code::ok) return error;
+  Usage more{.subscriptions = is_one_more, .filter_work = takes_more_work ? cost.work : 0};
+  if (Error error = check_bytes(account, change, compiled, replaces, more.filter_bytes); error.code != Code::ok)
+    return error;
   if (takes_more_work)
     if (Error error = check_room(account, kFilterWork, cost.work); error.code != Code::ok) return error;
   const std::uint32_t record_growth = growth_of_record(change.selector, replaces);
   if (record_growth > 0 && !has_room_to_store(&account)) return too_much_stored(account);
+  bool is_reserved = true;
+  for (const Resource& resource : {kSubscriptions, kFilterBytes, kFilterWork})
+    is_reserved &= context_.tenants.accounts.reserve(account, resource, more.*resource.amount);
+  if (!is_reserved) return {Code::unavailable, "the room is not yet reserved"};
   // The broker has asked for such a one.
   const bool is_owed = change.is_renewal && change.wants_snapshot &&
                        session.record().has_outdated_snapshot(change.id) &&

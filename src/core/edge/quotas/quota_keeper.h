@@ -33,6 +33,7 @@ class QuotaKeeper {
   /// Whether the filter would take more room than the one it replaces, on a disk that has none to give.
   bool lacks_disk_room(const Session& session, const CompiledFilter& compiled, Version replaces) const;
   /// Charges for a change's compiled filter, or returns why it is refused. A new subscription replaces kNoVersion.
+  /// `unavailable` is no refusal: the change must wait for its tenant's QuotaReservation.
   Error charge(const Session& session, Change& change, const CompiledFilter& compiled, Version replaces);
   /// Returns false if a bookmark of that size would make the record larger, and its tenant has no room in the pool.
   bool charge_for_bookmark(const Session& session, std::size_t bytes);
@@ -51,7 +52,9 @@ class QuotaKeeper {
  private:
   bool has_room_to_store(const Account* account);
   bool takes_more_bytes(const Account* account, const CompiledFilter& compiled, Version replaces) const;
-  Error check_bytes(Account& account, Change& change, const CompiledFilter& compiled, Version replaces);
+  /// Sets `to_reserve` to the bytes that must be reserved before the change may go on.
+  Error check_bytes(Account& account, Change& change, const CompiledFilter& compiled, Version replaces,
+                    std::uint64_t& to_reserve);
   std::uint32_t growth_of_record(Bytes selector, Version replaces) const;
 
   Context& context_;

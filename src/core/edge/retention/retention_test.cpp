@@ -234,6 +234,34 @@ TEST_F(RetentionTest, TimeForWhichASessionWaitsBecauseOtherTenantsAreBusyIsCharg
   EXPECT_EQ(fate_of("acme/desk"), Code::session_expired) << "tenants that act together cannot escape their limits";
 }
 
+TEST_F(RetentionTest, BusyTenantsStillStretchEachOthersTimeLimits) {
+  context.settings[setting::session_limit] = 15s;
+  Accounts& accounts = context.tenants.accounts;
+  Account& account = accounts["acme"];
+  const SessionRef session = add_session("acme/desk");
+  group->write(SessionTable::FilterPut{session->number(), 7, "x > 0"});
+  group->write_offsets(*session, offsets.current());
+  session->set_state(Session::State::joining);
+  for (int rival = 0; rival < 30; ++rival)
+    accounts.shared_time.charge(accounts[std::to_string(rival)], &Account::loading, 1s, context.clock.now);
+  accounts.shared_time.charge(account, &Account::loading, 10s, context.clock.now);
+  run_for(30s);
+  EXPECTED_TO_FAIL(EXPECT_EQ(fate_of("acme/desk"), Code::session_expired));
+}
+
+TEST_F(RetentionTest, ASessionIsNotBlamedWhileItsTenantIsInQuarantine) {
+  context.settings[setting::session_limit] = 10s;
+  Account& account = context.tenants.accounts["acme"];
+  account.name = "acme";
+  account.tally_elsewhere.fatal_sessions = 2;
+  add_absent_session("acme/sound");
+  run_for(30s);
+  EXPECT_EQ(fate_of("acme/sound"), Code::ok);
+  account.tally_elsewhere.fatal_sessions = 1;
+  run_for(30s);
+  EXPECT_EQ(fate_of("acme/sound"), Code::session_expired);
+}
+
 TEST_F(RetentionTest, ASessionIsNotBlamedWhileItsConfirmationMayBeWaitingToBeRead) {
   context.settings[setting::session_limit] = 10s;
   const SessionRef session = add_session("present");
