@@ -31,7 +31,8 @@ std::string_view SessionLookup::state() const {
 
 SessionLookup find_session(const Edge& edge, std::string_view name) {
   for (const auto& [log, group] : edge.groups())
-    if (const SessionTable::Session* record = group.session_table().find(name))
+    if (const SessionTable::Session* record = group.session_table().find(name);
+        record && !edge.is_a_deleted_tenants(*record))
       return {record, group.attached(record->number)};
   return {};
 }
@@ -43,6 +44,7 @@ json::object list_sessions(const Edge& edge, const std::string& prefix, std::str
     for (auto at = names.upper_bound(prefix + std::string(after)); at != names.end(); ++at) {
       const bool is_full = page.size() == kSessionsInAPage;
       if (!at->first.starts_with(prefix) || (is_full && at->first > page.rbegin()->first)) break;
+      if (edge.is_a_deleted_tenants(*at->second)) continue;
       if (is_full) page.erase(std::prev(page.end()));
       page.try_emplace(at->first, &group, at->second);
     }

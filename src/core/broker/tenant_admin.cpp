@@ -110,11 +110,12 @@ Error add_credential(Tenant& tenant, const std::string& hash) {
   return {};
 }
 
-Error add(Tenant& tenant, const json::object& request) {
+Error add(Tenant& tenant, Directory::Revision revision, const json::object& request) {
   const std::string key = text_field(request, "pseudonym_key");
   if (!is_hash(key)) return invalid("pseudonym_key must be 64 random hexadecimal digits");
   if (tenant.is_deleted)
-    tenant = {.entitlement_version = tenant.entitlement_version + 1, .deletions = tenant.deletions};
+    tenant = {
+        .entitlement_version = tenant.entitlement_version + 1, .deletions = tenant.deletions, .added_after = revision};
   // The key is random, so finding it there means that this very request has been carried out before.
   if (!tenant.pseudonym_key.empty())
     return tenant.pseudonym_key == key ? Error{} : invalid("that tenant exists already");
@@ -147,9 +148,9 @@ Error mark_deleted(Tenant& tenant) {
   return {};
 }
 
-Error apply(Tenant& tenant, const json::object& request) {
+Error apply(Tenant& tenant, Directory::Revision revision, const json::object& request) {
   const std::string action = text_field(request, "action");
-  if (action == "add") return add(tenant, request);
+  if (action == "add") return add(tenant, revision, request);
   if (action == "delete" && !tenant.pseudonym_key.empty()) return mark_deleted(tenant);
   if (tenant.pseudonym_key.empty() || tenant.is_deleted)
     return {Code::invalid_name, "there is no tenant named " + text_field(request, "name")};
@@ -209,7 +210,7 @@ void administer_tenants(const json::object& request, TenantRegistry& tenants, co
       if (outdated.code != Code::ok) return outdated;
     }
     forget_trimmed_widenings(tenant, trimmed);
-    const Error error = apply(tenant, request);
+    const Error error = apply(tenant, revision_of(accounts, name), request);
     // The order that lifts the limit would need a connection itself.
     if (name == kOperator && request.contains(kConnections.key) && tenant.quotas.most.connections != 0)
       return invalid("a limit on the operator's connections could lock it out");

@@ -65,7 +65,7 @@ struct Widening {
 
 /// What the directory holds about a tenant.
 struct Tenant {
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13};
   std::vector<std::string> hashes;  ///< Of its credentials, oldest first. None once it is revoked.
   std::string pseudonym_key;        ///< Never changes, since event IDs depend on it.
   Rights rights;
@@ -78,7 +78,10 @@ struct Tenant {
   std::vector<Widening> widenings;       ///< Oldest first. A change that ends the sessions keeps them too.
   std::uint64_t deletions = 0;           ///< How many tenants of this name have been deleted.
   bool has_renamed_publishers = false;   ///< `public_names` has been given or taken since it was added.
+  std::uint64_t added_after = 0;         ///< The directory's revision at which the last one of its name was deleted.
 
+  /// Whether a session whose name was bound at that revision is an earlier tenant's. Zero means an unknown revision.
+  bool is_newer_than(std::uint64_t binding) const { return binding != 0 && binding < added_after; }
   /// Whether the entitlement may have become narrower since that version.
   bool has_narrowed_since(std::uint64_t version) const { return version + widenings_in_a_row < entitlement_version; }
 };

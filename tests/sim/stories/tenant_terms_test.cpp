@@ -204,6 +204,72 @@ TEST_F(TenantTerms, ADeletedTenantsPublishersDoNotCountAgainstItsSuccessor) {
   EXPECT_EQ(listed_terms().at("used").at("publishers"), 1);
 }
 
+/// The tenant acme has had the session desk, and is deleted without it, as if that was lost or a restore brought it
+/// back.
+struct ATenantsSuccessor : TenantTerms {
+  ATenantsSuccessor() {
+    secure.add_tenant("acme");
+    RawChannel desk = open("acme", Role::subscriber, "desk");
+    desk.subscribe("secret = 'merger'");
+    secure.until([&] { return desk.is_answered(); }, "the filter");
+    group = desk.connection->received<wire::Opened>().back().log;
+  }
+  void give_the_name_out_again() {
+    for (const char* action : {"revoke", "delete"})
+      ASSERT_EQ(ask("a1", {{"op", "tenant"}, {"action", action}, {"name", "acme"}}), boost::json::object());
+    secure.add_tenant("acme");
+  }
+  std::string shown_by_all() {
+    std::string shown;
+    for (const char* broker : {"a1", "a2", "a3"}) {
+      shown += boost::json::serialize(ask(broker, {{"op", "sessions"}, {"tenant", "acme"}}));
+      shown += boost::json::serialize(ask(broker, {{"op", "session"}, {"session", "acme/desk"}}));
+    }
+    return shown;
+  }
+  void expect_a_new_session_that_lasts() {
+    RawChannel desk = open("acme", Role::subscriber, "desk");
+    desk.subscribe("n = 1");
+    world.run_for(10s);
+    EXPECT_TRUE(desk.is_answered());
+    EXPECT_THAT(desk.connection->received<wire::Ended>(), testing::IsEmpty());
+    EXPECT_THAT(shown_by_all(),
+                testing::AllOf(testing::HasSubstr("n = 1"), testing::Not(testing::HasSubstr("merger"))));
+  }
+
+  LogId group = kNoLog;
+};
+
+TEST_F(ATenantsSuccessor, NeitherSeesNorInheritsASessionThatIsStillStored) {
+  ASSERT_THAT(shown_by_all(), testing::AllOf(testing::HasSubstr("desk"), testing::HasSubstr("merger")));
+  give_the_name_out_again();
+  for (int round = 0; round < 20; ++round) {
+    ASSERT_THAT(shown_by_all(), testing::Not(testing::AnyOf(testing::HasSubstr("desk"), testing::HasSubstr("merger"))));
+    world.run_for(200ms);
+  }
+  expect_a_new_session_that_lasts();
+}
+
+TEST_F(ATenantsSuccessor, IsNotToldOfASessionThatWasLost) {
+  const std::string log = fmt::format("sessions-a1-{}", raw(group) - 3);
+  std::vector<Machine*> holders;
+  const ClusterReport report = cluster.report();
+  for (const ClusterReport::Copy& copy : report.logs.at(log))
+    if (copy.role != "spare") holders.push_back(&cluster.machine(copy.broker));
+  for (Machine* holder : holders) holder->crash();
+  for (Machine* holder : holders) holder->drive().damage(Damage::emptied);
+  for (Machine* holder : holders) holder->start();
+  world.run_for(10s);
+  for (const auto& [name, copies] : cluster.report().logs) {
+    if (std::ranges::any_of(copies, &ClusterReport::Copy::in_sync)) continue;
+    for (const ClusterReport::Copy& copy : copies)
+      if (copy.role == "primary") ask(copy.broker, {{"op", "recover"}, {"log", name}, {"empty", true}});
+  }
+  world.run_for(10s);
+  give_the_name_out_again();
+  expect_a_new_session_that_lasts();
+}
+
 /// The only stream has room for one name.
 struct APublishersName : testing::Test {
   APublishersName() {

@@ -189,6 +189,14 @@ void NameResolver::on_binding(const Request& request, const Directory::Answer& a
   if (!logs_.leads(log) || logs_.knows(log, open.name)) return open_or_redirect(key, open, log, binding);
   // The binding may be from an old copy, and a log that is away may have a later one.
   if (!request.is_listing_complete) return redirect(key, kNoLog);
+  // A tenant's deletion cannot list the sessions that were lost, so their bindings outlive it.
+  const Account* owner = open.role == wire::Role::subscriber ? context_.tenants.accounts.owner_of(open.name) : nullptr;
+  if (owner && owner->tenant.is_newer_than(answer.value.revision))
+    return submit(request, {.key = key_of(open.role, open.name), .expected = answer.value.revision},
+                  [this](const Request& asked, const Directory::Answer& erased) {
+                    if (!erased.swapped) return redirect(asked.key, kNoLog);
+                    ask_directory(asked);
+                  });
   // The name is free already, and the binding that says so must stay.
   if (open.erase && could_be_a_lost_name(open) && !binding.predates_loss && !binding.may_be_lost)
     return open_or_redirect(key, open, log, {});

@@ -217,6 +217,10 @@ void Retention::charge(SessionGroup& group, GroupState& state, const SessionTabl
   const Round& ended = *state.review->ended;
   const Offsets& edge = *offsets_.current();
   const SessionTable::Number number = record.number;
+  if (sessions_.is_a_deleted_tenants(record)) {
+    state.sessions.erase(number);
+    return sessions_.discard(group, record);
+  }
   if (record.ended != Code::ok) {
     // The record stays so that its client can be told, but nobody will delete a temporary one.
     if (sessions_.is_temporary(record.name)) {

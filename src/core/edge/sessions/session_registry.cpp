@@ -219,6 +219,17 @@ void SessionRegistry::erase(SessionGroup& group, const SessionTable::Session* re
   group.when_saved([this, name = std::move(name), binding_revision] { on_erased_(name, binding_revision); });
 }
 
+bool SessionRegistry::is_a_deleted_tenants(const SessionTable::Session& record) const {
+  const Account* account = tenants_.accounts.owner_of(record.name);
+  return account && account->tenant.is_newer_than(record.binding) &&
+         account->tenant.has_narrowed_since(record.entitlement);
+}
+
+void SessionRegistry::discard(SessionGroup& group, const SessionTable::Session& record) {
+  if (Session* holder = group.attached(record.number)) end(*holder, end_reason(Code::session_deleted));
+  erase(group, &record, record.name, record.binding);
+}
+
 void SessionRegistry::release_if_unused(LogId log, const std::string& name, std::uint64_t binding_revision) {
   const auto found = groups_.find(log);
   if (found == groups_.end() || found->second.session_table().find(name)) return;
