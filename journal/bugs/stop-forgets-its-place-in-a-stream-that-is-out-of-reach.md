@@ -11,9 +11,6 @@ Both exited 0, and yet the five came again. With 2,990 they did not.
 
 **Cost.** A long bookmark may have a second empty line.
 
-**What remains.** The client still takes a confirmed checkpoint for stored. A broker may skip one while its disk is full or hangs, or lose it in a failover. If over 1 MiB of names follow before that stream's progress is
-stored, or half as much beside those lines, events are repeated in silence. `ConfirmingEachEvent.StoppingStillTrusts...` is expected to fail. That has not been shown on real processes.
-
-Failing at every cut would end it. But six sessions that each took the events of 20,000 publishers in a few runs had no repeat, and would all have failed. An exact fix needs the broker to say which checkpoints it has stored, and has not been tried.
+[A later fix](stop-trusts-a-checkpoint-that-was-never-stored.md) has replaced this rule, and with it the second empty line and the limit of half.
 
 **Found by** reading [the earlier fix](stop-succeeds-but-repeats-confirmed-events-of-many-publishers.md).

@@ -11,11 +11,9 @@
 
 namespace weir::client {
 namespace {
-/// If their encoding would be longer than this, the older half of the marks are forgotten.
+/// If their encoding would be longer than this, half of the marks are forgotten: the settled first, and then the older.
 constexpr std::size_t kMostTextBytes = 2 * wire::kMaxBookmarkBytes;
 constexpr std::size_t kLongTextBytes = 4096;
-/// Nothing ends the doubt, so without a limit such marks would in time leave no room for others.
-constexpr std::size_t kMostDoubtfulBytes = wire::kMaxBookmarkBytes / 2;
 
 std::size_t line_bytes(Bytes publisher, std::uint64_t number) {
   return publisher.size() + fmt::format_int(number).size() + 2;
@@ -31,54 +29,59 @@ std::vector<typename Marks::const_iterator> newest_first(const Marks& marks) {
 }  // namespace
 
 /// The encoding is a line for each mark, with the id of its message. The most needed is last. If the text is so long
-/// that the next process may have to leave some out, an empty line follows the spare marks, and another the doubtful.
+/// that the next process may have to leave some out, an empty line follows the settled marks.
 Bookmark Bookmark::decode(Bytes encoded) {
   Bookmark bookmark;
-  std::optional<std::uint64_t> last_spare;
-  std::uint64_t last_settled = 0, last_without_room = 0;
+  std::uint64_t last_settled = 0;
   for (std::size_t end = 0; (end = encoded.find('\n')) != Bytes::npos; encoded.remove_prefix(end + 1)) {
     bookmark.add(encoded.substr(0, end));
     if (end == 0) last_settled = bookmark.last_added_;
-    if (end == 0 && !last_spare) last_spare = bookmark.last_added_;
-    if (encoded.size() > kMostDoubtfulBytes) last_without_room = bookmark.last_added_;
   }
-  for (auto& [key, mark] : bookmark.marks_) {
-    if (mark.added <= last_settled) mark.checkpoint = {};
-    mark.may_await_replay = mark.added > std::max(last_spare.value_or(0), last_without_room);
-  }
+  for (auto& [key, mark] : bookmark.marks_) mark.checkpoint = mark.added <= last_settled ? kStored : kInherited;
+  bookmark.grown_bytes_ = 0;
   return bookmark;
 }
 
-Bookmark::Need Bookmark::need_of(const Mark& mark) const {
-  if (mark.checkpoint > settled_) return Need::certain;
-  return mark.may_await_replay ? Need::doubtful : Need::spare;
+bool Bookmark::is_long() const { return text_bytes_ > kLongTextBytes; }
+
+bool Bookmark::has_grown_much() const {
+  return grown_bytes_ > wire::kMaxBookmarkBytes / 4 && text_bytes_ > wire::kMaxBookmarkBytes / 2;
+}
+
+bool Bookmark::are_forgotten_settled(const Progress& progress) const {
+  return !forgotten_ || (progress.settles(forgotten_->first) && progress.settles(forgotten_->second));
+}
+
+void Bookmark::on_saved(const Progress& then) {
+  if (then.opened != progress_.opened) return;  // It was sent again, to a broker that had not had those confirmations.
+  for (auto& [key, mark] : marks_)
+    if (then.settles(mark.checkpoint)) mark.checkpoint = kStored;
+  if (are_forgotten_settled(then)) forgotten_.reset();
+  grown_bytes_ = 0;
 }
 
 Bookmark::Encoded Bookmark::encode_with(const Bookmark& earlier) const {
   auto marks = newest_first(marks_);
   for (const auto mark : newest_first(earlier.marks_))
     if (!marks_.contains(mark->first)) marks.push_back(mark);
-  const auto need = [this](auto mark) { return need_of(mark->second); };
-  std::ranges::stable_sort(marks, std::greater<>(), need);
-  const std::size_t empty_line_bytes = !marks.empty() && need(marks.back()) != Need::certain ? 2 : 0;
+  const auto is_needed = [this](auto mark) { return !progress_.settles(mark->second.checkpoint); };
+  std::stable_partition(marks.begin(), marks.end(), is_needed);
+  const std::size_t empty_line_bytes = !marks.empty() && !is_needed(marks.back()) ? 1 : 0;
   std::size_t fitting = 0;
   for (std::size_t bytes = empty_line_bytes; fitting < marks.size(); ++fitting) {
     bytes += line_bytes(std::get<std::string>(marks[fitting]->first), marks[fitting]->second.number);
     if (bytes > wire::kMaxBookmarkBytes) break;
   }
   Encoded encoded{.is_whole =
-                      forgotten_ <= settled_ && (fitting == marks.size() || need(marks[fitting]) != Need::certain)};
+                      are_forgotten_settled(progress_) && (fitting == marks.size() || !is_needed(marks[fitting]))};
   marks.resize(fitting);
   std::ranges::reverse(marks);
-  std::size_t spare_bytes = 0, settled_bytes = 0;
+  std::size_t settled_bytes = 0;
   for (const auto mark : marks) {
     encoded.text += fmt::format("{}:{}\n", std::get<std::string>(mark->first), mark->second.number);
-    if (need(mark) == Need::spare) spare_bytes = encoded.text.size();
-    if (need(mark) != Need::certain) settled_bytes = encoded.text.size();
+    if (!is_needed(mark)) settled_bytes = encoded.text.size();
   }
-  if (encoded.text.size() <= kLongTextBytes) return encoded;
-  if (settled_bytes > spare_bytes) encoded.text.insert(settled_bytes, "\n");
-  if (settled_bytes > 0) encoded.text.insert(spare_bytes, "\n");
+  if (settled_bytes > 0 && encoded.text.size() > kLongTextBytes) encoded.text.insert(settled_bytes, "\n");
   return encoded;
 }
 
@@ -95,13 +98,24 @@ void Bookmark::add(Bytes publisher, std::uint64_t number, Checkpoint checkpoint)
   const auto [found, is_new] = marks_.try_emplace(key);
   if (!is_new) text_bytes_ -= line_bytes(publisher, found->second.number);
   text_bytes_ += line_bytes(publisher, number);
-  found->second = {number, ++last_added_, checkpoint};
+  const bool is_repeat = !is_new && found->second.number == number;
+  if (found->second.checkpoint == kStored) grown_bytes_ += line_bytes(publisher, number);
+  found->second = {number, is_repeat ? found->second.added : ++last_added_, checkpoint};
   if (text_bytes_ <= kMostTextBytes) return;
   auto sorted = newest_first(marks_);
-  std::erase_if(sorted, [](auto mark) { return mark->second.may_await_replay; });
+  std::stable_partition(sorted.begin(), sorted.end(),
+                        [this](auto mark) { return !progress_.settles(mark->second.checkpoint); });
+  // The next checkpoint will settle the others, but not these.
+  std::stable_partition(sorted.begin(), sorted.end(), [this](auto mark) {
+    return progress_.is_before_opening(mark->second.checkpoint) && !progress_.settles(mark->second.checkpoint);
+  });
   for (std::size_t index = sorted.size() / 2; index < sorted.size(); ++index) {
     text_bytes_ -= line_bytes(std::get<std::string>(sorted[index]->first), sorted[index]->second.number);
-    forgotten_ = std::max(forgotten_, sorted[index]->second.checkpoint);
+    if (Checkpoint its = sorted[index]->second.checkpoint; its != kStored) {
+      if (its == kInherited) its = std::max(progress_.opened, Checkpoint{1});
+      const auto [first, last] = forgotten_.value_or(std::pair(its, its));
+      forgotten_.emplace(std::min(first, its), std::max(last, its));
+    }
     marks_.erase(sorted[index]);
   }
 }

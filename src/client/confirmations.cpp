@@ -33,12 +33,17 @@ void Confirmations::on_delivery(const Listener& listener, const Delivery& delive
   unconfirmed_.back().marks[{session->serial(), std::move(name), wire::series_of(delivery.number)}] = delivery.number;
 }
 
-void Confirmations::on_checkpoint(Link& link, std::uint64_t number) {
+void Confirmations::on_opened(SessionChannel& session) {
+  if (!session.handled().empty() || sessions_.contains(session.serial())) session.unsettle_through(issue());
+}
+
+void Confirmations::on_checkpoint(Link& link, const wire::Checkpoint& sent) {
   // A later checkpoint stands for all before it, so it can replace the last.
   constexpr std::size_t kMaxUnconfirmed = 1024;
   received_ = issue();
   if (link.unconfirmed.size() == kMaxUnconfirmed) link.unconfirmed.pop_back();
-  link.unconfirmed.push_back({received_, number});
+  link.unconfirmed.push_back({received_, sent});
+  std::ranges::sort(link.unconfirmed.back().sent.left_out);
 }
 
 void Confirmations::announce_received() {
@@ -120,7 +125,8 @@ void Confirmations::send_confirmed() {
     auto& waiting = link->unconfirmed;
     const auto end = std::ranges::upper_bound(waiting, confirmable_on(*link), {}, &Link::Unconfirmed::checkpoint);
     if (end == waiting.begin()) continue;
-    wire::write(links_.output(*link), wire::Confirm{std::prev(end)->number});
+    wire::write(links_.output(*link), wire::Confirm{std::prev(end)->sent.number});
+    for (auto confirmed = waiting.begin(); confirmed != end; ++confirmed) settle(*link, *confirmed);
     on_confirmed(*link, std::prev(end)->checkpoint);
     waiting.erase(waiting.begin(), end);
   }
@@ -129,13 +135,21 @@ void Confirmations::send_confirmed() {
   if (now_ >= due_) save_due_bookmarks();
 }
 
+void Confirmations::settle(const Link& link, const Link::Unconfirmed& confirmed) {
+  if (confirmed.sent.is_partial) return;
+  for (const auto& [serial, session] : sessions_) {
+    const Attempt& at = session->search.current;
+    if (at.link == &link && !std::ranges::binary_search(confirmed.sent.left_out, at.number))
+      session->handled().settle_through(confirmed.checkpoint);
+  }
+}
+
 void Confirmations::on_confirmed(const Link& link, Checkpoint checkpoint) {
-  for (const auto& [serial, session] : sessions_)
-    if (session->search.current.link == &link) session->note_confirmed(checkpoint);
   for (auto next = unsaved_.begin(); next != unsaved_.end();) {
     const auto entry = next++;
     const SessionChannel& session = *sessions_.at(entry->first);
     if (session.search.current.link != &link) continue;
+    if (session.handled().has_grown_much()) continue;
     if (entry->second.through <= checkpoint)
       unsaved_.erase(entry);
     else
@@ -152,7 +166,7 @@ void Confirmations::save_due_bookmarks() {
       return false;
     }
     SessionChannel& session = *sessions_.at(serial);
-    if (session.listening() && !session.ended()) session.save_bookmark(session.handled().encode_with({}).text);
+    if (session.listening() && !session.ended()) session.save_handled();
     return true;
   });
 }

@@ -27,7 +27,9 @@ class Confirmations final : private Inbox::Observer {
   /// Call it before the session is destroyed.
   void forget(const SessionChannel& session);
 
-  void on_checkpoint(Link& link, std::uint64_t number);
+  void on_opened(SessionChannel& session);
+  void on_caught_up(SessionChannel& session) const { session.handled().on_caught_up(Checkpoint{raw(issued_) + 1}); }
+  void on_checkpoint(Link& link, const wire::Checkpoint& sent);
   /// Tells the application of the latest checkpoint that has come from a broker, unless it has been told.
   void announce() {
     if (announced_ != received_) announce_received();
@@ -57,6 +59,7 @@ class Confirmations final : private Inbox::Observer {
   void send_confirmed();
   void update_bookmarks();
   Checkpoint confirmable_on(const Link& link) const;
+  void settle(const Link& link, const Link::Unconfirmed& confirmed);
   void on_confirmed(const Link& link, Checkpoint checkpoint);
   void save_due_bookmarks();
 

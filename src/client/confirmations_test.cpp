@@ -1,5 +1,4 @@
 #include "tests/support/client_fixture.h"
-#include "tests/support/known_issue.h"
 
 namespace weir::client {
 namespace {
@@ -26,11 +25,20 @@ class ConfirmingEachEvent : public CoreFixture {
     for (std::size_t count = 0; count < thirds * wire::kMaxBookmarkBytes / 3 / 200; ++count)
       deliver_all(std::string(200, letter) + std::to_string(count), 1, 1);
   }
-  Code stop(SessionChannel& desk) {
+  void fail_over() {
+    harness.hang_up("a");
+    harness.say("b", welcome("b"), wire::Opened{.channel = 1, .log = kLog, .takes_bookmark = true});
+  }
+  void confirm_checkpoint(Bytes broker, std::uint64_t number = 1) {
+    harness.say(broker, wire::Checkpoint{number});
+    harness.core.confirm(of_broker);
+    harness.heard(broker);
+  }
+  Code stop(SessionChannel& desk, Bytes broker = "a") {
     harness.core.confirm(of_events.back());
     harness.core.stop(desk);
-    harness.heard("a");
-    harness.say("a", wire::Ended{1, Code::closed});
+    harness.heard(broker);
+    harness.say(broker, wire::Ended{1, Code::closed});
     return desk.ending().code;
   }
 
@@ -113,16 +121,82 @@ TEST_F(ConfirmingEachEvent, WhereEarlierProcessesStoppedOutlastsAnyNumberOfOther
   EXPECT_TRUE(Bookmark::decode(next.encode_with({}).text).covers("far", 5));
 }
 
-/// This shows a known issue. The broker has not said that it stored the checkpoint, as on a full disk it may not.
-TEST_F(ConfirmingEachEvent, StoppingStillTrustsThatAConfirmedCheckpointWasStored) {
+TEST_F(ConfirmingEachEvent, StoppingDoesNotRelyOnACheckpointThatAFailoverMayHaveLost) {
   auto& desk = session();
   open_with("");
-  deliver_all("first", 1, 1);
   hear_publishers('p', 4);
-  harness.say("a", wire::Checkpoint{1});
-  hear_publishers('q', 1);
-  const bool is_exact = stop(desk) != Code::closed || Bookmark::decode(harness.bookmark).covers("first", 1);
-  EXPECTED_TO_FAIL(EXPECT_TRUE(is_exact));
+  confirm_checkpoint("a");
+  fail_over();
+  confirm_checkpoint("b");
+  EXPECT_EQ(stop(desk, "b"), Code::quota_exceeded);
+}
+
+TEST_F(ConfirmingEachEvent, StoppingDoesNotRelyOnACheckpointThatHasNoOffsetsForItsSession) {
+  auto& desk = session();
+  open_with("");
+  hear_publishers('p', 4);
+  harness.say("a", wire::Checkpoint{.number = 1, .is_partial = true}, wire::Checkpoint{.number = 2, .left_out = {1}});
+  harness.core.confirm(of_broker);
+  harness.heard("a");
+  EXPECT_EQ(stop(desk), Code::quota_exceeded);
+}
+
+TEST_F(ConfirmingEachEvent, StoppingReliesOnOneThatHasThemThoughTheNextHasNone) {
+  auto& desk = session();
+  open_with("");
+  hear_publishers('p', 4);
+  harness.say("a", wire::Checkpoint{.number = 1, .left_out = {2}}, wire::Checkpoint{.number = 2, .is_partial = true});
+  harness.core.confirm(of_broker);
+  harness.heard("a");
+  EXPECT_EQ(stop(desk), Code::closed);
+}
+
+TEST_F(ConfirmingEachEvent, StoppingDoesNotRelyOnOneThatIsLostWhileItStops) {
+  auto& desk = session();
+  open_with("");
+  hear_publishers('p', 4);
+  confirm_checkpoint("a");
+  harness.core.stop(desk);
+  harness.heard("a");
+  fail_over();
+  EXPECT_EQ(stop(desk, "b"), Code::quota_exceeded);
+}
+
+TEST_F(ConfirmingEachEvent, ACheckpointAfterCatchingUpSettlesWhatCameBeforeAFailover) {
+  auto& desk = session();
+  open_with("");
+  hear_publishers('p', 8);
+  fail_over();
+  harness.say("b", wire::CaughtUp{1});
+  confirm_checkpoint("b");
+  EXPECT_EQ(stop(desk, "b"), Code::closed);
+}
+
+TEST_F(ConfirmingEachEvent, ABookmarkThatHasGrownIsSavedSoThatAFailoverUnsettlesLittle) {
+  auto& desk = session();
+  open_with("");
+  hear_publishers('p', 4);
+  confirm_checkpoint("a");
+  for (int step = 0; step < 100; ++step) {
+    harness.pass(50ms);
+    harness.say("a", wire::Heartbeat{});
+    harness.heard("a");
+  }
+  harness.say("a", wire::BookmarkSaved{1, 1});
+  fail_over();
+  EXPECT_EQ(stop(desk, "b"), Code::closed);
+}
+
+TEST_F(ConfirmingEachEvent, AnEarlierProcessesMarkIsSettledOnlyOnceItsReplayIsConfirmed) {
+  auto& desk = session();
+  open_with("far:5\nnear:5\n");
+  deliver_all("far", 1, 4);
+  deliver_all("near", 1, 5);
+  hear_publishers('p', 4);
+  confirm_checkpoint("a");
+  EXPECT_EQ(stop(desk), Code::closed);
+  EXPECT_TRUE(Bookmark::decode(harness.bookmark).covers("far", 5));
+  EXPECT_FALSE(Bookmark::decode(harness.bookmark).covers("near", 5));
 }
 
 TEST_F(ConfirmingEachEvent, AnotherSessionDoesNotConfirmWhatAStoppedOneDrops) {

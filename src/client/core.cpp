@@ -79,7 +79,11 @@ struct Core::Parts {
   bool handle(Link& link, const wire::Listed& page) { return pass_to_session(link, page); }
   bool handle(Link& link, const wire::SnapshotOutdated& notice) { return pass_to_session(link, notice); }
   bool handle(Link& link, const wire::BookmarkSaved& saved) { return pass_to_session(link, saved); }
-  bool handle(Link& link, const wire::CaughtUp& notice) { return pass_to_session(link, notice); }
+  bool handle(Link& link, const wire::CaughtUp& notice) {
+    const Listener* listener = link.sessions.find(notice.channel).listener;
+    if (listener && listener->bookmarked) confirmations.on_caught_up(*listener->bookmarked);
+    return pass_to_session(link, notice);
+  }
   bool handle(Link& link, const wire::Position& position) {
     if (position.token.size() > wire::kMaxPositionBytes) return false;
     link.position.take(position, [&](wire::Channel number) {
@@ -184,8 +188,10 @@ bool Core::Parts::handle(Link& link, const wire::Opened& opened) {
   if (channel->search.current.link == &link) return false;
   if (!channel->listening()) return !channel->search.erasing;
   if (!channel->on_opened(opened)) return false;
-  if (auto* session = dynamic_cast<SessionChannel*>(channel))
+  if (auto* session = dynamic_cast<SessionChannel*>(channel)) {
     link.sessions.add({opened.channel, session->listener().column, &session->listener()});
+    confirmations.on_opened(*session);
+  }
   link.position.on_opened(opened.channel);
   finder.on_opened(*channel, link, opened);
   return true;
@@ -229,7 +235,7 @@ bool Core::Parts::handle(Link& link, const wire::Refused& refused) {
 }
 
 bool Core::Parts::handle(Link& link, const wire::Checkpoint& checkpoint) {
-  confirmations.on_checkpoint(link, checkpoint.number);
+  confirmations.on_checkpoint(link, checkpoint);
   return true;
 }
 

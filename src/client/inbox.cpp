@@ -186,7 +186,10 @@ bool Inbox::deliver(Link& link, Bytes body) {
 
     for (; recipient < first + event.last_recipient; ++recipient) {
       const Listener& listener = *recipient->listener;
-      if (!listener.listening || event.number <= highest[recipient->cell]) continue;
+      if (!listener.listening || event.number <= highest[recipient->cell]) {
+        if (event.number == highest[recipient->cell]) note_repeat(listener, delivery, /*is_leave=*/false);
+        continue;
+      }
       highest[recipient->cell] = event.number;
       delivery.subscriptions = {batch.ids.data() + recipient->first_id, recipient->ids};
       tell_observer(listener, delivery, /*is_leave=*/false);

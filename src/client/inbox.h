@@ -26,7 +26,7 @@ class Inbox {
   class Observer {
    public:
     virtual ~Observer() = default;
-    /// Called just before the application is given the delivery.
+    /// Called just before the application is given the delivery, and if a publisher's latest comes again.
     virtual void on_delivery(const Listener& listener, const Delivery& delivery, bool is_leave) = 0;
   };
 
@@ -42,6 +42,10 @@ class Inbox {
     if (!observer_) return;
     observer_->on_delivery(listener, delivery, is_leave);
     if (between_deliveries_) between_deliveries_();
+  }
+
+  void note_repeat(const Listener& listener, const Delivery& delivery, bool is_leave) const {
+    if (observer_ && listener.bookmarked && listener.listening) observer_->on_delivery(listener, delivery, is_leave);
   }
 
   /// The reference is valid until the listener is removed.

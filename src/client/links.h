@@ -25,7 +25,7 @@ class Channel;
 struct Link {
   struct Unconfirmed {
     Checkpoint checkpoint;  ///< What the application calls it.
-    std::uint64_t number;   ///< What the broker calls it.
+    wire::Checkpoint sent;  ///< As the broker sent it.
   };
 
   struct SentRequest {

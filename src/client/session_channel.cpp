@@ -124,7 +124,8 @@ void SessionChannel::on(const wire::Left& left) {
   const Delivery delivery = delivery_of(left.source, left.number, left.key, left.subscriptions);
   std::uint64_t& highest = inbox_.highest(listener_, delivery.publisher, left.number);
   if (left.number < highest || (conflate_ > 0s && is_of_an_older_series(delivery))) return;
-  if (std::exchange(inbox_.last_left(listener_, delivery.publisher, left.number), left.number) == left.number) return;
+  if (std::exchange(inbox_.last_left(listener_, delivery.publisher, left.number), left.number) == left.number)
+    return inbox_.note_repeat(listener_, delivery, /*is_leave=*/true);
 
   highest = left.number;
   interval_ends_at_ = inbox_.now() + conflate_;
@@ -208,8 +209,24 @@ void SessionChannel::skip_what_was_handled(Bytes bookmark) {
 }
 
 void SessionChannel::note_handled(Bytes name, std::uint64_t number, Checkpoint checkpoint) {
+  // A repeat only settles its mark, which is worth saving once such marks could pile up.
+  has_handled_any_ = has_handled_any_ || handled_.is_long() || !handled_.covers(name, number);
   handled_.add(name, number, checkpoint);
-  has_handled_any_ = true;
+}
+
+void SessionChannel::unsettle_through(Checkpoint last_issued) {
+  handled_.on_opened(last_issued);
+  if (!bookmark_.empty())
+    close_at(handled_.encode_with({}));
+  else if (saver_.has_to_send())
+    save_handled();
+}
+
+void SessionChannel::save_handled() {
+  if (!handled_.is_long()) return save_bookmark(handled_.encode_with({}).text);
+  save_bookmark(handled_.encode_with({}).text, [this, progress = handled_.progress()](const Error& outcome) {
+    if (outcome.code == Code::ok) handled_.on_saved(progress);
+  });
 }
 
 void SessionChannel::stop_delivering() {
@@ -251,7 +268,9 @@ wire::Open SessionChannel::open_message() const {
   open.mode = wire::OpenMode{raw(mode_)};
   open.accept_gap = accept_gap_ && !search.ever_opened;  // It does not cover a gap that comes later.
   open.takes_leaves = on_left_ != nullptr;
-  open.wants_caught_up = on_caught_up_ && !has_caught_up_;
+  // CaughtUp settles old marks. But it would also cut short an interval of conflation.
+  const bool settles_marks = listener_.bookmarked && (conflate_ == 0s || interval_ends_at_ <= inbox_.now());
+  open.wants_caught_up = settles_marks || (on_caught_up_ && !has_caught_up_);
   open.takes_existed = open.takes_positions = true;
   if (!is_stopped_) open.position = search.kept.position;
   if (search.kept.evidence != open.position) open.evidence = search.kept.evidence;

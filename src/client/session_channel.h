@@ -50,8 +50,11 @@ class SessionChannel final : public Channel {
 
   /// What this process and earlier ones have confirmed.
   const Bookmark& handled() const { return handled_; }
+  Bookmark& handled() { return handled_; }
   void note_handled(Bytes name, std::uint64_t number, Checkpoint checkpoint);
-  void note_confirmed(Checkpoint checkpoint) { handled_.settle_through(checkpoint); }
+  /// It has just been opened. Whatever is to be sent again must not rely on what an earlier broker was told.
+  void unsettle_through(Checkpoint last_issued);
+  void save_handled();
   /// The two steps of Confirmations::stop(). The second may be repeated.
   void stop_delivering();
   void close_at_handled();

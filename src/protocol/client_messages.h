@@ -496,6 +496,10 @@ struct Checkpoint {
   static constexpr auto kType = ClientType::checkpoint;
   static constexpr std::size_t kRequiredFields = 1;
   std::uint64_t number = 0;
+  /// Its Confirm lets the broker store offsets beyond all that each session has been sent, except for the sessions on
+  /// the channels in `left_out`, or for any if it `is_partial`. A bookmark must still list the events of those.
+  bool is_partial = false;
+  std::vector<Channel> left_out = {};
 };
 
 /// The channel is closed for good. With channel 0, which no client uses, so is the connection and all its channels.

@@ -28,6 +28,15 @@ bool has_unconfirmed_routine_item(const ClientConnection& connection) {
   });
 }
 
+/// Whether the client may have had events that the offsets of a routine item do not cover.
+bool may_be_ahead_of_its_offsets(const Session& session) {
+  if (session.state == Session::State::live) return false;
+  if (session.is_diverted() && session.diversion()->is_waiting() && session.diversion()->queued_bytes() > 0)
+    return true;
+  const Session::Progress& progress = session.progress();
+  return progress.is_ahead_of_sent || progress.is_within_batch || progress.has_gap;
+}
+
 /// Drops the items of sessions that have ended, which would keep those sessions in memory, and the checkpoints that
 /// then have none. The oldest checkpoint stays, to show how long the client has been silent, and so does the newest,
 /// which later items may wait for. Sweeps are so far apart that they take constant time for each item.
@@ -101,16 +110,25 @@ void Checkpoints::send_if_much_was_delivered(ClientConnection& connection) {
 void Checkpoints::add_routine_items(ClientConnection& connection) {
   writer_.note_routine_checkpoint(connection);
   for (const auto& [channel, session] : connection.sessions()) session->prefetch_head();
-  connection.checkpoints.edit().next.reserve(connection.sessions().size());
-  for (const auto& [channel, session] : connection.sessions()) {
-    if (!session->is_active() || session->batch_size()) continue;
-    if (session->group->log().is_congested()) continue;  // While a disk hangs, the offsets would pile up in memory.
-    if (session->was_refused() && session->changes().pending.empty()) ask_if_refusals_were_heard(*session);
-    if (!session->logged()) continue;
-    OffsetVector reached = offsets_.reached(*session);
-    if (session->is_diverted()) reached = session->diversion()->take_confirmable(std::move(reached));
-    if (reached && is_short_of(*session->logged(), *reached)) add(*session, Kind::routine, std::move(reached));
-  }
+  ClientConnection::CheckpointQueue& queue = connection.checkpoints.edit();
+  queue.next.reserve(connection.sessions().size());
+  std::vector<wire::Channel> left_out;
+  for (const auto& [channel, session] : connection.sessions())
+    if (!add_routine_item(*session)) left_out.push_back(channel);
+  if (queue.next.empty()) return;
+  queue.is_routine = true;
+  queue.left_out = std::move(left_out);
+}
+
+bool Checkpoints::add_routine_item(Session& session) {
+  if (!session.is_active() || session.batch_size()) return false;
+  if (session.was_refused() && session.changes().pending.empty()) ask_if_refusals_were_heard(session);
+  if (!session.logged()) return true;
+  OffsetVector reached = offsets_.reached(session);
+  if (session.is_diverted()) reached = session.diversion()->take_confirmable(std::move(reached));
+  if (!reached) return false;
+  if (is_short_of(*session.logged(), *reached)) add(session, Kind::routine, std::move(reached));
+  return !may_be_ahead_of_its_offsets(session);
 }
 
 /// A record keeps a refusal until a later change says that the client has heard it, but there may never be a later
@@ -147,7 +165,9 @@ void Checkpoints::write(ClientConnection& connection) {
   }
   if (queue.next.capacity() > std::max(kFewItems, 2 * queue.next.size())) queue.next.shrink_to_fit();
   queue.unconfirmed.push_back({queue.last_number, std::exchange(queue.next, {}), clock_.now});
-  wire::write(network_.output(connection.id), wire::Checkpoint{queue.last_number});
+  wire::write(network_.output(connection.id),
+              wire::Checkpoint{queue.last_number, /*is_partial=*/!std::exchange(queue.is_routine, false),
+                               std::exchange(queue.left_out, {})});
   if (queue.items_until_sweep == 0) sweep(queue);
 }
 
@@ -169,6 +189,8 @@ void Checkpoints::send(Listener& listener) {
         queue.unconfirmed.back().items.push_back(std::move(item));
     }
     queue.next.clear();
+    queue.is_routine = false;
+    queue.left_out.clear();
     if (queue.items_until_sweep == 0) sweep(queue);
   }
   to_send_.clear();
@@ -245,11 +267,16 @@ void Checkpoints::act_on(const CheckpointItem& item, Listener& listener) {
   if (item.kind == Kind::gap)
     return sessions_.stop_at_gap(session, without_gaps(*item.offsets, *session.progress().beyond_gaps));
   const bool is_closing = item.kind == Kind::close;
-  // Until a session has stopped, its record stays before any gap, so that another edge would find that too.
-  if (item.offsets && session.logged() &&
-      (is_closing || session.group->reserve_allowance().admit_progress(session.number())))
-    session.group->write_offsets(session,
-                                 has_gap(item.offsets) ? without_gaps(*item.offsets, *session.logged()) : item.offsets);
+  if (item.offsets && session.logged()) {
+    SessionGroup& group = *session.group;
+    // Until a session has stopped, its record stays before any gap, so that another edge would find that too.
+    OffsetVector offsets = has_gap(item.offsets) ? without_gaps(*item.offsets, *session.logged()) : item.offsets;
+    // While a disk hangs, the entries would pile up in memory.
+    if (is_closing || (!group.log().is_congested() && group.reserve_allowance().admit_progress(session.number())))
+      group.write_offsets(session, offsets);
+    else
+      group.put_off_offsets(session, std::move(offsets));
+  }
   if (item.renewed && session.record().has_outdated_snapshot(*item.renewed))
     session.group->write(SessionTable::LeavesWanted{session.number(), *item.renewed, SessionTable::Snapshot::current});
   if (item.answered) forget_refusals(session, item.answered);

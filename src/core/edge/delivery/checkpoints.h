@@ -66,6 +66,8 @@ class Checkpoints {
 
   void act_on_confirmed(Listener& listener);
   void add_routine_items(ClientConnection& connection);
+  /// Returns whether its offsets will cover all that it has been sent, once the checkpoint is confirmed.
+  bool add_routine_item(Session& session);
   void write(ClientConnection& connection);
   void ask_if_refusals_were_heard(Session& session);
   void forget_refusals(Session& session, std::uint64_t heard);

@@ -26,6 +26,13 @@ struct CheckpointsTest : DeliveryFixture, Checkpoints::Listener {
     checkpoints.add_routine_items();
     checkpoints.send(*this);
   }
+  wire::Checkpoint last_checkpoint() {
+    wire::Checkpoint last;
+    Bytes frames = clients.output(kClient).view();
+    for (Bytes frame; wire::split_frame(frames, frame, frames.size()) == wire::Split::frame;)
+      wire::dispatch<wire::Checkpoint>(frame, [&](const wire::Checkpoint& sent) { last = sent; });
+    return last;
+  }
   Offset stored() {
     group->flush();
     return session->record().cursor->front();
@@ -104,6 +111,47 @@ TEST_F(CheckpointsTest, StoresNothingWhileTheLogIsCongested) {
   deliver(0);
   routine_round();
   EXPECT_EQ(stored(), 100u);
+}
+
+TEST_F(CheckpointsTest, ABookmarkIsStoredWithTheConfirmedOffsetsThatWerePutOff) {
+  log->congested = true;
+  deliver(1);
+  routine_round();
+  confirm(1, *this);
+  deliver(1);
+  EXPECT_EQ(stored(), 100u);
+  group->write_bookmark(*session, "p:1\n");
+  EXPECT_EQ(stored(), 101u);
+
+  routine_round();
+  confirm(2, *this);
+  log->congested = false;
+  deliver(0);
+  routine_round();
+  group->write_bookmark(*session, "p:2\n");
+  EXPECT_EQ(stored(), 103u);
+}
+
+TEST_F(CheckpointsTest, OneForAnotherSessionsChangeSaysThatItIsPartial) {
+  const SessionRef other = add_session("other", {kClient, 2});
+  deliver(1);
+  checkpoints.add(*other, CheckpointItem::Kind::change_batch, offsets.current());
+  checkpoints.send(*this);
+  EXPECT_TRUE(last_checkpoint().is_partial);
+  deliver(1);
+  routine_round();
+  EXPECT_FALSE(last_checkpoint().is_partial);
+}
+
+TEST_F(CheckpointsTest, ARoutineOneNamesTheSessionsWhoseEventsItDoesNotCover) {
+  const SessionRef changing = add_session("changing", {kClient, 2}), ahead = add_session("ahead", {kClient, 3});
+  group->write_offsets(*ahead, offsets.current());
+  as_owner(ahead->progress) = {.sent = offsets.current(), .is_ahead_of_sent = true};
+  ahead->set_state(Session::State::behind);
+  as_owner(changing->batch_size) = 1;
+  deliver(1);
+  routine_round();
+  EXPECT_THAT(last_checkpoint().left_out, ElementsAre(2, 3));
 }
 
 TEST_F(CheckpointsTest, AnItemWaitsForTheLastCheckpointIfNothingHasBeenDeliveredSince) {

@@ -57,6 +57,8 @@ struct alignas(64) ClientConnection {
   struct CheckpointQueue {
     std::vector<CheckpointItem> next;  ///< The items for the checkpoint that will be sent in this turn.
     bool must_send = false;            ///< That checkpoint is needed even if no event has been delivered.
+    bool is_routine = false;  ///< It has the offsets of every session that has moved on, but for those in `left_out`.
+    std::vector<wire::Channel> left_out;
     std::deque<SentCheckpoint> unconfirmed;
     std::size_t items_until_sweep = 0;  ///< After so many more have been added, those of ended sessions are dropped.
     /// Each connection has its own numbers. Gaps in shared ones would tell a tenant when others were sent something.

@@ -164,6 +164,7 @@ struct alignas(64) Session {
   OwnedBy<DeliveryWriter, Buffer> held;  ///< Whole frames of deliveries.
   std::string name;                      ///< A copy of the name in its record, which a signal handler cannot read.
   Options options;
+  OwnedBy<SessionGroup, OffsetVector> unlogged;  ///< Confirmed offsets beyond `logged`, if there are any.
   OwnedBy<FilterLoader, LoadCause> load_cause;
   OwnedBy<DeliveryWriter, std::unique_ptr<Diversion>> diversion;
   std::shared_ptr<const EarlierEntitlements> earlier_entitlements;  ///< Its tenant's, when it was opened.

@@ -21,6 +21,7 @@ void SessionGroup::write_offsets(Session& session, const OffsetVector& offsets, 
   }
   write(SessionTable::OffsetsReached{session.number(), bookmark});
   session.logged.edit() = offsets;
+  if (session.unlogged()) session.unlogged.edit() = nullptr;
 }
 
 void SessionGroup::write_cost(Session& session, Cost cost) {
