@@ -423,8 +423,8 @@ struct SnapshotIncomplete {
 };
 
 /// The tenant's entitlement has been widened since that subscription asked for a snapshot and leaves. This follows each
-/// Opened and its answers until a new snapshot has been confirmed, and each change that brings none, once the session
-/// is live. The client renews it with the same selector, to get the values that it lacks.
+/// Opened and its answers until a new snapshot has been confirmed, and each change of that subscription that brings
+/// none, once the session is live. The client renews it with the same selector, to get the values that it lacks.
 struct SnapshotOutdated {
   static constexpr auto kType = ClientType::snapshot_outdated;
   static constexpr std::size_t kRequiredFields = 3;

@@ -5,6 +5,7 @@
  * gets only what the filter in force accepts, that it comes in order, and that nothing owed is lost.
  *
  * fence.pml shows that a fence brings every event acknowledged before it began. Here that is taken as given.
+ * renewal.pml has the changes that a client makes of its own accord after a widening.
  * Each `#ifdef` is a shortcut that tests/model/check expects to break a claim. */
 
 #ifndef EVENTS

@@ -97,12 +97,13 @@ RawConnection& SecureCluster::connect(const std::string& tenant, std::string_vie
 
 RawChannel SecureCluster::open(const std::string& tenant, RawConnection& connection, wire::Role role,
                                std::string_view name, std::string_view advertisement, std::string_view sequence) {
-  wire::Open request{.role = role,
-                     .name = name,
-                     .instance = 1,
-                     .advertisement = advertisement,
-                     .claim = wire::kUnclaimed,
-                     .sequence = sequence};
+  return open(tenant, connection,
+              {.role = role, .name = name, .instance = 1, .advertisement = advertisement, .sequence = sequence});
+}
+
+RawChannel SecureCluster::open(const std::string& tenant, RawConnection& connection, wire::Open request) {
+  const wire::Open as_given = request;
+  request.claim = wire::kUnclaimed;
   const auto is_last = [&](const auto& messages) {
     return !messages.empty() && messages.back().channel == request.channel;
   };
@@ -111,13 +112,13 @@ RawChannel SecureCluster::open(const std::string& tenant, RawConnection& connect
     connection.send(request);
     until(
         [&] { return is_last(connection.received<wire::Opened>()) || is_last(connection.received<wire::Redirect>()); },
-        fmt::format("{} to open", name));
+        fmt::format("{} to open", request.name));
     if (is_last(connection.received<wire::Opened>())) return {&connection, request.channel};
     request.log = connection.received<wire::Redirect>().back().log;
     request.claim = connection.received<wire::Redirect>().back().claim;
   }
   const Bytes address = connection.received<wire::Redirect>().back().address;
-  return open(tenant, connect(tenant, address.substr(0, address.find(':'))), role, name, advertisement, sequence);
+  return open(tenant, connect(tenant, address.substr(0, address.find(':'))), as_given);
 }
 
 std::vector<std::string> SecureCluster::transcript_of(const std::string& tenant) const {

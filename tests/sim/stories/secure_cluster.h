@@ -80,6 +80,8 @@ class SecureCluster {
   /// Waits until the channel is open. If it is redirected, that is on a new connection.
   RawChannel open(const std::string& tenant, RawConnection& connection, wire::Role role, std::string_view name,
                   std::string_view advertisement = {}, std::string_view sequence = {});
+  /// The same for any Open, whose channel and claim are filled in.
+  RawChannel open(const std::string& tenant, RawConnection& connection, wire::Open request);
   /// The frames of all the tenant's connections, one connection after another.
   std::vector<std::string> transcript_of(const std::string& tenant) const;
 

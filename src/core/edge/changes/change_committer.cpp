@@ -11,6 +11,7 @@ namespace weir {
 namespace {
 
 using Phase = FilterTable::Phase;
+using Reminder = Session::Changes::Reminder;
 using State = Session::State;
 
 /// Opening so many changes takes about a millisecond.
@@ -146,15 +147,19 @@ void ChangeCommitter::start(Session& session, std::uint64_t client_has) {
     if (session.logged()) diversion.begin_waiting(session.logged(), session.record().sent_through);
   }
   if (!session.options.takes_leaves) return;
-  for (const auto& [id, snapshot] : session.record().wanting_leaves) writer_.divert(session).set_leaves(id, true);
+  for (const auto& [id, snapshot] : session.record().wanting_leaves) {
+    writer_.divert(session).set_leaves(id, true);
+    if (snapshot == SessionTable::Snapshot::outdated) changes.reminders[id] = Reminder::owed;
+  }
   tell_of_outdated_snapshots(session);
 }
 
 void ChangeCommitter::tell_of_outdated_snapshots(Session& session) {
   changes_of(session).is_owed_reminder = false;
   const SessionTable::Session& record = session.record();
-  for (const auto& [id, snapshot] : record.wanting_leaves) {
-    if (snapshot != SessionTable::Snapshot::outdated || !session.options.takes_receipts) continue;
+  for (auto& [id, reminder] : changes_of(session).reminders) {
+    if (reminder != Reminder::owed || !record.has_outdated_snapshot(id) || !session.options.takes_receipts) continue;
+    reminder = Reminder::sent;
     const Selectors::Iterator stored(record.selectors.run_from(id, 1).records);
     wire::write(network_.output(session.connection->id), wire::SnapshotOutdated{session.channel, id, stored->selector});
   }
@@ -470,10 +475,13 @@ void ChangeCommitter::acknowledge(Session& session) {
     if (change.adds != kNoVersion) filters_.set_phase(change.adds, Phase::steady);
     if (session.is_diverted() && !change.refusal) session.diversion()->set_leaves(change.id, change.wants_leaves);
     if (change.wants_leaves && !change.refusal && session.record().has_outdated_snapshot(change.id)) {
-      if (change.wants_snapshot)
+      if (change.wants_snapshot) {
+        changes.reminders.erase(change.id);
         checkpoints_.ask_if_renewal_was_handled(session, change.id);  // Its checkpoint is written after the answer.
-      else
+      } else {
+        changes.reminders[change.id] = Reminder::owed;
         changes.is_owed_reminder = true;
+      }
     }
     pool_.recycle(std::move(changes.pending[index]));
   }

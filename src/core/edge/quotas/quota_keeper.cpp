@@ -208,8 +208,10 @@ Error QuotaKeeper::charge(const Session& session, Change& change, const Compiled
   for (const Resource& resource : {kSubscriptions, kFilterBytes, kFilterWork})
     is_reserved &= context_.tenants.accounts.reserve(account, resource, more.*resource.amount);
   if (!is_reserved) return {Code::unavailable, "the room is not yet reserved"};
-  // The broker has asked for such a one.
-  const bool is_owed = change.is_renewal && change.wants_snapshot &&
+  // The broker has asked for such a one, and stops asking when it has been made.
+  const auto& reminders = session.changes().reminders;
+  const bool is_owed = change.is_renewal && change.wants_snapshot && reminders.contains(change.id) &&
+                       reminders.at(change.id) == Session::Changes::Reminder::sent &&
                        session.record().has_outdated_snapshot(change.id) &&
                        filters_.phase(replaces) == FilterTable::Phase::steady &&
                        Selectors::Iterator(session.record().selectors.run_from(change.id, 1).records)->selector ==

@@ -66,6 +66,7 @@ struct alignas(64) Session {
   };
   struct Changes {
     using Pending = boost::container::small_vector<ChangePtr, 4>;
+    enum class Reminder : std::uint8_t { owed, sent };
 
     /// The unanswered changes, in the order of their numbers.
     Pending pending;
@@ -74,7 +75,7 @@ struct alignas(64) Session {
     bool wants_to_close = false;
     bool may_need_queries = false;  ///< It replays the past, or a change has asked for a snapshot or for leaves.
     bool is_owed_caught_up = false;
-    bool is_owed_reminder = false;  ///< Once it is live, it is told again which snapshots are outdated.
+    bool is_owed_reminder = false;  ///< Some of `reminders` are to be sent once it is live.
     bool awaits_reader = false;     ///< A snapshot stands still until the client has read more of it.
     bool is_on_its_way = false;     ///< It waits to have changes compiled or admitted, or a worker has them.
     /// Its subscriptions as they will be when all admitted changes have taken effect.
@@ -91,6 +92,8 @@ struct alignas(64) Session {
     OffsetVector first_batch_at;           ///< Until `logged` is set, this is where its only open batch takes effect.
     std::vector<Filter> snapshot_filters;  ///< Of the admitted changes that want snapshots and are not yet open.
     std::shared_ptr<const ExactStart> exact_start;  ///< That of its record, or of the replay that it is beginning.
+    /// The outdated snapshots that the client is to be told of, or has been told of and not yet renewed.
+    std::map<wire::SubscriptionId, Reminder> reminders;
   };
   /// A fence that has passed, and the edge's offsets at that time. A session that is behind cannot have been sent any
   /// event beyond those offsets, except by its replay.
