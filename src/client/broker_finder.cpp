@@ -139,6 +139,7 @@ void BrokerFinder::on_standing_by(Channel& channel, Link& link) {
   search.since = now_;
   search.hops = 0;
   search.loss_reported = false;
+  search.has_stood_by = true;
   schedule(channel, now_ + kLeastHedgeDelay);
   if (std::exchange(search.is_standing_by, true)) return;
   channel.report({.broker = link.broker,

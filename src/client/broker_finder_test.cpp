@@ -273,6 +273,16 @@ TEST_F(Finding, WaitsForRoomInItsQuotaAndKeepsNoIdleConnectionMeanwhile) {
   EXPECT_FALSE(harness.connected("b"));
 }
 
+TEST_F(Finding, AStandbyWaitsForRoomInItsQuotaToo) {
+  auto& standby = publisher({.name = "p", .is_standby = true});
+  harness.turn();
+  harness.say("a", welcome("a"), wire::StandingBy{1});
+  harness.hang_up("a");
+  harness.pass(1s);
+  harness.say("b", wire::Ended{0, Code::quota_exceeded});
+  EXPECT_FALSE(standby.ended());
+}
+
 TEST_F(Finding, AsksNobodyElseWhileAnswersKeepComing) {
   auto& feed = publisher();
   open_at_a();

@@ -265,7 +265,8 @@ void Core::Parts::on_link_failed(Link& link, const Error& error, Loss how) {
   const std::map<wire::Channel, Channel*> orphans(link.channels.begin(), link.channels.end());
   for (const auto& [number, channel] : orphans) {
     // A client that has been served waits for room, since its own lost connections may be what fills the quota.
-    const bool awaits_room = error.code == Code::quota_exceeded && channel->search.ever_opened;
+    const bool awaits_room =
+        error.code == Code::quota_exceeded && (channel->search.ever_opened || channel->search.has_stood_by);
     const bool is_open_elsewhere = channel->search.open() && channel->search.current.link != &link;
     if (error.code == Code::unavailable || awaits_room || (is_open_elsewhere && error.code == Code::protocol_error)) {
       finder.on_link_lost(*channel, link, error.message);

@@ -36,10 +36,11 @@ struct Search {
   bool loss_reported = false;
   bool is_awaited = false;      ///< The stream has said that a higher rank is waiting for the name.
   bool is_standing_by = false;  ///< That has been reported, and nothing else since.
-  int hops = 0;                 ///< Redirects followed since the last backoff.
-  int host_answers_left = 0;    ///< Only the client's host broker is asked, until it has answered this many more times.
-  Instant since;                ///< When the search began, or an open channel last made progress.
-  Instant due = kNever;         ///< When to try another broker, or to check an open channel's progress.
+  bool has_stood_by = false;
+  int hops = 0;               ///< Redirects followed since the last backoff.
+  int host_answers_left = 0;  ///< Only the client's host broker is asked, until it has answered this many more times.
+  Instant since;              ///< When the search began, or an open channel last made progress.
+  Instant due = kNever;       ///< When to try another broker, or to check an open channel's progress.
   std::uint64_t answered_at_last_check = 0;  ///< How far an open channel had got when `due` was set.
   /// The broker that a Redirect last named, or that last sent an Opened. Failing those, the first that answered.
   std::string likely_address;
