@@ -5,6 +5,7 @@
 #include <cstdio>
 #include <ctime>
 
+#include "base/text.h"
 #include "matching/filter/misleading.h"
 #include "matching/filter/untyped.h"
 
@@ -13,8 +14,37 @@ namespace {
 
 constexpr std::string_view kDigits = "0123456789";
 
+/// The ASCII character for a full-width one, or for a digit or separator of another script.
+std::optional<char> in_ascii(char32_t point) {
+  constexpr char32_t kZeros[] = {0x660, 0x6f0, 0x7c0, 0x966, 0x9e6, 0xa66, 0xae6,  0xb66,  0xbe6, 0xc66,
+                                 0xce6, 0xd66, 0xde6, 0xe50, 0xed0, 0xf20, 0x1040, 0x17e0, 0x1810};
+  constexpr std::pair<char32_t, char> kSigns[] = {{0x66a, '%'},  {0x66b, '.'},  {0x66c, ','},
+                                                  {0x3000, ' '}, {0xffe1, '$'}, {0xffe5, '$'}};
+  constexpr char32_t kFirstWide = 0xff01, kLastWide = 0xff5e;
+  if (point >= kFirstWide && point <= kLastWide) return static_cast<char>('!' + point - kFirstWide);
+  for (const char32_t zero : kZeros)
+    if (point >= zero && point <= zero + 9) return static_cast<char>('0' + point - zero);
+  for (const auto& [sign, ascii] : kSigns)
+    if (point == sign) return ascii;
+  return std::nullopt;
+}
+
+std::string in_ascii(std::string_view text) {
+  std::string ascii;
+  while (!text.empty()) {
+    const std::string_view character = text.substr(0, std::max<std::size_t>(character_length(text), 1));
+    if (const auto twin = character.size() > 1 ? in_ascii(code_point(character)) : std::nullopt)
+      ascii += *twin;
+    else
+      ascii += character;
+    text.remove_prefix(character.size());
+  }
+  return ascii;
+}
+
 /// Whether a person would take it for a number, as spreadsheets print them: 1,234.50 or (12) or 5% or $3.
-bool looks_like_a_number(std::string text) {
+bool looks_like_a_number(std::string_view cell) {
+  std::string text = in_ascii(cell);
   for (const std::string_view sign : {"\u00a0", "\u202f", "\u2212", "\u2019", "€", "£", "¥"})
     for (std::size_t at; (at = text.find(sign)) != text.npos;) text.replace(at, sign.size(), "$");
   const std::size_t first = text.find_first_of(kDigits), last = text.find_last_of(kDigits);
@@ -100,7 +130,8 @@ std::optional<std::string> set_cell(Event& event, std::string_view name, ColumnT
     return std::nullopt;
   }
   if (type != ColumnType::time && !normalise_number(text, has_decimal_comma)) {
-    return "is not a plain number; save the column without separators or signs of currency, give --decimal-comma if "
+    return "is not a plain number; save the column in ASCII digits without separators or signs of currency, give "
+           "--decimal-comma if "
            "that is its decimal mark, or give it the type string";
   }
   if (type == ColumnType::untyped) {

@@ -57,7 +57,11 @@ std::optional<Result<EventView>> EventReader::read(std::string_view line) {
   }
   const RecordReader::Outcome outcome = records_->read(line);
   const std::vector<std::string>& fields = records_->fields();
-  if (outcome == RecordReader::Outcome::stray_text) {
+  if (outcome == RecordReader::Outcome::bare_return) {
+    failure_ = Error{
+        Code::invalid_event,
+        "it has a carriage return with no line feed; end each row with LF or CRLF, and quote a cell that has one"};
+  } else if (outcome == RecordReader::Outcome::stray_text) {
     const Error error{Code::invalid_event, fmt::format("there is text after the closing quote in column {}; a quote "
                                                        "within quotes is written twice",
                                                        records_->stray_text_in())};

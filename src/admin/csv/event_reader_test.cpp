@@ -148,5 +148,19 @@ TEST(Csv, QuotesKeepACarriageReturnUnlessItIsTheTablesOwnLineEnding) {
   EXPECT_THAT(read_all("x\r\n\"a\r\nb\"\r\n"), ElementsAre("x='a\nb'"));
 }
 
+TEST(Csv, ACarriageReturnThatMayEndARowStopsTheTable) {
+  for (const char* text : {"a\n1\r2\r3\r", "a,b\r1,2\r", "\"a\"\r\"1\"\r", "$payload\nx\ry\n", "a\n1\r\"x\ny\"\n"})
+    EXPECT_THAT(read_all(text), ElementsAre(HasSubstr("failure: it has a carriage return"))) << text;
+  EXPECT_THAT(read_all("a\n\"1\r2\"\r\r\n"), ElementsAre("a='1\r2'"));
+}
+
+TEST(Csv, ANumberInOtherDigitsIsRefusedUnlessItsColumnIsText) {
+  for (const std::string cell : {"１２３", "－１．５", "1．5", "￥１，０００", "٣٫٥", "१२", "๑๒"}) {
+    EXPECT_THAT(read_all("a\n" + cell + "\n"), ElementsAre(HasSubstr("is not a plain number"))) << cell;
+    EXPECT_THAT(read_all("a\n" + cell + "\n", "a:string"), ElementsAre("a='" + cell + "'"));
+  }
+  EXPECT_THAT(read_all("a\n第１２３号\n"), ElementsAre("a='第１２３号'"));
+}
+
 }  // namespace
 }  // namespace weir::csv

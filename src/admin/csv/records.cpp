@@ -71,6 +71,7 @@ RecordReader::Outcome RecordReader::read(std::string_view line) {
       if (trimmed(field) != field) padded_fields_.emplace(fields_.size(), field);
       fields_.emplace_back(trimmed(field));
     }
+    if (up_to_delimiter().find('\r') != line.npos) return Outcome::bare_return;
     const std::size_t delimiter = line.find(delimiter_);
     if (delimiter == line.npos) return stray_text_in_ ? Outcome::stray_text : Outcome::record;
     line.remove_prefix(delimiter + 1);

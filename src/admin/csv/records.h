@@ -16,8 +16,9 @@ class RecordReader {
  public:
   enum class Outcome {
     record,
-    unfinished,  ///< A quoted field goes on in the next line.
-    stray_text,  ///< Something follows a field's closing quote. The record has ended, and is no good.
+    unfinished,   ///< A quoted field goes on in the next line.
+    stray_text,   ///< Something follows a field's closing quote. The record has ended, and is no good.
+    bare_return,  ///< A carriage return stands outside quotes, where it may have been meant to end a record.
   };
 
   /// Whichever of comma, semicolon, tab and bar the line has most of, outside quotes. Nothing if that is in doubt.
