@@ -160,6 +160,8 @@ Queued SessionChannel::change(ChangeOp op, SubscriptionId id, Bytes filter, Tag 
   if (options.snapshot && !on_snapshot_)
     return refuse({Code::invalid_request, "a snapshot needs on_snapshot"}, request);
   if (op == ChangeOp::unsubscribe) filter = {};
+  // The broker waits for all the filters of a replay, so it must be the one to refuse this. It does, cut short or not.
+  if (from_) filter = filter.substr(0, kMaxFilterBytes);
   if (filter.size() > kMaxFilterBytes) {
     return refuse({Code::filter_too_large, "the filter has " + std::to_string(filter.size()) + " bytes"}, request);
   }

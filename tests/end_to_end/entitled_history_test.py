@@ -47,6 +47,12 @@ class EntitledHistory(SecureTest):
         self.assertEqual([self.next_of(desk, "event").get("id") for _ in range(2)], [start, last])
         self.assertEqual(self.next_of(self.desk("--from", self.south), "event").get("code"), "data_lost")
 
+    def test_the_quota_of_changes_refuses_a_replay_whole(self):
+        self.tenant("set", "acme", "--max-changes", "2")
+        line = self.next_of(self.desk("--session", "desk", "--from", self.north, *["price > 0"] * 9), "ack")
+        self.assertEqual((line["type"], line.get("code")), ("fatal", "quota_exceeded"))
+        self.assertEqual(self.desk("--session", "desk", "--resume").next().get("code"), "no_such_session")
+
     def venues_of_next_snapshot(self, desk):
         venues = []
         while (line := desk.next())["type"] == "snapshot":

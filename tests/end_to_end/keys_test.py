@@ -102,6 +102,19 @@ class Keys(WeirTest):
         self.quote({"n": 102}, key="")
         self.assertEqual(by_id.events(1), [{"n": 102}])
 
+    def test_a_replay_with_a_refused_filter_leaves_no_session_and_can_be_tried_again(self) -> None:
+        self.start("--set", "keep=24h")
+        start = self.quote({"n": 1}, {"n": 2}, key="")[0]["id"]
+        for filters in ["n =="], ["n = 1", "n =="], ["n ==", "n = 2"]:
+            refused = self.resume("a1", "desk", "--from", start, *filters)
+            for kind in ["error"] * len(filters) + ["fatal"]:
+                line = refused.next()
+                self.assertEqual((line["type"], line.get("code")), (kind, "invalid_filter"), filters)
+            self.assertEqual(self.resume("a1", "desk", "--resume").next().get("code"), "no_such_session")
+        desk = self.resume("a1", "desk", "--from", start, "n = 1", "n = 2")
+        self.assertEqual([desk.next()["type"] for _ in range(2)], ["ack"] * 2)
+        self.assertEqual(desk.events(2), [{"n": 1}, {"n": 2}])
+
     def replay_with_filters_of(self, size: int) -> Subscriber:
         return self.resume("a1", f"of-{size}", "--from", self.quote({"n": 0}, key="")[0]["id"], *(f"n = {n}" + " " * size for n in range(250)))
 
@@ -192,6 +205,19 @@ class OverStomp(SecureTest):
             reader = self.call(self.operator, {"client-id": "back-test"})
             self.assertEqual(reader.request("SUBSCRIBE", headers | {"open": mode}).get("resumed"), resumed)
             self.assertEqual(reader.request("DISCONNECT", {})[""], "RECEIPT")
+
+    def test_nothing_is_sent_behind_a_replay_whose_selector_is_refused(self) -> None:
+        headers = {"id": 1, "destination": "/topic/quotes", "durable": "true", "from": int(datetime.now(UTC).timestamp() * 1000)}
+        firm = self.tenant("add", "firm", "--rights", "publish,subscribe", "--max-filter-bytes", 1)
+        reader = self.call(firm, {"client-id": "back-test"})
+        reader.socket.sendall(frame("SUBSCRIBE", headers | {"receipt": "r"}) + frame("SEND", {"destination": "/topic/quotes", "symbol": "LATE"}))
+        error = reader.next()
+        self.assertEqual((error[""], error["code"], error["receipt-id"]), ("ERROR", "quota_exceeded", "r"))
+        self.quote("AAB", 1)
+        reader = self.call(self.operator, {"client-id": "back-test"})
+        reader.request("SUBSCRIBE", headers)
+        self.quote("END", 1)
+        self.assertEqual([reader.next()["symbol"] for _ in range(2)], ["AAB", "END"])
 
     def test_a_new_durable_subscription_replays_the_past(self) -> None:
         start = int(datetime.now(UTC).timestamp() * 1000)

@@ -1,5 +1,7 @@
 #include "core/edge/changes/stream_queries.h"
 
+#include <fmt/format.h>
+
 #include "core/edge/sessions/metrics.h"
 #include "core/edge/sessions/settings.h"
 
@@ -70,6 +72,11 @@ bool StreamQueries::begin(Session& session, const OffsetVector& at, std::vector<
   std::vector<Snapshot> snapshots;
   for (std::size_t index = 0; index < session.batch_size(); ++index) {
     const Change& change = *changes.pending[index];
+    // The start is spent once the batch is logged, so that filter could never be given the past.
+    if (is_replay && change.refusal) {
+      refuse_replay_for(session, change);
+      return true;
+    }
     if (change.wants_leaves) dispatcher_.writer().divert(session);
     if (wants_a_snapshot(change))
       snapshots.push_back({changes.answered + 1 + index, std::move(snapshot_filters.at(snapshots.size()))});
@@ -108,6 +115,25 @@ void StreamQueries::refuse_replay(Session& session, const Error& why) {
   const bool is_unused = record.selectors.empty() && record.outcomes.taken == 0 && !session.logged();
   sessions_.end(session, why);
   if (is_unused) sessions_.erase(group, &record, record.name, record.binding);
+}
+
+/// The changes are answered only once the session is gone, since no record says that they were.
+void StreamQueries::refuse_replay_for(Session& session, const Change& refused) {
+  const Error why{refused.refusal->code,
+                  fmt::format("the replay has not begun, because subscription {} was refused: {}", refused.id,
+                              refused.refusal->message)};
+  std::vector<Error> answers;
+  for (const ChangePtr& change : first_pending(session, session.batch_size()))
+    answers.push_back(change->refusal ? *change->refusal : why);
+  session.group->when_saved([this, session = SessionRef(&session), answers = std::move(answers)] {
+    if (session->state == Session::State::gone) return;
+    for (std::uint64_t number = 0; const Error& answer : answers) {
+      ++number;
+      wire::write(network_.output(session->connection->id),
+                  wire::Refused{session->channel, number, number, answer.code, answer.message});
+    }
+  });
+  refuse_replay(session, why);
 }
 
 /// An event that exists is in the past. If its time is yet to come by that stream's clock, the two clocks differ.

@@ -72,6 +72,7 @@ class StreamQueries : ChangeStep {
 
   bool has_place_for(const Account* account) const;
   void refuse_replay(Session& session, const Error& why);
+  void refuse_replay_for(Session& session, const Change& refused);
   static wire::EventTime start_by_clock_of(const Task& task, flow::Stream stream);
   void ask_every_stream(Task& task);
   /// Returns false once the task is over.
