@@ -93,6 +93,7 @@ struct FakeLogs : NameResolver::Logs, NameLimits::Counts, LoadMonitor::Load {
       if (!is_stream(log)) groups.push_back(log);
     return groups;
   }
+  bool takes_new_session(LogId) const override { return has_room; }
   void open(LogId log, ChannelKey, const wire::Open& open, Account*, NameResolver::Binding binding) override {
     names.at(log).emplace(open.name);
     opened.push_back({log, std::string(open.name), binding});
@@ -134,7 +135,7 @@ struct FakeLogs : NameResolver::Logs, NameLimits::Counts, LoadMonitor::Load {
   /// By default it does nothing, like a group whose log can save nothing more.
   std::function<void(const std::string&, std::uint64_t)> release = [](const std::string&, std::uint64_t) {};
   NameHolder holder;  ///< Of every session.
-  bool are_accepting = true;
+  bool are_accepting = true, has_room = true;
   std::size_t publishers_of_each_tenant = 0;
   std::uint64_t taken_from_each_publisher = 0;
   int recounts = 0;

@@ -102,6 +102,10 @@ void LedLogs::open(LogId log, ChannelKey key, const wire::Open& open, Account* a
   }
 }
 
+bool LedLogs::takes_new_session(LogId group) const {
+  return edge_.groups().at(group).reserve_allowance().allows_new_session();
+}
+
 void LedLogs::release_if_unused(LogId group, const std::string& name, std::uint64_t binding_revision) {
   edge_.release_if_unused(group, name, binding_revision);
 }

@@ -31,6 +31,7 @@ class LedLogs final : public NameResolver::Logs, public NameLimits::Counts, publ
   std::optional<std::uint64_t> taken_from(LogId stream, std::string_view name, std::uint64_t instance) const override;
   LogId find(wire::Role role, std::string_view name) const override;
   std::vector<LogId> session_groups() const override;
+  bool takes_new_session(LogId group) const override;
   void open(LogId log, ChannelKey key, const wire::Open& open, Account* account,
             NameResolver::Binding binding) override;
   void release_if_unused(LogId group, const std::string& name, std::uint64_t binding_revision) override;

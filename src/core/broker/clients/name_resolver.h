@@ -57,6 +57,8 @@ class NameResolver {
     /// Returns the log that knows the name, or kNoLog.
     virtual LogId find(wire::Role role, std::string_view name) const = 0;
     virtual std::vector<LogId> session_groups() const = 0;
+    /// Whether the group, which this broker must lead, has room for another session just now.
+    virtual bool takes_new_session(LogId group) const = 0;
     /// The log must be accepting.
     virtual void open(LogId log, ChannelKey key, const wire::Open& open, Account* account, Binding binding) = 0;
     /// Has the binding deleted unless the group has a session of that name.

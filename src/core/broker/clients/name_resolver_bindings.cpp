@@ -130,7 +130,9 @@ void NameResolver::ask_directory(Request request) {
   const LogId choice = may_bind ? choose_log(key.connection, role) : kNoLog;
   if (may_bind)
     request.over_limit = open.erase ? limits_.check_freeing(account) : limits_.check_new_binding(account, role, choice);
-  const bool only_reads = choice == kNoLog || request.over_limit.code != Code::ok;
+  // Each write takes room in the journal, so clients that keep trying must not write while their group lacks room.
+  const bool must_wait = choice != kNoLog && needs_invitation(open, {}) && !logs_.takes_new_session(choice);
+  const bool only_reads = choice == kNoLog || request.over_limit.code != Code::ok || must_wait;
   // The reservation is made while etcd answers, so that the name need not wait for it afterwards.
   if (!only_reads && !open.erase && logs_.leads(choice)) limits_.must_await_reservation(account, role);
   const bool is_counted = account && role == wire::Role::publisher && !only_reads;
@@ -208,6 +210,7 @@ void NameResolver::on_binding(const Request& request, const Directory::Answer& a
   if (is_overtaken || has_log_moved) return redirect(key, log);
   if (answer.swapped) return on_bound_here(key, open, log, binding);
   if (needs_invitation(open, binding) && share_invitation(key, open.name, log)) return;
+  if (needs_invitation(open, binding) && !logs_.takes_new_session(log)) return redirect(key, log);
   Request again = request;
   again.may_be_lost = binding.may_be_lost;
   rewrite_binding(std::move(again), log, answer.value, binding.predates_loss);
@@ -225,7 +228,7 @@ void NameResolver::on_unbound(const Request& request) {
   if (has_nothing_to_delete) return refuse(key, {Code::session_deleted, "the session was deleted"});
   if (request.may_be_lost && !open.erase && !open.must_be_new())
     return refuse(key, {Code::data_lost, std::string(wire::kNameMayBeLost)});
-  redirect(key, kNoLog);  // This broker leads no log for it.
+  redirect(key, kNoLog);  // This broker leads no log for it, or none that has room.
 }
 
 void NameResolver::delete_leaving_binding(const Request& request, LogId log, Directory::Revision expected) {

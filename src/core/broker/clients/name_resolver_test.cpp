@@ -70,6 +70,22 @@ class NameResolverTest : public front_end_test::Fixture {
   NameResolver resolver{context, network, placements, limiter, connections, limits, logs};
 };
 
+TEST_F(NameResolverTest, WritesNoBindingForASessionThatMustWaitForRoom) {
+  bind("acme/bound", kOwnGroup);
+  const Directory::Revision before = binding_of("acme/bound").revision;
+  logs.has_room = false;
+  for (const Bytes name : {"bound", "new"}) open(client, {.name = name});
+  answer_and_accept();
+  EXPECT_EQ(binding_of("acme/bound").revision, before);
+  EXPECT_EQ(binding_of("acme/new").revision, 0u);
+  EXPECT_TRUE(logs.opened.empty());
+
+  logs.has_room = true;
+  for (const Bytes name : {"bound", "new"}) open(client, {.name = name});
+  answer_and_accept();
+  EXPECT_EQ(logs.opened.size(), 2u);
+}
+
 TEST_F(NameResolverTest, OpensAKnownNameWithoutAskingTheDirectory) {
   logs.names[kSecondOwnGroup] = {"acme/s"};
   open(client, {.name = "s"});

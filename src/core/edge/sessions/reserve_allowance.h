@@ -83,16 +83,15 @@ class ReserveAllowance {
 
   /// Whether no more are let in until the next round.
   bool has_had_its_new_sessions() const { return new_in_this_round_ > most_opened_in_a_round_; }
+  /// A burst would be let in whole before the disk showed any of it, so there is a limit even while it has room.
+  bool allows_new_session() const {
+    return log_.is_disk_exhausted() ? taken_by_new_sessions_ <= most_for_new_sessions_ : !has_had_its_new_sessions();
+  }
   /// Returns false if the session must wait for room.
   bool admit_new_session(std::size_t name_bytes) {
-    if (!log_.is_disk_exhausted()) {
-      // A burst would otherwise be let in whole before the disk showed any of it.
-      if (has_had_its_new_sessions()) return false;
-      new_in_this_round_ += std::int64_t(name_bytes) + kBytesOfNotes;
-      return true;
-    }
-    if (taken_by_new_sessions_ > most_for_new_sessions_) return false;
-    taken_by_new_sessions_ += std::int64_t(name_bytes) + kBytesOfNotes;
+    if (!allows_new_session()) return false;
+    std::int64_t& taken = log_.is_disk_exhausted() ? taken_by_new_sessions_ : new_in_this_round_;
+    taken += std::int64_t(name_bytes) + kBytesOfNotes;
     return true;
   }
 
