@@ -340,7 +340,9 @@ ReplayGroup& CatchUp::form_group(std::vector<SessionRef> members, bool far, bool
     member->progress.edit().replayed = &replay_group.cursor;
     if (member->progress().has_gap && member->group->session_table().is_in_doubt(member->record()))
       replay_group.in_doubt.push_back(member);
+    if (!member->record().bookmark.empty()) replay_group.with_bookmarks.push_back(member);
   }
+  replay_group.checkpoint_at.resize(replay_group.cursor.size());
   const ReplayFeed::Services services{flows_, upstream_, offsets_, catch_up_buffer_,
                                       dispatcher_.filters().load_marker()};
   if (replay_group.feed.emplace(services, replay_group, reads_before_fence).note_fenced_streams())

@@ -134,6 +134,7 @@ class CatchUp {
   void deliver(ReplayGroup& replay_group, flow::Stream stream, const ReplayFeed::Range& range);
   void deliver_slice(ReplayGroup& replay_group);
   /// Delivers the next few whole entries of the batch. Returns false if the turn's time ran out first.
+  std::size_t space_checkpoints_in_time(ReplayGroup& replay_group, std::size_t end);
   bool deliver_entries(ReplayGroup& replay_group);
   void resume_batch(ReplayGroup& replay_group);
   void trim_catch_up_buffer();

@@ -145,12 +145,35 @@ std::size_t CatchUp::stop_members_in_doubt(ReplayGroup& replay_group, std::size_
   return end;
 }
 
+/// A session's lag is judged by its offsets, which move only at checkpoints. Processes that each take a few events
+/// would never reach one that comes by bytes, so theirs also come by the events' times. Returns where the step must
+/// end.
+std::size_t CatchUp::space_checkpoints_in_time(ReplayGroup& replay_group, std::size_t end) {
+  constexpr Duration kLeastSpacing = 500ms;
+  constexpr int kPartsOfAge = 16;
+  const ReplayGroup::Batch& batch = replay_group.batch;
+  if (replay_group.with_bookmarks.empty() || batch.next == end) return end;
+  const auto time_of = [&](std::size_t at) { return wire::Source(batch.events[at].publication.publisher).time(); };
+  wire::EventTime& checkpoint_at = replay_group.checkpoint_at[batch.stream];
+  if (const wire::EventTime time = time_of(batch.next); time >= checkpoint_at) {
+    for (const SessionRef& member : replay_group.with_bookmarks)
+      if (replay_group.has(member)) checkpoints_.send_if_any_was_delivered(*member->connection);
+    const Duration age = flows_.context.read_time_of_day() - time * 1ns;
+    checkpoint_at = time + std::max(kLeastSpacing, age / kPartsOfAge) / 1ns;
+  }
+  for (std::size_t at = batch.next + 1; at < end; ++at)
+    if (time_of(at) >= checkpoint_at && batch.events[at].offset != batch.events[at - 1].offset) return at;
+  return end;
+}
+
 /// A checkpoint can stand only between two entries, since all the events of an entry have the same offset.
 bool CatchUp::deliver_entries(ReplayGroup& replay_group) {
   ReplayGroup::Batch& batch = replay_group.batch;
   const std::size_t spacing = checkpoints_.spacing_bytes();
   const std::size_t step_bytes = is_failing_over(replay_group) ? SIZE_MAX : std::max(replay_group.step_bytes, spacing);
-  const std::size_t end = stop_members_in_doubt(replay_group, end_of_entries(batch.events, batch.next, step_bytes));
+  std::size_t end = end_of_entries(batch.events, batch.next, step_bytes);
+  if (!is_failing_over(replay_group)) end = space_checkpoints_in_time(replay_group, end);
+  end = stop_members_in_doubt(replay_group, end);
   const std::size_t first = batch.next;
   batch.next =
       dispatcher_.deliver_replayed(batch.events, first, batch.stream, replay_group.cursor, batch.long_searches, end);

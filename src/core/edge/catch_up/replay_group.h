@@ -26,6 +26,10 @@ struct ReplayGroup : ReplayMembers {
   bool was_shortened = false;
   /// How many bytes of events it matches between two chances of a checkpoint. Many are quicker to match together.
   std::size_t step_bytes = 0;
+  /// The members whose last process stopped between two checkpoints. In each stream they are sent one before the first
+  /// event that was saved at or after `checkpoint_at`.
+  std::vector<SessionRef> with_bookmarks;
+  std::vector<wire::EventTime> checkpoint_at;
 
   /// The batch that is being delivered. One that is too much for a turn takes several, and `cursor` moves at its end.
   struct Batch {

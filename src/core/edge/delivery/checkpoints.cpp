@@ -20,12 +20,24 @@ constexpr std::size_t kFewItems = 4;
 /// These bound the memory of a client that reads and never confirms. They cover a backlog of 32 MiB.
 constexpr std::size_t kMostUnconfirmed = 1000, kMostUnconfirmedItems = 8192;
 
-/// Such a client is not sent another routine checkpoint merely because time has passed. Unconfirmed change batches do
-/// not count, or a client that keeps changing one session's filters would never have the others' offsets stored.
-bool has_unconfirmed_routine_item(const ClientConnection& connection) {
-  return std::ranges::any_of(connection.checkpoints().unconfirmed, [](const ClientConnection::SentCheckpoint& sent) {
+bool has_room_for_a_checkpoint(const ClientConnection& connection) {
+  const std::size_t unconfirmed = connection.checkpoints().unconfirmed.size();
+  return unconfirmed < kMostUnconfirmed && unconfirmed * connection.sessions().size() < kMostUnconfirmedItems;
+}
+
+/// A client that has yet to confirm a routine checkpoint is sent fewer, the later it is. With none, its offsets would
+/// be up to twice as far behind as it is itself. Unconfirmed change batches do not count, or a client that keeps
+/// changing one session's filters would never have the others' offsets stored.
+bool is_due_routine_items(const ClientConnection& connection, Instant now, Duration round) {
+  constexpr int kPartsOfDelay = 16;
+  const auto is_routine = [](const ClientConnection::SentCheckpoint& sent) {
     return std::ranges::count(sent.items, Kind::routine, &CheckpointItem::kind) > 0;
-  });
+  };
+  const auto& unconfirmed = connection.checkpoints().unconfirmed;
+  const auto last = std::find_if(unconfirmed.rbegin(), unconfirmed.rend(), is_routine);
+  if (last == unconfirmed.rend()) return true;
+  const Duration spacing = std::max(2 * round, (now - unconfirmed.front().sent_at) / kPartsOfDelay);
+  return now - last->sent_at >= spacing && connection.output().has_unconfirmed && has_room_for_a_checkpoint(connection);
 }
 
 /// Whether the client may have had events that the offsets of a routine item do not cover.
@@ -89,7 +101,7 @@ void Checkpoints::add_routine_items() {
   for (auto next = connections.upper_bound(last_routine_); next_routine_ <= clock_.now; ++next) {
     if (next == connections.end()) next = connections.begin();
     last_routine_ = next->first;
-    if (!has_unconfirmed_routine_item(next->second)) add_routine_items(next->second);
+    if (is_due_routine_items(next->second, clock_.now, round)) add_routine_items(next->second);
     next_routine_ += spacing;
   }
 }
@@ -101,7 +113,15 @@ void Checkpoints::send_if_much_was_delivered(ClientConnection& connection) {
                                                  settings_[setting::checkpoint];
   const std::size_t sessions_for_a_spacing = is_prompt && sessions > kFewSessions ? 1 : kFewSessions;
   if (connection.output().bytes_since_routine < spacing_bytes() * sessions / sessions_for_a_spacing) return;
-  if (unconfirmed >= kMostUnconfirmed || unconfirmed * sessions >= kMostUnconfirmedItems) return;
+  send_routine(connection);
+}
+
+void Checkpoints::send_if_any_was_delivered(ClientConnection& connection) {
+  if (connection.output().has_unconfirmed) send_routine(connection);
+}
+
+void Checkpoints::send_routine(ClientConnection& connection) {
+  if (!has_room_for_a_checkpoint(connection)) return;
   add_routine_items(connection);
   if (connection.checkpoints().next.empty()) return;
   write(connection);

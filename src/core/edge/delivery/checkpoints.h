@@ -44,6 +44,8 @@ class Checkpoints {
   /// written far ahead of a slow reader, which would otherwise have nothing to confirm until it had read them all.
   /// Every live batch so far must have been delivered.
   void send_if_much_was_delivered(ClientConnection& connection);
+  /// The same, however little has been delivered since the last checkpoint.
+  void send_if_any_was_delivered(ClientConnection& connection);
   /// About how many bytes of events come between two such checkpoints, on a connection with few sessions.
   std::size_t spacing_bytes() const { return settings_[setting::chunk_bytes] / 4; }
   /// Says that the session's record has refusals of changes, which can be dropped once the client has heard them.
@@ -68,6 +70,7 @@ class Checkpoints {
   void add_routine_items(ClientConnection& connection);
   /// Returns whether its offsets will cover all that it has been sent, once the checkpoint is confirmed.
   bool add_routine_item(Session& session);
+  void send_routine(ClientConnection& connection);
   void write(ClientConnection& connection);
   void ask_if_refusals_were_heard(Session& session);
   void forget_refusals(Session& session, std::uint64_t heard);

@@ -53,6 +53,19 @@ TEST_F(CheckpointsTest, StoresOnlyTheOffsetsThatTheClientHasConfirmed) {
   EXPECT_EQ(stored(), 101u);
 }
 
+TEST_F(CheckpointsTest, AClientThatConfirmsLateIsStillSentSomeButEverFewer) {
+  const auto checkpoints_in = [&](int rounds) {
+    const std::uint64_t before = last_checkpoint().number;
+    for (int round = 0; round < rounds; ++round) {
+      deliver(1);
+      routine_round();
+    }
+    return last_checkpoint().number - before;
+  };
+  EXPECT_EQ(checkpoints_in(20), 10u);
+  EXPECT_LT(checkpoints_in(2000), 80u);
+}
+
 TEST_F(CheckpointsTest, ManyThatAreConfirmedTogetherAreSpreadOverSeveralEntries) {
   for (int round = 0; round < 400; ++round) {
     deliver(1);
