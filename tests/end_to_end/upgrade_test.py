@@ -460,6 +460,18 @@ class ClientOfTheSecondRelease(ReleasedClient):
     release = SECOND_RELEASE
 
 
+class ReleasedSuccessor(harness.WeirTest):
+    def test_a_released_client_gets_nothing_again_that_a_new_one_has_confirmed(self):
+        self.up("--brokers", 2)
+        for name, release in ("first", RELEASED), ("second", SECOND_RELEASE):
+            session = ["sub", "--server", self.brokers["a1"]["client"], "--session", name, "--json"]
+            stop(self.subscribe("a1", name, "n >= 0").process)
+            self.publish("a1", [{"n": n} for n in range(10)])
+            self.assertEqual(weir(*session, "--count", 3).returncode, 0)
+            successor = harness.Subscriber(self.spawn(release, *session, stdout=subprocess.PIPE))
+            self.assertEqual(successor.events(7), [{"n": n} for n in range(3, 10)], name)
+
+
 class ReleasedScreen(SecureTest):
     def test_a_released_client_does_not_yet_get_the_keys_that_a_widening_adds(self):
         def quote(venue):

@@ -1,5 +1,7 @@
 #include "core/edge/sessions/diversion.h"
 
+#include <charconv>
+
 #include "base/check.h"
 #include "protocol/delta_encoding.h"
 #include "protocol/event_key.h"
@@ -29,6 +31,33 @@ void Diversion::set_leaves(wire::SubscriptionId id, bool are_wanted) {
     wanting_leaves_.insert(id);
   else
     wanting_leaves_.erase(id);
+}
+
+void Diversion::skip_what_was_handled(Bytes bookmark) {
+  constexpr std::size_t kMostBytesRead = 64 << 10, kBytesOfAPosition = 96;  // The whole is read in one turn.
+  constexpr Bytes kLeaveSuffix = " left";
+  if (bookmark.size() > kMostBytesRead)
+    bookmark.remove_prefix(bookmark.find('\n', bookmark.size() - kMostBytesRead) + 1);
+  if (bookmark.size() > kMostBytesRead) return;
+  const std::size_t bytes = bookmark.size();
+  for (std::size_t end = 0; (end = bookmark.find('\n')) != Bytes::npos; bookmark.remove_prefix(end + 1)) {
+    const std::size_t colon = bookmark.substr(0, end).rfind(':');
+    std::uint64_t number = 0;
+    if (colon == Bytes::npos || std::from_chars(&bookmark[colon + 1], &bookmark[end], number).ec != std::errc())
+      continue;
+    Bytes publisher = bookmark.substr(0, colon);
+    const bool is_leave = publisher.ends_with(kLeaveSuffix);
+    if (is_leave) publisher.remove_suffix(kLeaveSuffix.size());
+    auto& last = handled_[{std::string(publisher), wire::series_of(number)}];
+    last = std::max(last, std::pair(number, is_leave));
+  }
+  handled_reservation_ = MemoryReservation(tenants_bytes_, bytes + handled_.size() * kBytesOfAPosition);
+}
+
+bool Diversion::was_handled(wire::Source source, std::uint64_t number) const {
+  if (handled_.empty()) return false;
+  const auto last = handled_.find({std::string(source.name()), wire::series_of(number)});
+  return last != handled_.end() && std::pair(number, source.kind() == wire::Source::Kind::replaced) <= last->second;
 }
 
 void Diversion::take(Bytes frames, std::uint32_t stream, Buffer& out) {
@@ -63,14 +92,14 @@ bool Diversion::is_wanted(wire::Source source, std::uint64_t number, Ids& ids) {
       return (has_new_value && std::ranges::binary_search(last_value_.ids, id)) || !wanting_leaves_.contains(id);
     };
     ids.erase(std::remove_if(ids.begin(), ids.end(), is_not_told), ids.end());
-    return !ids.empty();
+    return !ids.empty() && !was_handled(source, number);
   }
   if (source.kind() == wire::Source::Kind::value) {
     last_value_.number = number;
     last_value_.ids = ids;
     last_value_.publisher.assign(publisher.begin(), publisher.end());
   }
-  return true;
+  return !was_handled(source, number);
 }
 
 bool Diversion::passes(const wire::SplitPublication& event, Bytes recipient, KeyOfLeave& keys, Buffer& out) {

@@ -43,7 +43,9 @@ class Diversion {
       : channel_(channel), conflate_(conflate), tenants_bytes_(tenants_bytes) {}
 
   void set_leaves(wire::SubscriptionId id, bool are_wanted);
-  bool is_needed() const { return conflate_ > 0s || !wanting_leaves_.empty(); }
+  /// Drops the events and leaves that the bookmark covers, for a client that would not. Only its last lines are read.
+  void skip_what_was_handled(Bytes bookmark);
+  bool is_needed() const { return conflate_ > 0s || !wanting_leaves_.empty() || !handled_.empty(); }
 
   /// Takes frames of deliveries, each with one event for this session alone. Writes what need not be queued.
   /// `stream` is that of the events, and matters only while it is waiting.
@@ -90,6 +92,10 @@ class Diversion {
  private:
   using Ids = boost::container::small_vector<wire::SubscriptionId, 4>;
 
+  /// For each publisher and series, an update's number and whether it was a leave.
+  using Positions = std::map<std::pair<std::string, std::uint16_t>, std::pair<std::uint64_t, bool>>;
+
+  bool was_handled(wire::Source source, std::uint64_t number) const;
   static void read_ids(Reader& in, Ids& ids);
   void take(const wire::DeltaDecoder& event, Ids& ids, Bytes frames, Buffer& out);
   bool is_wanted(wire::Source source, std::uint64_t number, Ids& ids);
@@ -109,8 +115,8 @@ class Diversion {
   std::uint32_t stream_ = 0;
   ConflationQueue queue_;
   MemoryReservation reservation_;
-  /// For each publisher and series, the number of the last update that was queued, and whether that was a leave.
-  std::map<std::pair<std::string, std::uint16_t>, std::pair<std::uint64_t, bool>> last_queued_;
+  Positions last_queued_, handled_;
+  MemoryReservation handled_reservation_;
   Instant next_flush_;
   OffsetVector flushed_, sent_through_, looking_from_;
   Offsets opened_at_;          ///< Empty unless it is waiting.

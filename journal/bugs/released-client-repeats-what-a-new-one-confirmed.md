@@ -1,0 +1,16 @@
+# A released client repeated what a new one had confirmed
+
+**How it showed.** `weir sub --count 3` closed cleanly. The session's next process was that of 0.2.0, and printed those three again.
+
+**Cause.** Only the client applied the bookmark, and the released libraries ignore it.
+
+**Fix.** For such a client the edge drops what the bookmark covers, where it drops unwanted leaves.
+
+**What is left.** It reads only the last 64 KiB, which have the latest 2,000 publishers or so. The whole may have 150,000 lines, which a tenant could have it read at every Open, while other tenants wait.
+Reading it in slices would need a further state in a session's opening, only for the sake of those clients. `DiversionTest.StillSendsWhat...` is expected to fail.
+
+**Test.** `test_a_released_client_gets_nothing_again_that_a_new_one_has_confirmed` and `DiversionTest.SkipsExactlyWhatABookmarkCovers`.
+
+**Cost.** That process's events take the slower path of a session with leaves.
+
+**Found by** an independent test of the clients.
