@@ -14,5 +14,6 @@ Two other ways were weighed. Remembering the instances that stood by misses one 
 
 **What is left.** A standby that was paused from before the upgrade until after the change has had no claim. Its Open is that of a new process, so only refusing both would stop it.
 `test_one_that_slept_through_the_upgrade_is_not_yet_ended` is expected to fail.
+Nor can the name's last number be carried over to its other spelling. A public name is shared, so that number may be another tenant's, and this one's events would then be dropped as duplicates.
 
 **Found by** an independent test of that fix.

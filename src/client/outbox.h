@@ -43,6 +43,7 @@ class Outbox {
   void push_refused(Request request, Error error);
 
   std::size_t size() const { return requests_.size() + refusals_.size(); }
+  Bytes all_bytes() const { return bodies_.view(); }
   std::size_t bytes() const { return bodies_.size(); }
   /// The size of the unanswered requests that have been sent on the current channel, or that its broker already has.
   std::size_t sent_bytes() const { return sent_bytes_; }

@@ -95,6 +95,7 @@ class SilentCluster final : public Environment {
   std::string borrow_name() override { return "borrowed"; }
   void return_name(std::string) override {}
   SendOrder& send_order() override { return send_order_; }
+  AdoptedSends::Table& adopters() override { return adopters_; }
 
   void turn() {
     for (Client* client : clients_) client->harness.turn();
@@ -106,6 +107,7 @@ class SilentCluster final : public Environment {
   std::vector<Client*> clients_;
   bool has_replied_ = false;
   SendOrder send_order_;
+  AdoptedSends::Table adopters_;
 };
 
 /// The stream is looked at as STOMP will see it, since a WebSocket's mask hides the word.

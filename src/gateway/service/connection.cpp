@@ -290,8 +290,8 @@ void Connection::charge() {
             .kept_bytes = (1 + native_clients_) * kIdleBytes + protocol_.kept_bytes(),
             .idle_connections = protocol_.is_idle()};
   // Buffers that survive shedding are freed when the connection ends. Until then they count as kept memory, which
-  // limits the tenant's new connections but does not slow its existing ones.
-  if (is_shed_) {
+  // limits the tenant's new connections but does not slow its existing ones. So do those that must not be shed.
+  if (is_shed_ || protocol_.keeps_sends()) {
     now.kept_bytes += buffered;
   } else {
     now.buffered_bytes += buffered;

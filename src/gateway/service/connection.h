@@ -65,6 +65,7 @@ class Connection final : public client::Reactor::Actor,
   std::string borrow_name() override;
   void return_name(std::string name) override { tenant_->spare_names.push_back(std::move(name)); }
   stomp::SendOrder& send_order() override { return tenant_->send_order; }
+  stomp::AdoptedSends::Table& adopters() override { return tenant_->adopters; }
   void on_sends_given_up(std::size_t count) override;
   void count(stomp::Counter counter) override;
 

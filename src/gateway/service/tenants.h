@@ -6,6 +6,7 @@
 
 #include "gateway/service/pool.h"
 #include "gateway/service/time_share.h"
+#include "gateway/stomp/adopted_sends.h"
 #include "gateway/stomp/send_order.h"
 #include "weir/error.h"
 
@@ -40,6 +41,7 @@ struct TenantState {
   Instant full_since = kNever;  ///< Set while its buffers are full.
   TimeShare time;
   stomp::SendOrder send_order;
+  stomp::AdoptedSends::Table adopters;
 
   /// Publishers' names are reused, because each counts against the tenant's quota. So no more are made than the tenant
   /// has had in use at once.

@@ -66,7 +66,7 @@ void ProtocolHandler::refuse(const Error& why) {
 
 Instant ProtocolHandler::advance(Instant now) {
   now_ = now;
-  if (stage_ == Stage::saving && !may_still_publish()) finish();
+  if (stage_ == Stage::saving) go_on_saving();
   if (has_said_all()) return kNever;
   subscriptions_.advance(now);  // A frame may be waiting for a session to close.
   read_frames();
@@ -84,7 +84,7 @@ Instant ProtocolHandler::advance(Instant now) {
   is_disconnect_overdue_ |= now >= deadline && is_disconnect_waiting();
   if (stage_ == Stage::closing && (is_settled || now >= deadline || is_disconnect_overdue_)) {
     send_last_frame();
-    if (unanswered_.empty() || !may_still_publish()) finish();
+    if (unanswered_.empty() || !may_still_publish() || pass_sends_on()) finish();
     return kNever;
   }
   if (now >= deadline) client_.fail({Code::unavailable, "the cluster did not answer in time"});
@@ -343,20 +343,19 @@ void ProtocolHandler::open_publisher() {
        .window_events = kMostUnanswered,
        .window_bytes = kMostUnansweredBytes,
        .on_answer = on_answer,
+       .on_status = [this](const ConnectionStatus&) { client_.environment.wake(); },
        .on_ended = on_ended,
        .sequence = client_.sequence,
        .key = client_.key});
 }
 
 /// A borrowed name is lent again, unless somebody else has it or the cluster had no room to make it.
-void ProtocolHandler::release_publisher() {
+void ProtocolHandler::return_name() {
   if (publisher_ && client_.client_id.empty()) {
     const Code ending = publisher_->ending().code;
     const bool was_never_made = ending == Code::quota_exceeded && !publisher_->search.ever_opened;
     if (ending != Code::fenced && !was_never_made) client_.environment.return_name(publisher_->name());
   }
-  publisher_ = nullptr;
-  native_client_.reset();
 }
 
 bool ProtocolHandler::is_disconnect_waiting() const {
@@ -494,9 +493,50 @@ void ProtocolHandler::send_last_frame() {
   stage_ = Stage::saving;
 }
 
+/// Returns true if another connection has taken over its SENDs. Otherwise it offers to take those of later ones, if it
+/// holds little. SENDs can move to another publisher only if they need no name of their own, and no broker has seen
+/// them or any that they must follow.
+bool ProtocolHandler::pass_sends_on() {
+  if (!client_.client_id.empty()) return false;
+  AdoptedSends::Table& adopters = client_.environment.adopters();
+  const client::Outbox& outbox = publisher_->outbox();
+  const auto adopter = adopters.find(client_.credential);
+  if (adopter != adopters.end() && outbox.ever_sent() == 0 && adopter->second->add(outbox.all_bytes(), outbox.size())) {
+    unanswered_.clear();
+    return true;
+  }
+  if (buffered_bytes() <= kSmallFrameBytes)
+    adopted_.emplace(adopters, client_.credential, [this] { client_.environment.wake(); });
+  return false;
+}
+
+/// The adopted SENDs are given only to a publisher that has opened, so that a name which is refused costs none.
+void ProtocolHandler::go_on_saving() {
+  if (!may_still_publish()) {
+    if (is_refused_ || !adopted_ || !adopted_->take_try()) return finish();
+    if (!unanswered_.empty()) client_.environment.on_sends_given_up(std::exchange(unanswered_, {}).size());
+    return_name();
+    native_client_->core().release(*publisher_);
+    return open_publisher();
+  }
+  if (!adopted_ || publisher_->intent() != client::Channel::Intent::run || !publisher_->search.ever_opened) return;
+  native_client_->wake();
+  const std::string events = adopted_->take();
+  for (Reader in(events); !in.empty();) {
+    WEIR_CHECK(publisher_->room() == Queued::yes);
+    publisher_->publish(in.sized_bytes());
+    unanswered_.push_back(client_.reserve_receipt({}));
+  }
+  publisher_->close_after_events();
+}
+
 void ProtocolHandler::finish() {
-  if (!unanswered_.empty()) client_.environment.on_sends_given_up(unanswered_.size());
-  release_publisher();
+  const std::size_t unsaved = unanswered_.size() + (adopted_ ? adopted_->count() : 0);
+  if (unsaved > 0) client_.environment.on_sends_given_up(unsaved);
+  return_name();
+  publisher_ = nullptr;
+  native_client_.reset();
+  adopted_.reset();
   place_.reset();
   stage_ = Stage::over;
 }

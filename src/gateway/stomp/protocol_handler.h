@@ -16,7 +16,7 @@ namespace weir::stomp {
 /// frame that wants a RECEIPT is not begun while an earlier one is under way elsewhere. ACKs pass the frames that
 /// wait, which may be waiting for them, so only their receipts wait.
 ///
-/// It keeps running after the client disconnects, until the SENDs that it has read are saved or refused.
+/// It keeps running after the client disconnects, until the SENDs that it has read are saved, refused or passed on.
 class ProtocolHandler {
  public:
   ProtocolHandler(Environment& environment, Instant now);
@@ -34,8 +34,10 @@ class ProtocolHandler {
   /// False while a frame waits for the cluster or for memory, which is how a fast publisher is held back. But
   /// more is read if ACKs are expected, or to find out whether a SEND follows.
   bool wants_input() const;
-  /// The memory that its subscriptions take.
-  std::size_t kept_bytes() const { return client_.kept_bytes; }
+  /// The memory that its subscriptions take, and the SENDs that it keeps for other connections.
+  std::size_t kept_bytes() const { return client_.kept_bytes + (adopted_ ? adopted_->bytes() : 0); }
+  /// Whether it may hold other connections' SENDs, and so must not be shed.
+  bool keeps_sends() const { return adopted_.has_value(); }
   /// Whether the client is admitted, but has no native connection that a broker could count.
   bool is_idle() const {
     return is_admitted_ && subscriptions_.are_over() && native_client_ && !native_client_->core().has_links();
@@ -71,7 +73,7 @@ class ProtocolHandler {
   void send_connected(Version version, const Heartbeats& heartbeats);
   Result<Step> send(const Frame& frame, const Receipt& receipt);
   void open_publisher();
-  void release_publisher();
+  void return_name();
   Instant check_timers();
   Instant check_progress();
   bool is_disconnect_waiting() const;
@@ -87,6 +89,8 @@ class ProtocolHandler {
   Instant handover_deadline() const { return connect_deadline_ - kConnectTimeout + kHandoverTimeout; }
   void begin_close(Receipt receipt);
   void send_last_frame();
+  void go_on_saving();
+  bool pass_sends_on();
   void finish();
 
   StompClient client_;
@@ -119,6 +123,7 @@ class ProtocolHandler {
   std::deque<PendingReceipt> unanswered_;
   std::uint64_t answered_ = 0;
   std::optional<SendOrder::Place> place_;  ///< Among the connections of its client-id, if it has one.
+  std::optional<AdoptedSends> adopted_;
   bool is_superseded_ = false;
   Instant supersede_at_ = kNever, keep_alive_at_;
   Event event_;

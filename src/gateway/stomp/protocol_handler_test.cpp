@@ -25,6 +25,7 @@ constexpr std::size_t kLarge = 100'000;
 struct Gateway {
   Instant now{1h};
   SendOrder order;
+  AdoptedSends::Table adopters;
   Bytes connect_command = "CONNECT";
   Lines returned_names;
   std::size_t sends_given_up = 0;
@@ -173,6 +174,7 @@ class Caller final : private Environment {
   std::string borrow_name() override { return "borrowed"; }
   void return_name(std::string name) override { gateway_.returned_names.push_back(std::move(name)); }
   SendOrder& send_order() override { return gateway_.order; }
+  AdoptedSends::Table& adopters() override { return gateway_.adopters; }
 
   Gateway& gateway_;
   std::vector<Client*> clients_;
@@ -1166,6 +1168,35 @@ void send_and_leave_during_an_outage(Caller& caller) {
   caller.protocol.transport().on_hung_up();
   caller.turn();
   caller.pass(kCloseTimeout);
+}
+
+TEST_F(Stomp, OneClosedConnectionPublishesTheSendsOfManyAfterAnOutage) {
+  Caller first(gateway, "passcode:a");
+  send_and_leave_during_an_outage(first);
+  for (int count = 0; count < 100; ++count) {
+    Caller later(gateway, "passcode:a");
+    send_and_leave_during_an_outage(later);
+    ASSERT_TRUE(later.protocol.is_over());
+  }
+  EXPECT_TRUE(first.protocol.keeps_sends());
+  first.say(0, wire::Opened{1, kLog});
+  first.say(0, wire::Answered{1, 1});
+  first.say(0, wire::Ended{2, Code::quota_exceeded});  // The next name is one too many for the tenant.
+  first.say(0, wire::Opened{3, kLog});
+  first.say(0, wire::Answered{3, 99});
+  EXPECT_FALSE(first.protocol.is_over());
+  first.say(0, wire::Answered{3, 100});
+  EXPECT_TRUE(first.protocol.is_over());
+  EXPECT_EQ(gateway.sends_given_up, 0u);
+  EXPECT_THAT(gateway.adopters, IsEmpty());
+}
+
+TEST_F(Stomp, AConnectionThatMayBeShedForItsOwnBacklogTakesNoSends) {
+  Caller large(gateway, "passcode:a"), small(gateway, "passcode:a");
+  for (int count = 0; count < 1000; ++count) large.send("SEND\ndestination:d");
+  for (Caller* caller : {&large, &small}) send_and_leave_during_an_outage(*caller);
+  EXPECT_FALSE(large.protocol.keeps_sends());
+  EXPECT_FALSE(small.protocol.is_over());
 }
 
 TEST_F(Stomp, SendsAreNotPassedOnToAnotherCredentialOrIfABrokerMayHaveThem) {

@@ -6,6 +6,7 @@
 
 #include "client/core.h"
 #include "core/tenant/memory_reservation.h"
+#include "gateway/stomp/adopted_sends.h"
 #include "gateway/stomp/frame.h"
 #include "gateway/stomp/send_order.h"
 #include "gateway/stomp/transport.h"
@@ -68,6 +69,7 @@ class Environment {
   virtual void return_name(std::string name) = 0;
   /// The order among the tenant's connections. It may be used once the client has authenticated.
   virtual SendOrder& send_order() = 0;
+  virtual AdoptedSends::Table& adopters() = 0;
 };
 
 /// A client's frames are numbered in the order in which it sent them.
