@@ -65,6 +65,7 @@ void PublisherChannel::complete_local_refusals() {
     Channel::complete_local_refusals();
   }
   while (is_refused_for_room() && listening() && outbox_.has_requests()) {
+    has_refused_for_room_ = true;
     give_answer(outbox_.withdraw(), 0, Code::disk_full,
                 "a disk that holds this stream is full; `weir status` says what fills it");
     Channel::complete_local_refusals();

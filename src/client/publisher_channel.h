@@ -26,9 +26,10 @@ class PublisherChannel final : public Channel {
 
   /// The highest sequence number that is known to be saved under the name.
   wire::LastSequence last_sequence() const { return last_sequence_; }
-  /// A standby's `resume_after` is saved only when it gets the name, unless the holder has got beyond it.
+  /// A standby's `resume_after` is saved only when it gets the name, unless the holder has got beyond it. A full stream
+  /// has answered only once the application has been told of it, or success would be reported for nothing.
   bool is_open_answered() const override {
-    return is_refused_for_room() || search.ever_opened || !needs_open_answered_ ||
+    return (is_refused_for_room() && has_refused_for_room_) || search.ever_opened || !needs_open_answered_ ||
            (has_stood_by_ && !resume_after_.value());
   }
   /// Whether a broker may say that this publisher is standing by.
@@ -60,7 +61,7 @@ class PublisherChannel final : public Channel {
   void answer(const Request& request, std::uint64_t number, Code code, Bytes message) override;
 
   std::string advertisement_, sequence_, key_, id_name_;
-  bool is_standby_, has_stood_by_ = false, needs_open_answered_ = true;
+  bool is_standby_, has_stood_by_ = false, needs_open_answered_ = true, has_refused_for_room_ = false;
   /// These two are for the events that a standby answers by itself.
   Filter standby_advertisement_;
   Restriction standby_entitlement_;

@@ -88,6 +88,15 @@ TEST_F(Publishing, ResendsOnlyWhatTheNextBrokerLacks) {
   EXPECT_EQ(told(), (Lines{"1 ok 1", "2 disk_full 0", "3 ok 3", "4 ok 4", "5 ok 5"}));
 }
 
+TEST_F(Publishing, DoesNotCloseInSilenceIfAFullStreamHasAcceptedNothing) {
+  auto& feed = publisher();
+  EXPECT_EQ(harness.heard("a"), Lines{"open 1 p"});
+  harness.say("a", welcome("a"), wire::NoRoom{1});
+  feed.close();
+  harness.turn();
+  EXPECT_FALSE(feed.ended());
+}
+
 TEST_F(Publishing, TakesNoMoreWhenTheWindowIsFull) {
   auto& feed = publisher({.name = "p", .window_events = 2});
   open_at_a();

@@ -7,6 +7,7 @@ Each client has a program in drivers/, which is given STEP NAME NUMBER, and prin
     take     Prints and confirms the `n` of at least so many of a session's events, and closes it cleanly.
     relay    Publishes so many of a session's events again, under the session's name.
     send     Publishes the events of its input, which drivers/event_lines.py describes.
+    flush    Publishes an event, and waits for all answers. Only Java has it, since Python's close does the same.
     show     Prints so many of a session's events in that form.
     abandon  Opens a session and asks for its filters. Abandons it at the first line of input, and exits at the second.
     greet    Publishes an event, and another from an exit handler.
@@ -30,7 +31,7 @@ from random_events import events_for, is_same
 DRIVERS = Path(__file__).resolve().parent / "drivers"
 LIBRARIES = "cpp", "c", "java", "blocking", "asyncio"
 GATEWAYS = "stomp:client:s", "stomp:client-individual:s"
-HELLO, WELCOME = 1, 32
+HELLO, OPEN, WELCOME, NO_ROOM = 1, 2, 32, 62
 
 
 def random_events(library, count):
@@ -202,6 +203,19 @@ class ClientRules:
                         self.assertEqual(self.words_of(driver), ["protocol_error"])
                         sent = read_until_hang_up(connection)
                     self.assertEqual(struct.unpack_from("<IB", sent), (len(sent) - 4, HELLO))
+
+    def test_a_new_publisher_is_told_that_its_stream_is_full(self):
+        """C has no call that waits, and tells of each refusal by `on_answer`."""
+        for client, step in ("cpp", "send"), ("blocking", "send"), ("asyncio", "send"), ("java", "send"), ("java", "flush"):
+            with self.subTest((client, step)):
+                listener, driver = self.play_the_broker(), self.begin(client, step)
+                print(line_of([(b"n", 1)], b""), file=driver.stdin, flush=True)
+                with listener.accept()[0] as connection, connection.makefile("rb") as frames:
+                    self.welcome(connection, version=2)
+                    while (body := frames.read(struct.unpack("<I", frames.read(4))[0]))[0] != OPEN:
+                        pass
+                    connection.sendall(struct.pack("<IBB", 2, NO_ROOM, body[1]))
+                    self.assertEqual(self.words_of(driver), ["disk_full"])
 
     @staticmethod
     def welcome(connection, version):

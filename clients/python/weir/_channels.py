@@ -210,6 +210,7 @@ class PublisherChannel(Channel[_native.Publisher]):
             if self._position == position:
                 receipt.id, self._position = id, after
             return
+        self._is_open_answered |= error[0] == "disk_full"  # A full stream answers an Open in no other way.
         refusal, event = receipt.error or Refused(*error), (after[1], ref(receipt))
         if self._position == position:
             receipt.error, self._refusals.untold[refusal], self._position = refusal, event, after

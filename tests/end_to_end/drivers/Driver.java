@@ -92,6 +92,11 @@ public class Driver {
                         new String(System.in.readAllBytes(), UTF_8).lines().forEach(line -> publisher.publish(eventOf(line)));
                     }
                 }
+                case "flush" -> {
+                    Publisher publisher = client.publisher(name).open();
+                    publisher.publish(eventOf("s"));
+                    publisher.flush();
+                }
                 case "show" -> take(client, name, number, Driver::show);
                 case "relay" -> {
                     Publisher publisher = client.publisher(name).open();

@@ -217,6 +217,8 @@ public abstract sealed class Channel<T> implements AutoCloseable permits Publish
             answer = unanswered.poll();
             if (answer == null) return;
             if (firstRefusal == null) firstRefusal = refusal;
+            // A full stream answers an Open in no other way.
+            isOpenAnswered |= refusal != null && refusal.code().equals("disk_full");
         }
         if (refusal == null) {
             answer.complete(valueOfAnswer(publisher, number));
