@@ -16,10 +16,10 @@ A broker that is short says so, and the others then give back what they have not
 | Report what is wanted as used, and grant it once all have heard | Each request near a quota waits a second, and two brokers that want the same room both fail |
 | The root grants room | It needs recalls and a failover of its own |
 
-**Test.** `TenantTerms.AQuotasRoomIsTakenOnlyOnce...`, `.RoomThatIdleBrokersHaveReserved...` and `AQuotaOfNames.*`.
+**Test.** `TenantTerms.AQuotasRoomIsTakenOnlyOnce...`, `.AQuotaIsUsedUpExactly...`, `.RoomThatIdleBrokersHaveReserved...` and `AQuotaOfNames.*`.
 
 **Cost.** A tenant's first new name or filter at a broker waits for a round trip to the first stream's primary, and so does its first after a failure. Near a quota every request does, and may wait about a second for other brokers.
-A change that waits is compiled twice. `UsageReport` has two new fields.
+A change that waits is compiled twice. If the first stream is down, a broker waits once for two heartbeat timeouts. `UsageReport` has two new fields.
 
 **Found on the way.** An `ensure` that had waited for room on a disk was admitted again as a `modify`, and its answer then did not say that the subscription had existed.
 

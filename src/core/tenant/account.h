@@ -28,7 +28,7 @@ struct Account {
   Usage least_elsewhere;
   QuotaReservation reservation;
   Tally tally_elsewhere;
-  std::uint64_t fatal_sessions = 0;    ///< Those here that are in quarantine because of a crash or a hang.
+  FatalSessions fatal_sessions;        ///< Of the groups that this broker leads.
   std::uint64_t idle_connections = 0;  ///< The part of `here.connections` that the STOMP gateway has reported.
   RateLimiter changes, publishing;
   RateLimiter matching;  ///< Of this broker's time for matching its filters.
@@ -85,7 +85,11 @@ struct Account {
 
   /// One fatal session may be an accident. A second suggests that more have the same filter, and each would cost a
   /// broker. None of the tenant's sessions is served then.
-  bool is_in_quarantine() const { return fatal_sessions + tally_elsewhere.fatal_sessions >= 2; }
+  bool is_in_quarantine() const {
+    FatalSessions all = fatal_sessions;
+    all += tally_elsewhere.fatal_sessions;
+    return all.has_several();
+  }
   Error reason_for_quarantine() const;
 
   /// Whether `matching` and `loading` apply. An operator who lifts the quota on work lifts these too.

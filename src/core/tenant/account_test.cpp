@@ -18,5 +18,13 @@ TEST(UnsettledCounts, KeepWhatWasUsedBetweenTwoFailures) {
   EXPECT_TRUE(accounts.has_room(acme, kSubscriptions, 1, start + 12s));
 }
 
+TEST(AnAccount, IsNotInQuarantineForOneFatalSessionThatTwoBrokersCount) {
+  Account account;
+  account.fatal_sessions = account.tally_elsewhere.fatal_sessions = FatalSessions::one(5, 1);
+  EXPECT_FALSE(account.is_in_quarantine());
+  account.tally_elsewhere.fatal_sessions = FatalSessions::one(6, 1);
+  EXPECT_TRUE(account.is_in_quarantine());
+}
+
 }  // namespace
 }  // namespace weir

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/keyed_hash.h"
+#include "core/tenant/fatal_sessions.h"
 #include "core/tenant/rate_limiter.h"
 #include "core/tenant/usage.h"
 
@@ -15,9 +16,9 @@ namespace weir {
 /// What is added up for each tenant besides its usage.
 struct Tally {
   static constexpr int kFieldNumbers[] = {1, 2, 3};
-  Usage reserved;                    ///< What QuotaReservations hold beyond the usage.
-  std::uint64_t brokers_short = 0;   ///< How many have asked for room that others had reserved.
-  std::uint64_t fatal_sessions = 0;  ///< See Account.
+  Usage reserved;                   ///< What QuotaReservations hold beyond the usage.
+  std::uint64_t brokers_short = 0;  ///< How many have asked for room that others had reserved.
+  FatalSessions fatal_sessions;
 
   void operator+=(const Tally& other) {
     reserved += other.reserved;

@@ -46,17 +46,17 @@ void CrashGuard::on_leading(const SessionGroup& group) {
 
 void CrashGuard::count_fatal_sessions() {
   Accounts& accounts = context_.tenants.accounts;
-  std::map<const Account*, std::uint64_t> counts;
+  std::map<const Account*, FatalSessions> counts;
   const Duration length = context_.settings[setting::crash_quarantine];
   for (const auto& [key, since] : under_review_) {
     const auto group = sessions_.groups().find(key.first);
     if (group == sessions_.groups().end() || (length != kNoTimeLimit && context_.clock.now - since >= length)) continue;
     const SessionTable& table = group->second.session_table();
     if (table.sessions().contains(key.second) && table.at(key.second).reported_by)
-      ++counts[accounts.owner_of(table.at(key.second).name)];
+      counts[accounts.owner_of(table.at(key.second).name)] += FatalSessions::one(raw(key.first), key.second);
   }
   for (auto& [name, account] : accounts) {
-    const std::uint64_t count = counts.contains(&account) ? counts.at(&account) : 0;
+    const FatalSessions count = counts.contains(&account) ? counts.at(&account) : FatalSessions{};
     accounts.has_unreported_usage |= std::exchange(account.fatal_sessions, count) != count;
   }
 }

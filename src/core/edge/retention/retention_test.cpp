@@ -253,11 +253,12 @@ TEST_F(RetentionTest, ASessionIsNotBlamedWhileItsTenantIsInQuarantine) {
   context.settings[setting::session_limit] = 10s;
   Account& account = context.tenants.accounts["acme"];
   account.name = "acme";
-  account.tally_elsewhere.fatal_sessions = 2;
+  account.tally_elsewhere.fatal_sessions = FatalSessions::one(5, 1);
+  account.tally_elsewhere.fatal_sessions += FatalSessions::one(5, 2);
   add_absent_session("acme/sound");
   run_for(30s);
   EXPECT_EQ(fate_of("acme/sound"), Code::ok);
-  account.tally_elsewhere.fatal_sessions = 1;
+  account.tally_elsewhere.fatal_sessions -= FatalSessions::one(5, 2);
   run_for(30s);
   EXPECT_EQ(fate_of("acme/sound"), Code::session_expired);
 }
