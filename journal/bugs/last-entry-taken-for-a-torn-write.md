@@ -23,13 +23,15 @@ for damage. A stamp in each sector would not tell a ruined sector from an old on
 (`SegmentWriter::use_spare_as`), and that rule is gone. `FileDiskTest.ALaterSegmentHasNothing...` and `ABadLastEntry.IsToldFromATornOne...` show it. While flushes are small, every segment is therefore written twice.
 Larger ones go into space that is merely allocated, which [took up to twice as long](../disk.md) with few brokers on a disk, and four times with 80. It has not been measured again.
 
+Damage to a record's first or last fields has [an entry of its own](last-entry-with-ruined-fields-passes-for-a-torn-write.md).
+
 **What failed.** No fix is possible for damage that leaves the very bytes that a power cut can leave, such as a record whose end is blank. Take one
 run in which the power fails during both holders' last flush, and another in which those flushes end, the entry is acknowledged, the power fails, and
 damage then undoes the same sectors. The disks are alike byte for byte, and the first run must go on by itself. Waiting for a second flush before each
 acknowledgement would double its latency, and the argument would still hold for damage to both flushes, which usually share a block.
-`TheLastEntry.PassesForATornWrite...` shows this. Damage to several bits of a record's first or last fields is not told from a tear either, and `ABadLastEntry.IsNotYetKnown...` is expected to fail. A ruined header does not say whose entry it was, so every log that the two holders share would have to wait.
-Calling all bytes after the last intact record damage, unless they are zeros, stopped logs after plain power cuts in 26 of 800 seeds, since the simulator's disks reuse files without erasing them.
-Demanding also that one end of the record is intact passed those seeds and the test. That is not in yet, and still misses a record that has lost both ends, or that another follows.
+`TheLastEntry.PassesForATornWrite...` shows this.
+Nor is damage caught that turns the first fields into those of another record which could lie just there.
+Calling all bytes after the last intact record damage, unless they are zeros, stopped logs after plain power cuts in 26 of 800 seeds, since the simulator's disks then reused files without erasing them.
 Writing the small record on an exhausted disk too was tried, and used up the reserve (`SmallDisks.HaveRoomForABurstOfNewSessions`).
 
 **Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.

@@ -190,9 +190,13 @@ Broker::Broker(BrokerOptions options, Network& network, Disk& disk, Store& store
         "has lost its label, and nothing else says whose it is; if it is this broker's, write the line \"broker " +
         parts_->own_name + "\" to its file \"label\"");
   for (auto& [log, local_log] : parts_->found) local_log->end_restoring();
-  for (const Remains& remains : parts_->journal.take_remains())
-    if (const auto log = parts_->found.find(remains.log); log != parts_->found.end())
-      log->second->note_remains(remains);
+  for (const Remains& remains : parts_->journal.take_remains()) {
+    if (remains.log == directory::LocalCopy::kLog) continue;
+    const auto named = parts_->found.find(remains.log);
+    const bool fits = named != parts_->found.end() && named->second->note_remains(remains);
+    if (fits || !remains.was_written_whole || remains.are_fields_certain) continue;
+    for (auto& [log, local_log] : parts_->found) local_log->note_ruin(remains.at);
+  }
 }
 
 Broker::~Broker() = default;

@@ -248,6 +248,44 @@ TEST_F(AJustAcknowledgedEntry, IsGivenUpOnlyByAnOperatorAndSessionsAreTold) {
   expect_a_loss_after(39);
 }
 
+/// Where in the record the damage begins, counted from its end if that is negative, and what it leaves there.
+using Overwriting = std::pair<int, std::string>;
+class AnOverwrittenLastEntry : public AJustAcknowledgedEntry, public testing::WithParamInterface<Overwriting> {
+ protected:
+  static void overwrite(Machine& holder) {
+    const Location at = record_of(holder, 39).location;
+    const auto& [from, bytes] = GetParam();
+    holder.drive().overwrite(at.segment, at.byte_offset + (from < 0 ? at.length : 0) + from, bytes);
+  }
+};
+constexpr int kByteOfItsLog = kRecordHeaderBytes + 1;
+INSTANTIATE_TEST_SUITE_P(, AnOverwrittenLastEntry,
+                         testing::Values(Overwriting(0, std::string(20, '?')), Overwriting(-20, std::string(20, '?')),
+                                         Overwriting(0, std::string(4000, '?')), Overwriting(kByteOfItsLog, "\x7f")));
+
+TEST_P(AnOverwrittenLastEntry, IsNotForgottenIfBothHoldersHaveThatDamage) {
+  for (Machine* holder : {&primary(), &backup()}) overwrite(*holder);
+  expect_the_log_to_wait_for_the_backups_disk();
+}
+
+TEST_P(AnOverwrittenLastEntry, StopsNoLogIfOneHolderHasIt) {
+  overwrite(primary());
+  for (Machine* holder : {&primary(), &backup()}) holder->start();
+  until_replicated();
+  expect_every_event();
+}
+
+TEST_P(AnOverwrittenLastEntry, IsGivenUpOnlyByAnOperatorAndSessionsAreTold) {
+  absent->life().may_end_with = Code::data_lost;
+  for (Machine* holder : {&primary(), &backup()}) {
+    overwrite(*holder);
+    holder->start();
+  }
+  pass(5s);
+  command(primary(), R"({"op":"recover","log":"stream-0"})");
+  expect_a_loss_after(39);
+}
+
 /// These are the very bytes that a power cut can leave, after which the log must go on by itself.
 TEST_F(TheLastEntry, PassesForATornWriteIfItsEndIsErasedOnBothHoldersButThatIsLogged) {
   plan.settings[setting::segment_bytes] = 1 << 20;

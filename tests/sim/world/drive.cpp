@@ -64,6 +64,10 @@ void Drive::erase(std::uint64_t segment, std::uint64_t byte_offset, std::size_t 
   files_.at(segment).replace(byte_offset, length, length, '\0');
 }
 
+void Drive::overwrite(std::uint64_t segment, std::uint64_t byte_offset, Bytes bytes) {
+  files_.at(segment).replace(byte_offset, bytes.size(), bytes);
+}
+
 void Drive::delete_file(std::uint64_t segment) {
   files_.erase(segment);
   deleted_.insert(segment);
@@ -186,11 +190,11 @@ void Drive::perform(const Write& write) {
     constexpr std::uint64_t kBlockBytes = 4096;
     if (file && !std::ranges::binary_search(found_, write.segment) &&
         file.mapped().size() <= 2 * (segment_bytes_ + kBlockBytes))
-      recycled_ = std::move(file.mapped());
+      recycled_.assign(file.mapped().size(), 0);
     return;
   }
   if (deleted_.contains(write.segment)) return;
-  // A new segment is a removed one's file, or a preallocated one, so the end of what was written is not marked.
+  // A new segment is a removed one's erased file, or a preallocated one, so the end of what was written is not marked.
   const auto [file, is_new] = files_.try_emplace(write.segment);
   if (is_new) {
     file->second = std::exchange(recycled_, {});

@@ -56,9 +56,10 @@ class Drive : public Disk {
   void swap_with_backup() { std::swap(files_, backup_); }
   /// Damages the files. No process may have the disk mounted.
   void damage(Damage damage);
-  /// These three may be used while a process has the disk mounted. What it goes on writing to a deleted file is lost.
+  /// These four may be used while a process has the disk mounted. What it goes on writing to a deleted file is lost.
   void flip_bit(std::uint64_t segment, std::uint64_t byte_offset);
   void erase(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length);
+  void overwrite(std::uint64_t segment, std::uint64_t byte_offset, Bytes bytes);
   void delete_file(std::uint64_t segment);
 
   /// What would survive a power cut, by segment.
@@ -125,7 +126,7 @@ class Drive : public Disk {
   std::deque<Write> unflushed_;
   std::uint64_t flushed_writes_ = 0, mounts_ = 0, lowest_appendable_ = 0, write_byte_offset_ = 0;
   std::vector<std::uint64_t> found_;
-  std::string recycled_;  ///< What the last segment to be removed held.
+  std::string recycled_;  ///< The file of the last segment to be removed, which has been erased.
   std::function<void(std::uint64_t)> flushed_;
   std::uint64_t held_bytes_ = 0;
 };

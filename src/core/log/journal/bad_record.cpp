@@ -73,8 +73,8 @@ Bytes sector_around(Bytes record, Location at, std::size_t index) {
 
 bool is_blank(Bytes bytes) { return bytes.find_first_not_of('\0') == Bytes::npos; }
 
-bool has_no_blank_sector(Bytes record, Location at) {
-  for (std::size_t index = 0; index < record.size();) {
+bool has_no_blank_sector(Bytes record, Location at, std::size_t before = Bytes::npos) {
+  for (std::size_t index = 0; index < std::min(before, record.size());) {
     const Bytes sector = sector_around(record, at, index);
     if (is_blank(sector)) return false;
     index += sector.size();
@@ -118,23 +118,40 @@ std::vector<std::uint64_t> likely_record_lengths(Bytes prefix) {
   return lengths;
 }
 
-std::optional<BadEntry> examine_bad_record(Bytes bytes, Location at, std::uint32_t nonce) {
+std::optional<BadRecord> examine_bad_record(Bytes bytes, Location at, std::uint32_t nonce) {
   std::string record(bytes);
   const std::optional<std::size_t> flipped = record.back() == 0 ? std::nullopt : mend(record, at);
   const std::optional<std::uint64_t> end_of_body = end_of_likely_body(record);
+  if (!end_of_body || claimed_record_bytes(record) != record.size()) return std::nullopt;
   const auto [kind, log, previous, offset, saved] = read_prefix(record).numbers;
-  if (!end_of_body || *end_of_body > record.size() || kind != 0 || offset <= previous) return std::nullopt;
-  BadEntry entry{{LogId{static_cast<std::uint32_t>(log)}, previous, offset}, record.size()};
+  at.length = static_cast<std::uint32_t>(record.size());
+  BadRecord bad{.remains = {LogId{static_cast<std::uint32_t>(log)}, previous, offset, false, flipped.has_value(), at},
+                .is_entry = kind == 0};
+  bad.was_file_erased = was_file_erased(nonce != 0 ? nonce : nonce_in(Bytes(record).substr(*end_of_body)));
+  // Where the old bytes are known to be zeros, a single new one shows that its sector was written.
+  const std::uint64_t telling_bytes = bad.was_file_erased ? 1 : kTellingBytes;
   if (flipped) {
     const Bytes sector = sector_around(bytes, at, *flipped);
-    entry.remains.was_written_whole = sector.size() >= kTellingBytes && !is_blank(sector);
-    return entry;
+    bad.remains.was_written_whole = sector.size() >= telling_bytes && !is_blank(sector);
+    return bad;
   }
-  const std::uint32_t found = nonce_in(Bytes(record).substr(*end_of_body));
-  if (found == 0 || (nonce != 0 && found != nonce)) return entry;
-  entry.was_file_erased = found == nonce_of_erased_file(found);
-  entry.has_no_blank_sector = sector_around(record, at, 0).size() >= kTellingBytes && has_no_blank_sector(record, at);
-  return entry;
+  if (nonce != 0 && !bad.was_file_erased && !record.ends_with(nonce_field(nonce))) return bad;
+  bad.has_no_blank_sector =
+      record.back() != 0 && sector_around(record, at, 0).size() >= telling_bytes && has_no_blank_sector(record, at);
+  return bad;
+}
+
+bool is_start_ruined(Bytes bytes, Location at) {
+  if (bytes.size() <= kRecordHeaderBytes || end_of_likely_body(bytes)) return false;
+  // A write that stopped among the fields has left a zero where they no longer make sense.
+  const std::uint64_t end_of_fields = read_prefix(bytes).bytes;
+  return end_of_fields < bytes.size() && bytes[end_of_fields] != 0 &&
+         has_no_blank_sector(bytes, at, /*before=*/end_of_fields);
+}
+
+bool reaches_an_end(Bytes bytes, Location at, std::uint32_t nonce) {
+  const std::size_t end = bytes.find(nonce_field(nonce));
+  return end != Bytes::npos && has_no_blank_sector(bytes, at, /*before=*/end);
 }
 
 }  // namespace weir

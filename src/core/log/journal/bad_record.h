@@ -21,6 +21,8 @@ constexpr std::uint32_t nonce_of_erased_file(std::uint64_t random) {
   return static_cast<std::uint32_t>(random & ~3u) | 2;
 }
 
+constexpr bool was_file_erased(std::uint32_t nonce) { return nonce == nonce_of_erased_file(nonce); }
+
 /// The bytes with which every record that has this nonce ends.
 std::string nonce_field(std::uint32_t nonce);
 
@@ -28,16 +30,22 @@ std::string nonce_field(std::uint32_t nonce);
 /// likeliest comes first. There are none if `prefix` does not look like the start of a record.
 std::vector<std::uint64_t> likely_record_lengths(Bytes prefix);
 
-struct BadEntry {
+struct BadRecord {
   Remains remains;
-  std::uint64_t length = 0;
+  bool is_entry = false;
   /// Its first and last sectors are new, and none is blank. So it was written whole, unless its file had old contents.
   bool has_no_blank_sector = false;
   bool was_file_erased = false;  ///< Its nonce shows that.
 };
 
 /// Takes the bytes of a bad record, and the nonce of its segment, or zero if that is not known. Returns
-/// nothing unless the record looks like an entry.
-std::optional<BadEntry> examine_bad_record(Bytes bytes, Location at, std::uint32_t nonce);
+/// nothing unless its first fields agree with its length.
+std::optional<BadRecord> examine_bad_record(Bytes bytes, Location at, std::uint32_t nonce);
+
+/// Takes the bytes from the start of a bad record in a file that was erased. Returns whether that start is neither a
+/// record's nor what an interrupted write can leave of one.
+bool is_start_ruined(Bytes bytes, Location at);
+/// Takes the same. Returns whether a record ends in them, with no blank sector before that end.
+bool reaches_an_end(Bytes bytes, Location at, std::uint32_t nonce);
 
 }  // namespace weir

@@ -6,7 +6,6 @@
 
 #include "core/log/journal/journal.h"
 #include "core/log/settings.h"
-#include "tests/support/known_issue.h"
 #include "tests/support/memory_disk.h"
 
 namespace weir {
@@ -31,11 +30,22 @@ struct Segment {
     bytes = disk.files.at(1);
   }
 
+  /// Gives each record the nonce of a file that was not erased.
+  void rewrite_as_released() {
+    for (Location at{1}; at.byte_offset < bytes.size(); at.byte_offset += at.length) {
+      Record record = *parse_record(Bytes(bytes).substr(at.byte_offset), at);
+      record.nonce |= 1;
+      const std::string encoded = proto::encoded(record);
+      store(&bytes[at.byte_offset + sizeof(std::uint32_t)], record_checksum(encoded, at));
+      bytes.replace(at.byte_offset + kRecordHeaderBytes, encoded.size(), encoded);
+    }
+  }
+
   std::string bytes;
   Location last;
 };
 
-/// Whether a start finds that the last entry was written whole, and damaged afterwards.
+/// Whether a start finds that the last entry, or a record that may be it, was written whole, and damaged afterwards.
 bool is_found_spoiled(std::string bytes, std::uint64_t segment_bytes = 1 << 20) {
   MemoryDisk disk;
   disk.files[1] = std::move(bytes);
@@ -44,7 +54,8 @@ bool is_found_spoiled(std::string bytes, std::uint64_t segment_bytes = 1 << 20) 
   Journal journal(context, disk);
   journal.load([](const Record&, Location) {});
   return std::ranges::any_of(journal.take_remains(), [](const Remains& remains) {
-    return remains.was_written_whole && remains.log == LogId{3} && remains.previous == 1 && remains.offset == 2;
+    const bool is_named = remains.log == LogId{3} && remains.previous == 1 && remains.offset == 2;
+    return remains.was_written_whole && (is_named || remains.log == kNoLog);
   });
 }
 
@@ -86,20 +97,36 @@ TEST(ABadLastEntry, IsToldFromATornOneInANearlyFullSegmentToo) {
   }
 }
 
-/// This shows a known issue.
-TEST(ABadLastEntry, IsNotYetKnownToBeDamagedIfItsFirstFieldsAreOverwritten) {
-  Segment segment(400, 2000);
-  segment.bytes.replace(segment.last.byte_offset, 20, 20, '?');
-  EXPECTED_TO_FAIL(EXPECT_TRUE(is_found_spoiled(segment.bytes)));
+TEST(ABadLastEntry, IsKnownToBeDamagedIfItsFirstFieldsAreOverwritten) {
+  for (const char filler : {'?', '\0'}) {
+    Segment segment(400, 2000);
+    segment.bytes.replace(segment.last.byte_offset, 20, 20, filler);
+    EXPECT_TRUE(is_found_spoiled(segment.bytes));
+  }
+}
+
+TEST(ABadLastEntry, IsKnownToBeDamagedIfEitherEndOrAllOfItIsOverwritten) {
+  for (const std::size_t first_bytes : {0, 400}) {
+    const Segment segment(first_bytes, 700);
+    const std::size_t start = segment.last.byte_offset, end = segment.bytes.size();
+    for (std::size_t count = 1; count <= end - start; ++count) {
+      for (const std::size_t from : {start, end - count}) {
+        std::string bytes = segment.bytes + std::string(5000, 0);
+        EXPECT_TRUE(is_found_spoiled(bytes.replace(from, count, count, '?'))) << from << " " << count;
+      }
+    }
+  }
 }
 
 TEST(ABadLastEntry, IsNeverCalledDamagedIfOnlySomeOfItsSectorsWereWritten) {
   std::mt19937 random(1);
   // The record begins, and ends, at every place near the edge of a sector.
   for (std::size_t first_bytes = 440; first_bytes < 500; ++first_bytes) {
-    const Segment segment(first_bytes, 2 * kSector - 24);
-    const std::size_t start = segment.last.byte_offset, size = segment.bytes.size(), sectors = size / kSector + 1;
-    for (const std::string& old : {std::string(5 * kSector, 0), old_contents(5 * kSector, random)}) {
+    for (const bool is_erased : {true, false}) {
+      Segment segment(first_bytes, 2 * kSector - 24);
+      if (!is_erased) segment.rewrite_as_released();
+      const std::size_t start = segment.last.byte_offset, size = segment.bytes.size(), sectors = size / kSector + 1;
+      const std::string old = is_erased ? std::string(5 * kSector, 0) : old_contents(5 * kSector, random);
       for (unsigned written = 0; written < 1u << sectors; ++written) {
         std::string bytes = old;
         for (std::size_t at = 0; at < size; ++at)

@@ -37,7 +37,7 @@ class Journal {
   /// DiskError if a read fails.
   void load(const std::function<void(const Record&, Location)>& found);
 
-  /// What load() found of entries that fail their checksums, oldest first.
+  /// What load() found of entries that fail their checksums. Each log's come oldest first.
   std::vector<Remains> take_remains() { return std::exchange(remains_, {}); }
   /// Whether load() found something missing before that record in its segment.
   bool follows_damage(Location location) const;

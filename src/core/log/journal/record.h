@@ -34,10 +34,12 @@ struct Location {
 
 /// What is left of an entry whose record fails its checksum.
 struct Remains {
-  LogId log = kNoLog;
+  LogId log = kNoLog;  ///< If its first fields are ruined, it may have been any log's entry, and this is kNoLog.
   Offset previous = 0, offset = 0;
   /// No interrupted write can have left these bytes, so the entry was damaged later, and may have been acknowledged.
   bool was_written_whole = false;
+  bool are_fields_certain = false;  ///< The record passes its checksum once one bit is flipped back.
+  Location at = {};
 };
 
 /// On disk a record is a 32-bit length, a 64-bit checksum, and that many bytes of Record.

@@ -27,9 +27,12 @@ std::optional<Record> SegmentScanner::next() {
   const std::uint64_t expected = std::uint64_t{at_.byte_offset} + at_.length;
   std::optional<Record> record = record_at(expected);
   if (!record) {
-    const std::uint64_t end_of_bad = examine_from(expected);
     record = search_from(expected);
-    if (!record && std::ranges::any_of(bad_entries_, &BadEntry::has_no_blank_sector))
+    if (record) nonce_ = record->nonce;
+    const std::uint64_t end_of_bad = examine(expected, record ? at_.byte_offset : kLastByteOffset);
+    if (record)
+      record = record_at(at_.byte_offset);  // Its body must lie in the piece that is kept.
+    else if (!was_file_erased(nonce_) && std::ranges::any_of(bad_entries_, &BadRecord::has_no_blank_sector))
       may_have_old_contents_ |= !is_blank_from(end_of_bad);
   }
   if (!record) return std::nullopt;
@@ -43,33 +46,45 @@ void SegmentScanner::note_extent(std::uint64_t byte_offset, std::uint64_t length
   largest_ = std::max(largest_, length);
 }
 
-std::optional<BadEntry> SegmentScanner::bad_entry_at(std::uint64_t byte_offset) {
-  std::optional<BadEntry> likeliest;
-  for (const std::uint64_t length : likely_record_lengths(view(byte_offset, kRecordPrefixBytes))) {
-    if (length > kLargestRecordToExamine) continue;
-    const Bytes bytes = view(byte_offset, length).substr(0, length);
-    Location at{at_.segment, static_cast<std::uint32_t>(byte_offset)};
+std::optional<BadRecord> SegmentScanner::bad_record_at(Location at, std::uint64_t end) {
+  std::optional<BadRecord> likeliest;
+  for (const std::uint64_t length : likely_record_lengths(view(at.byte_offset, kRecordPrefixBytes))) {
+    if (length > std::min(kLargestRecordToExamine, end - at.byte_offset)) continue;
+    const Bytes bytes = view(at.byte_offset, length).substr(0, length);
     if (bytes.size() < length) continue;
-    if (parse_record(bytes, at)) return std::nullopt;
-    const std::optional<BadEntry> entry = examine_bad_record(bytes, at, nonce_);
-    if (entry && entry->remains.was_written_whole) return entry;
-    if (!likeliest) likeliest = entry;
+    const std::optional<BadRecord> bad = examine_bad_record(bytes, at, nonce_);
+    if (bad && bad->remains.are_fields_certain) return bad;
+    if (!likeliest) likeliest = bad;
   }
   return likeliest;
 }
 
-std::uint64_t SegmentScanner::examine_from(std::uint64_t byte_offset) {
-  for (int count = 0; count < kMostBadRecordsInARow; ++count) {
-    const std::optional<BadEntry> entry = bad_entry_at(byte_offset);
-    if (!entry) break;
-    bad_entries_.push_back(*entry);
-    note_extent(byte_offset, entry->length);
-    byte_offset += entry->length;
+std::uint64_t SegmentScanner::examine(std::uint64_t byte_offset, std::uint64_t end) {
+  const bool is_erased = was_file_erased(nonce_);
+  for (int count = 0; byte_offset < end; ++count) {
+    const Location at{at_.segment, static_cast<std::uint32_t>(byte_offset)};
+    const std::optional<BadRecord> bad = count < kMostBadRecordsInARow ? bad_record_at(at, end) : std::nullopt;
+    const bool is_explained = bad && (bad->remains.are_fields_certain || bad->has_no_blank_sector);
+    if (!is_explained && is_ruined(at, end)) ruins_.push_back(at);
+    if (!bad) break;
+    if (bad->is_entry) bad_entries_.push_back(*bad);
+    note_extent(byte_offset, bad->remains.at.length);
+    byte_offset += bad->remains.at.length;
+    if (is_erased && !is_explained) break;  // Its flush never ended, so nothing after it was acknowledged.
     // Without the segment's nonce at its end, this may be one of a reused file's old records.
-    const bool is_ours = entry->remains.was_written_whole || (nonce_ != 0 ? ends_with_nonce(byte_offset) : count == 0);
-    may_have_old_contents_ |= !is_ours;
+    const bool is_ours = bad->remains.was_written_whole || (nonce_ != 0 ? ends_with_nonce(byte_offset) : count == 0);
+    may_have_old_contents_ |= !is_erased && !is_ours;
   }
   return byte_offset;
+}
+
+bool SegmentScanner::is_ruined(Location at, std::uint64_t end) {
+  const Bytes prefix = view(at.byte_offset, kRecordPrefixBytes).substr(0, end - at.byte_offset);
+  // Even a file that was not erased begins with the start of some record, or is blank there.
+  if (!was_file_erased(nonce_)) return end == kLastByteOffset && at.byte_offset == 0 && is_start_ruined(prefix, at);
+  if (is_start_ruined(prefix, at)) return true;
+  const std::uint64_t length = std::min(kPieceBytes, end - at.byte_offset);
+  return reaches_an_end(view(at.byte_offset, length).substr(0, length), at, nonce_);
 }
 
 bool SegmentScanner::is_blank_from(std::uint64_t byte_offset) {
@@ -85,9 +100,10 @@ std::vector<Remains> SegmentScanner::remains(std::uint64_t segment_bytes) const 
   // that size, and records that reach so far may have covered the last of them.
   const bool would_show_old_contents = end_ + largest_ + segment_bytes / 8 <= segment_bytes;
   std::vector<Remains> all;
-  for (const BadEntry& entry : bad_entries_)
+  for (const BadRecord& entry : bad_entries_)
     all.emplace_back(entry.remains).was_written_whole |=
         entry.has_no_blank_sector && !may_have_old_contents_ && (entry.was_file_erased || would_show_old_contents);
+  for (const Location& at : ruins_) all.push_back({.was_written_whole = true, .at = at});
   return all;
 }
 

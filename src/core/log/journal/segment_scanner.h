@@ -23,9 +23,12 @@ class SegmentScanner {
  private:
   std::optional<Record> record_at(std::uint64_t byte_offset);
   std::optional<Record> search_from(std::uint64_t byte_offset);
-  std::optional<BadEntry> bad_entry_at(std::uint64_t byte_offset);
-  /// Notes the bad entries that follow one another from there, and returns where they end.
-  std::uint64_t examine_from(std::uint64_t byte_offset);
+  // In these three, `end` is where the next intact record begins, or else kLastByteOffset.
+  std::optional<BadRecord> bad_record_at(Location at, std::uint64_t end);
+  /// Notes the bad records that follow one another from there, and returns where they end.
+  std::uint64_t examine(std::uint64_t byte_offset, std::uint64_t end);
+  /// Whether a record was written there, and then so damaged that its first fields say nothing.
+  bool is_ruined(Location at, std::uint64_t end);
   void note_extent(std::uint64_t byte_offset, std::uint64_t length);
   bool is_blank_from(std::uint64_t byte_offset);
   bool ends_with_nonce(std::uint64_t end);
@@ -39,7 +42,8 @@ class SegmentScanner {
   std::string piece_;
   std::uint64_t piece_offset_ = 0;
   bool is_last_piece_ = false;
-  std::vector<BadEntry> bad_entries_;
+  std::vector<BadRecord> bad_entries_;
+  std::vector<Location> ruins_;
   std::uint64_t end_ = 0, largest_ = 0;  ///< Of the records so far, whether intact or bad.
   bool may_have_old_contents_ = false;   ///< In a file that is not reused, only zeros follow the last record.
 };

@@ -35,7 +35,7 @@ class LocalLog {
   /// The newest entry that this copy is known to have had, or that its partner has but cannot apply. It is beyond the
   /// head only after a restart, and until the log goes on.
   Offset furthest() const { return std::max(hole_.furthest(), head()); }
-  /// The newest entry that was found at start to have been written whole, and damaged since.
+  /// The newest entry that may have been written whole and damaged since, by what was found at start.
   Offset spoiled() const { return restorer_.findings().spoiled; }
   /// The newest entry of which a bad record was found at start, whether it was damaged or its write was interrupted.
   Offset last_remains() const { return restorer_.findings().last_remains; }
@@ -91,8 +91,10 @@ class LocalLog {
   /// Call it after the last restore(). No branch is released until then, because the head may be that of an obsolete
   /// snapshot, and entries that do not lead to it may be the history of a later one.
   void end_restoring() { restorer_.finish(); }
-  /// Call it after that, for each of the log's bad records.
-  void note_remains(const Remains& remains) { restorer_.note_remains(remains); }
+  /// Call it after that, for each of the log's bad records. Returns whether the record's fields fit the log.
+  bool note_remains(const Remains& remains) { return restorer_.note_remains(remains); }
+  /// The same, for a damaged record that does not say whose it is. It counts as any entry that it could have been.
+  void note_ruin(Location at) { restorer_.note_ruin(at); }
   void append(Offset offset, Bytes body);
   /// Adds the entry at start().
   void prepend(Offset previous, Bytes body);

@@ -17,7 +17,7 @@ void LogRestorer::restore(const Record& record, Location location) {
     supersede_placeholders(record);
     log_.note_if_placeholder(entry, record.body);
   }
-  if (record.kind == Kind::entry) log_.hole_.set_furthest(record.offset);
+  if (record.kind == Kind::entry) note_entry(record, location);
   if (record.kind == Kind::draft_part || record.kind == Kind::draft_end) {
     restore_draft(record, location);
   } else if (record.kind == Kind::snapshot) {
@@ -51,13 +51,36 @@ void LogRestorer::finish() {
   log_.drop_other_branches();
 }
 
-void LogRestorer::note_remains(const Remains& remains) {
+void LogRestorer::note_entry(const Record& record, Location location) {
+  log_.hole_.set_furthest(record.offset);
+  if (record.previous != last_entry_.offset && record.previous != log_.head())
+    gaps_.push_back({last_entry_.end, Journal::end_of(location), record.previous});
+  last_entry_ = {record.offset, Journal::end_of(location)};
+}
+
+const LogRestorer::Gap* LogRestorer::gap_around(Location at) const {
+  const auto gap = std::ranges::upper_bound(gaps_, Journal::end_of(at), {}, &Gap::to);
+  return gap != gaps_.end() && gap->from <= Journal::end_of(at) ? &*gap : nullptr;
+}
+
+bool LogRestorer::note_remains(const Remains& remains) {
   // The fields may be damaged too, so they must fit what is known.
   const Offset previous = remains.previous;
-  if (count_of(remains.offset) != count_of(previous) + 1 || !is_plausible(remains.offset)) return;
-  if (previous != log_.head() && previous != findings_.last_remains && !log_.run_with(previous)) return;
+  if (count_of(remains.offset) != count_of(previous) + 1 || !is_plausible(remains.offset)) return false;
+  if (previous != log_.head() && previous != findings_.last_remains && !log_.run_with(previous))
+    return gap_around(remains.at) && remains.offset <= log_.head();
   findings_.last_remains = std::max(findings_.last_remains, remains.offset);
   if (remains.was_written_whole) findings_.spoiled = std::max(findings_.spoiled, remains.offset);
+  return remains.offset > log_.head() || gap_around(remains.at);
+}
+
+void LogRestorer::note_ruin(Location at) {
+  Offset suspect = 0;
+  if (Journal::end_of(at) >= last_entry_.end)
+    suspect = std::max(last_entry_.offset, log_.head()) + 1;
+  else if (const Gap* gap = gap_around(at))
+    suspect = gap->missing;
+  findings_.spoiled = std::max(findings_.spoiled, suspect);
 }
 
 /// A draft may have lost parts, to damage or because it was obsolete. Then it is as if it had never been ended.
