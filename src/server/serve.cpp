@@ -255,7 +255,7 @@ class BrokerProcess final : public loop::Protocol {
                                             .always_on_thread = config.tuning[setting::flush_on_thread],
                                             .reserve_bytes = config.tuning[setting::disk_reserve_bytes]}),
         store_({config.etcd, config.etcd_prefix(), network.source, std::bind_front(&loop::EventLoop::post, &loop_),
-                os::log, tls.etcd, random_number()}),
+                os::log, tls.etcd, random_number(), /*may_be_plain=*/!config.security}),
         broker_(broker_options(config, loop_, pool_, thread_loads_, acceptor_metrics_, stomp_metrics_,
                                runtime_for_directory(config, cluster), store_,
                                config.security ? network.tls.as_client : tls.etcd,

@@ -3,6 +3,7 @@
 import json
 import os
 import select
+import shutil
 import signal
 import subprocess
 import sys
@@ -236,18 +237,20 @@ class EventsWithoutTimes(UpgradeTest):
 
 
 class PlannedCluster(UpgradeTest):
-    def make_plan(self, is_secure):
+    def make_plan(self, is_secure, hosts=HOSTS):
         sites, self.plan = self.folder / "sites.toml", self.folder / "plan"
-        sites.write_text(f'site = [{{name = "a", brokers = {json.dumps(HOSTS)}}}]\n')
+        sites.write_text(f'site = [{{name = "a", brokers = {json.dumps(hosts)}}}]\n')
         result = weir("plan", sites, "--out", self.plan, "--base-port", self.port, *["--insecure"] * (not is_secure))
         self.assertEqual(result.returncode, 0, result.stderr)
         if is_secure:
             self.trust(self.plan)
         self.adopt(self.plan / "cluster.json")
 
+    def start_node(self, plan, host):
+        return self.spawn(harness.WEIR, "node", "--plan", plan, "--host", host, "--data", self.folder / "data" / host)
+
     def start_nodes(self):
-        return [self.spawn(harness.WEIR, "node", "--plan", self.plan, "--host", host, "--data", self.folder / "data" / host)
-                for host in HOSTS]
+        return [self.start_node(self.plan, host) for host in HOSTS]
 
     def upgrade(self, is_secure, plans_again):
         with self.released():
@@ -273,6 +276,26 @@ class PlannedCluster(UpgradeTest):
 
     def test_without_security_and_with_a_new_plan(self):
         self.upgrade(is_secure=False, plans_again=True)
+
+    def test_without_security_a_broker_joins_before_the_other_hosts_have_their_new_folders(self):
+        with self.released():
+            self.make_plan(is_secure=False)
+        old_plan = shutil.copytree(self.plan, self.folder / "old-plan")
+        nodes = {host: self.start_node(old_plan, host) for host in HOSTS}
+        self.init(old_plan)
+        self.await_health()
+
+        self.make_plan(is_secure=False, hosts=[*HOSTS, "127.9.0.4"])
+        self.start_node(self.plan, "127.9.0.4")
+        self.await_health()
+
+        # A member that has the new folder, and no data, needs the client ports of those that have not.
+        nodes[HOSTS[0]].terminate()
+        nodes[HOSTS[0]].wait(harness.PATIENCE)
+        shutil.rmtree(self.folder / "data" / HOSTS[0] / "etcd-1")
+        self.start_node(self.plan, HOSTS[0])
+        wait_until(lambda: harness.is_listening(self.etcd[0]["client"]), "the member to rejoin")
+        self.assertIn("kvs", self.ask_etcd(self.etcd[0], "/v3/kv/range", {"key": "AA==", "range_end": "AA==", "limit": 1}))
 
 
 class InterruptedRecovery(UpgradeTest):

@@ -8,7 +8,7 @@ namespace weir::etcd {
 EtcdStore::EtcdStore(Options options)
     : options_(std::move(options)),
       unused_writer_{options_.prefix, options_.writer},
-      http_(options_.source, options_.tls),
+      http_(options_.source, options_.tls, options_.may_be_plain),
       members_(http_, options_.members, options_.notice, [this] { on_moved(); }),
       transactions_(http_, members_, unused_writer_, std::bind_front(&EtcdStore::on_finished, this)),
       name_transactions_(http_, members_, unused_writer_, std::bind_front(&EtcdStore::on_finished, this)) {

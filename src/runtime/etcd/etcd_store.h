@@ -22,6 +22,8 @@ class EtcdStore final : public Store {
     /// The first of the consecutive writer IDs that this process uses. They must differ from those of every other
     /// process, including this broker's earlier ones, so it should be random.
     std::uint64_t writer = 0;
+    /// The cluster has no security, so `tls` serves only to get in. Members of an earlier plan do not ask for it.
+    bool may_be_plain = false;
   };
 
   explicit EtcdStore(Options options);

@@ -23,6 +23,7 @@ struct Client::State {
   asio::io_context io{1};
   std::optional<os::Endpoint> source;
   tls::Context tls;
+  bool may_be_plain = false;
   os::Resolver resolver;
   /// The connections to one server. They are made one at a time, since a request that waits can often reuse one.
   struct Pool {
@@ -139,6 +140,7 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
   }
 
   void connect(const std::optional<os::Endpoint>& target) {
+    target_ = target;
     os::Descriptor made = target ? os::socket_toward(*target, state_.source) : os::Descriptor();
     if (!made) return fail();
     tcp::endpoint endpoint;
@@ -152,7 +154,18 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
 
   void secure() {
     is_connected_ = true;
-    socket_->secure(state_.tls, request_.server.host, then(&Exchange::write));
+    if (is_plain_ || !state_.tls) return write();
+    socket_->secure(state_.tls, request_.server.host, [self = shared_from_this()](error_code failure) {
+      if (!failure || self->over_ || !self->state_.may_be_plain) return self->then(&Exchange::write)(failure);
+      // The socket must outlive this call, which its own operation makes.
+      asio::post(self->state_.io, [self] { self->connect_without_tls(); });
+    });
+  }
+
+  void connect_without_tls() {
+    if (over_) return;
+    is_plain_ = true;
+    connect(target_);
   }
 
   void write() {
@@ -198,15 +211,18 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
   State::Pool& pool_;
   Request request_;
   Done done_;
+  std::optional<os::Endpoint> target_;
   std::unique_ptr<Transport> socket_;
   asio::steady_timer timer_;
   beast::http::request<beast::http::string_body> message_;
   beast::flat_buffer input_;
   beast::http::response_parser<beast::http::string_body> parser_;
-  bool over_ = false, is_abandoned_ = false, is_connected_ = false, was_idle_ = false;
+  bool over_ = false, is_abandoned_ = false, is_connected_ = false, was_idle_ = false, is_plain_ = false;
 };
 
-Client::Client(std::optional<os::Endpoint> source, tls::Context tls) : state_(std::make_unique<State>()) {
+Client::Client(std::optional<os::Endpoint> source, tls::Context tls, bool may_be_plain)
+    : state_(std::make_unique<State>()) {
+  state_->may_be_plain = may_be_plain;
   state_->source = source;
   state_->tls = std::move(tls);
   state_->thread = std::thread([&io = state_->io] {

@@ -27,8 +27,9 @@ class Client {
   /// Cancels a request if it is still in progress. Its callbacks are not called afterwards.
   using Cancel = std::function<void()>;
 
-  /// Connections are made from `source`, if given.
-  explicit Client(std::optional<os::Endpoint> source = std::nullopt, tls::Context tls = {});
+  /// Connections are made from `source`, if given. With `may_be_plain`, one whose handshake fails is made again without
+  /// TLS. That suits only a client that has TLS because servers may demand it, and keeps nothing secret.
+  explicit Client(std::optional<os::Endpoint> source = std::nullopt, tls::Context tls = {}, bool may_be_plain = false);
   ~Client();
 
   void run(std::function<void()> task);

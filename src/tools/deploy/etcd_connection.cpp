@@ -44,7 +44,8 @@ Result<std::unique_ptr<Store>> connect_to_etcd(const fs::path& plan) {
                                    .post = [](const std::function<void()>& task) { task(); },
                                    .notice = [](std::string_view, std::string_view) {},
                                    .tls = *tls,
-                                   .writer = std::uniform_int_distribution<std::uint64_t>()(random)};
+                                   .writer = std::uniform_int_distribution<std::uint64_t>()(random),
+                                   .may_be_plain = !config->security};
   return std::unique_ptr<Store>(std::make_unique<etcd::EtcdStore>(std::move(options)));
 }
 

@@ -39,7 +39,8 @@ struct Space {
 /// majority.
 class EtcdApi {
  public:
-  EtcdApi(const Config& config, tls::Context tls) : config_(config), http_(std::nullopt, std::move(tls)) {
+  EtcdApi(const Config& config, tls::Context tls)
+      : config_(config), http_(std::nullopt, std::move(tls), /*may_be_plain=*/config.plain_peers) {
     if (config.plain_peers) plain_http_.emplace();
   }
 
