@@ -11,7 +11,6 @@ shows that the last process has stopped, and the membership lists it as a former
 
 **Cost.** One confirmed write at each start. After a disk was changed with a reboot, changes to tenants exit 1 until `weir drain --stopped`. Counting every empty start would have done that after a mere emptying too.
 
-**What remains.** A replacement with a copy of the folder reads and sends exactly what the old machine would after a power cut, so only counting every power cut would count it (`Identity.AMachineWhoseFolderIsCopied...` is expected to fail).
-Having a cut-off broker stop admitting would take `weir status` from the operator who needs it. The record is also lost if etcd is emptied while its broker is away.
+**What remains.** [A later fix](replacement-at-the-same-address-is-forgotten.md) covers copies of the folder and an emptied etcd. Having a cut-off broker stop admitting would take `weir status` from the operator who needs it.
 
 **Found by** a review of the documents and the journal.

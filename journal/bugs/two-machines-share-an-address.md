@@ -23,6 +23,6 @@ Both also run while the later reaches too few witnesses to use etcd (`Identity.E
 **What failed.** At first a process lost a tie at any peer to which it had made a link. But the broker with the lower id makes the link
 before the other has judged its greeting, so an ordinary restart could lose to its dead predecessor. Now the peer must have sent a heartbeat.
 
-**What remains.** An independent test restarted the old machine while it was cut off. It reached etcd after its replacement, and so counted as the later. No fix has been tried.
+An old machine that restarted while it was cut off [counted as the later](replacement-at-the-same-address-is-forgotten.md).
 
 **Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.

@@ -403,7 +403,8 @@ class BrokerProcess final : public loop::Protocol {
             give_way,
             stay_out,
             disk::label_names(config.data, config.broker.name),
-            os::network_stack_id() + ' ' + os::listen_host_for(config.listen_host, config.broker.address)};
+            os::network_stack_id() + ' ' + os::listen_host_for(config.listen_host, config.broker.address),
+            os::identity_of(config.data)};
   }
 
   const Tls& tls_;

@@ -64,6 +64,7 @@ struct Broker::Parts {
         next_housekeeping(now) {
     membership_watcher.owner = {
         .last_enrolment = [this] { return directory.lifetime().last_enrolment(); },
+        .folder = [this] { return directory.lifetime().folder(); },
         .on_enrolled =
             [this](Enrolment enrolment) {
               enrolment.broker = own_name;

@@ -10,7 +10,8 @@
 namespace weir {
 
 struct Member {
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 30, 31, 32};
+  static constexpr int kFieldNumbers[] = {1,  2,  3,  4,  5,  6,  7,  8,  9,  10, 11,
+                                          12, 13, 14, 15, 16, 17, 18, 30, 31, 32, 40};
   std::string name;
   std::uint32_t site = 0;
   std::string peer_address;    ///< HOST:PORT at which other brokers reach it.
@@ -42,6 +43,8 @@ struct Member {
   bool has_handed_on = false;  ///< It has been retired ever since that was set.
   /// An earlier machine with its present address may still be running. See directory::HolderRecord.
   bool has_former_machine_here = false;
+  /// The data folder that holds the name, once some machine has been replaced at its present address. Otherwise zero.
+  std::uint64_t folder = 0;
 
   bool is_in_service() const { return !draining && !retired; }
 };

@@ -22,6 +22,7 @@ void leave_address(Member& listed) {
   if (listed.peer_address.empty()) return;
   listed.has_former_machine_here = false;
   listed.client_address = listed.http_address = {};
+  listed.folder = 0;
   if (listed.is_stopped) listed.stopped_addresses.push_back(listed.peer_address);
   listed.former_addresses.push_back(std::exchange(listed.peer_address, {}));
 }
@@ -103,7 +104,9 @@ bool MembershipWatcher::must_challenge(const Membership& membership, const Membe
 
 bool MembershipWatcher::is_displaced_in(const Membership& membership) const {
   const Enrolment last = owner.last_enrolment();
-  return last.cluster == membership.identity && last.is_displaced && !has_won_;
+  if (last.cluster != membership.identity || has_won_) return false;
+  const std::uint64_t folder = is_listed(membership, self_) ? membership[membership.find(self_.name)].folder : 0;
+  return last.is_displaced || (folder != 0 && folder != owner.folder());
 }
 
 Duration MembershipWatcher::patience() const {

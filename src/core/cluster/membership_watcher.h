@@ -21,7 +21,7 @@ void move_member(Member& listed, const Member& to);
 /// A name has one holder. A process that enrols at a new address begins a new tenure, which ends the last one. A disk
 /// from a tenure that has ended cannot take the name back, although it may be used at the present holder's address.
 /// An empty disk at a former address may be a replaced machine that was wiped, or an operator moving the broker back.
-/// So it *challenges* the holder, and so does a disk whose process was displaced by another at the same address. The
+/// So it *challenges* the holder, and so does a disk that was displaced by another at the same address. The
 /// challenger calls the holder and sets a flag in the membership. It gets the name only if the holder does not answer,
 /// and neither the holder nor a peer that is linked to it clears the flag. Silence is not enough for an empty disk,
 /// which also waits until an operator has retired the holder.
@@ -30,6 +30,7 @@ class MembershipWatcher {
   /// What the watcher needs from the rest of the broker.
   struct Owner {
     std::function<Enrolment()> last_enrolment = [] { return Enrolment{}; };
+    std::function<std::uint64_t()> folder = [] { return std::uint64_t{0}; };  ///< As in Member.
     std::function<void(Enrolment)> on_enrolled = [](Enrolment) {};
     /// The name belongs to another process now. This one must stop.
     std::function<void(const Member& holder)> on_replaced = [](const Member&) {};

@@ -24,6 +24,8 @@ struct Runtime {
   bool does_label_name_us = true;  ///< The disk's label has this broker's name, even if it is damaged.
   /// Names the running kernel, the network namespace and the address that the broker listens on.
   std::string listener = {};
+  /// Tells the data folder from a copy of its files. It does not change with a reboot.
+  std::uint64_t folder_identity = 0;
 };
 
 /// Tells the runtime when this broker has joined a cluster, and when it must start again or exit. The Guard owns it.
@@ -49,6 +51,8 @@ class BrokerLifetime {
   void step_aside();
   /// The tenure that this broker's disk belongs to.
   Enrolment last_enrolment() const;
+  /// An id that no other data folder has, unless that is a copy of the whole device.
+  std::uint64_t folder() const { return local_.header().folder ^ runtime_.folder_identity; }
   /// Restarts the broker if it has stepped aside and its disk says so. Returns whether it did.
   bool finish_stepping_aside();
   /// Call it in every turn once etcd has been in use.

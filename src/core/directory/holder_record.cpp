@@ -25,17 +25,22 @@ HolderRecord::HolderRecord(Context& context, Guard& directory, MembershipWatcher
 }
 
 Holder HolderRecord::own() const {
-  return {incarnation_, context_.cluster.membership[context_.cluster.self].tenure, local_.header().folder,
+  return {incarnation_, context_.cluster.membership[context_.cluster.self].tenure, lifetime_.folder(),
           lifetime_.runtime().listener};
 }
 
 void HolderRecord::work() {
   if (own_revision_ != 0) {
     lifetime_.note_recorded_as_holder();
+    local_.set_recorded_folder(lifetime_.folder());
     if (others_revision_ > own_revision_) lifetime_.step_aside();
     return;
   }
-  if (local_.header().folder == 0) local_.set_folder(incarnation_);
+  if (local_.header().folder == 0) {
+    local_.set_folder(incarnation_);
+    // A version that kept no such records has used the folder.
+    if (lifetime_.runtime().cluster) local_.set_recorded_folder(lifetime_.folder());
+  }
   if (!context_.clock.housekeeping || !local_.is_enrolment_on_disk() || std::exchange(is_writing_, true)) return;
   directory_.get(key_, [this](const Directory::Answer& answer) {
     is_writing_ = answer.reached;
@@ -44,12 +49,23 @@ void HolderRecord::work() {
 }
 
 /// Two processes can have neither one folder nor one listener. A machine at another address is listed already.
+bool HolderRecord::may_predecessor_be_running(const Directory::Value& present) const {
+  const Holder ours = own();
+  if (present.revision == 0) {  // Either there was none, or a rebuild has lost its record.
+    const Member& self = context_.cluster.membership[context_.cluster.self];
+    return context_.listing.generation > self.joined_in_generation && local_.header().recorded_folder != ours.folder;
+  }
+  const Holder last = decode_directory_value<Holder>(present.bytes).value_or(ours);
+  return last.folder != ours.folder && last.listener != ours.listener && last.tenure == ours.tenure;
+}
+
 void HolderRecord::replace(const Directory::Value& present) {
-  const Holder ours = own(), last = decode_directory_value<Holder>(present.bytes).value_or(ours);
-  if (last.folder == ours.folder || last.listener == ours.listener || last.tenure != ours.tenure)
-    return write(present.revision);
-  const auto list_it = [](Member& member) {
-    member.has_former_machine_here = true;
+  const bool may_be_running = may_predecessor_be_running(present);
+  const std::uint64_t listed = context_.cluster.membership[context_.cluster.self].folder, ours = lifetime_.folder();
+  if (!may_be_running && (listed == 0 || listed == ours)) return write(present.revision);
+  const auto list_it = [may_be_running, ours](Member& member) {
+    member.has_former_machine_here |= may_be_running;
+    member.folder = ours;
     return Error{};
   };
   membership_.update(lifetime_.name(), list_it, [this, expected = present.revision](const Error& error) {

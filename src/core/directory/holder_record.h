@@ -10,7 +10,7 @@ struct Holder {
   static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
   std::uint64_t incarnation = 0;
   std::uint32_t tenure = 0;
-  std::uint64_t folder = 0;  ///< As in LocalCopy::Header.
+  std::uint64_t folder = 0;  ///< As in BrokerLifetime.
   std::string listener;      ///< As in Runtime.
 };
 
@@ -18,7 +18,9 @@ struct Holder {
 /// own address. The Broker owns it.
 ///
 /// A process that finds its record overwritten steps aside. One that overwrites the record of another folder and
-/// another listener cannot know that its predecessor has stopped, and first has the membership say so.
+/// another listener cannot know that its predecessor has stopped, and first has the membership say so. So does a
+/// new folder that finds the record lost. The membership then names the folder too, so that the predecessor cannot take
+/// the name back merely by starting again.
 class HolderRecord {
  public:
   HolderRecord(Context& context, Guard& directory, MembershipWatcher& membership, std::uint64_t incarnation);
@@ -27,6 +29,7 @@ class HolderRecord {
   void work();
 
  private:
+  bool may_predecessor_be_running(const Directory::Value& present) const;
   void replace(const Directory::Value& present);
   void write(Directory::Revision expected);
   Holder own() const;

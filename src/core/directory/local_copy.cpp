@@ -69,6 +69,10 @@ void LocalCopy::set_folder(std::uint64_t id) {
   enrolment_mark_ = journal_.written();
 }
 
+void LocalCopy::set_recorded_folder(std::uint64_t id) {
+  if (std::exchange(header_.recorded_folder, id) != id) write({.header = header_});
+}
+
 void LocalCopy::set_newest(const KnownWrite& newest) {
   const KnownWrite& before = header_.newest;
   WEIR_CHECK(std::pair(newest.generation, newest.write.revision) > std::pair(before.generation, before.write.revision));

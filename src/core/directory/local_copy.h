@@ -21,7 +21,7 @@ class LocalCopy {
   static constexpr LogId kLog{raw(kNoLog) - 1};
 
   struct Header {
-    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 10, 11, 30, 31, 32, 40};
+    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 10, 11, 30, 31, 32, 40, 41};
     bool has_cluster = false;
     std::uint64_t identity = 0;
     KnownWrite newest;
@@ -36,6 +36,8 @@ class LocalCopy {
     bool is_left_behind = false;  ///< etcd has shown that this folder missed a restore, and has not accepted it since.
     std::uint64_t contributed_at = 0;  ///< When `contributed_to` last rose, in nanoseconds since 1970.
     std::uint64_t folder = 0;          ///< A random id of this data folder, which its copies share.
+    /// BrokerLifetime::folder(), as it was when this folder was last known to be its name's holder.
+    std::uint64_t recorded_folder = 0;
   };
   /// The body of one journal record.
   struct Update {
@@ -77,6 +79,7 @@ class LocalCopy {
   void set_enrolment(Enrolment enrolment);
   /// It counts as a part of the enrolment.
   void set_folder(std::uint64_t id);
+  void set_recorded_folder(std::uint64_t id);
   bool is_enrolment_on_disk() const { return is_on_disk(enrolment_mark_); }
   void set_newest(const KnownWrite& newest);
   /// Forgets the unconfirmed writes up to its revision. Each is in its past, or else can never be confirmed.

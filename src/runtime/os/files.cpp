@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <vector>
 
@@ -39,6 +40,15 @@ std::optional<Error> write_draft(const std::string& draft, const NewFile& conten
 
 bool is_absent(const std::filesystem::path& path) {
   return access(path.c_str(), F_OK) != 0 && (errno == ENOENT || errno == ENOTDIR);
+}
+
+std::uint64_t identity_of(const std::filesystem::path& path) {
+  struct statx status {};
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) return 0;
+  // Some file systems number their files anew when they are mounted, so the time of birth is better.
+  const statx_timestamp born = status.stx_btime;
+  if (!(status.stx_mask & STATX_BTIME) || born.tv_sec == 0) return status.stx_ino;
+  return static_cast<std::uint64_t>(born.tv_sec) * 1'000'000'000 + born.tv_nsec;
 }
 
 Result<std::string> read_file(const std::filesystem::path& path) {

@@ -14,6 +14,10 @@ namespace weir::os {
 /// Whether there is certainly no such file. It is false if that cannot be found out, as after an I/O error.
 bool is_absent(const std::filesystem::path& path);
 
+/// A number that stays with the file or folder, also through a reboot, and that a copy of it does not share. It is zero
+/// if that cannot be found out.
+std::uint64_t identity_of(const std::filesystem::path& path);
+
 Result<std::string> read_file(const std::filesystem::path& path);
 /// Reads a file that an editor may have saved, as plain_text() in base/text.h.
 Result<std::string> read_text_file(const std::filesystem::path& path);

@@ -90,6 +90,7 @@ Machine::Machine(SimNetwork& network, Etcd& etcd, BrokerOptions options, Duratio
       host_(network.add_host(options_.self.name, options_.self.site)),
       drive_(network.world(), flush_time, options_.settings[setting::disk_reserve_bytes],
              options_.settings[setting::segment_bytes]) {
+  options_.runtime.folder_identity = network.world().random("folder_identity").next();
   options_.least_share_to_shed = 0;  // The readings are made up, and far above what tenants really hold.
   options_.read_time_of_day = [this] { return 1'800'000'000s + network_.world().now() + time_of_day_error; };
   options_.read_memory = [this] {

@@ -74,6 +74,7 @@ class Machine {
   const Member& member() const { return options_.self; }
   /// A change takes effect at the next start.
   Settings& settings() { return options_.settings; }
+  std::uint64_t& folder_identity() { return options_.runtime.folder_identity; }
   Host& host() { return host_; }
   Drive& drive() { return drive_; }
   /// The latest process, which may be dead.

@@ -38,6 +38,24 @@ class Identity : public Story {
     return successor;
   }
 
+  /// The primary is paused, and its replacement is not started yet.
+  Machine& copy_primary_to_its_replacement() {
+    pass(1s);
+    Machine& old = primary();
+    old.process().pause();
+    Machine& successor = cluster->replace(old, /*keeps_address=*/true);
+    successor.crash();
+    old.drive().back_up();
+    successor.drive().restore_backup_of(old.drive());
+    return successor;
+  }
+
+  bool lists_a_former_machine(Machine& asked) {
+    const std::string membership = cluster->ask(asked, R"({"op":"membership"})");
+    EXPECT_THAT(membership, testing::HasSubstr(R"("former_machines":[)"));
+    return membership.find(R"("former_machines":[])") == membership.npos;
+  }
+
   /// Does as an operator who moves a1 back to a former address, where it has been started with an empty folder.
   void retire_the_holder_until_the_name_has_moved(Machine& asked) {
     command(asked, R"({"op":"drain","broker":"a1","state":"retired"})");
@@ -71,23 +89,84 @@ TEST_F(Identity, AMachineThatIsReplacedAtItsOwnAddressIsListedForRevocations) {
   EXPECT_THAT(cluster->ask(primary(), R"({"op":"membership"})"), testing::HasSubstr(R"("former_machines":[])"));
 }
 
+TEST_F(Identity, AMachineWhoseFolderIsCopiedToItsReplacementIsListed) {
+  begin();
+  Machine& old = primary();
+  Machine& successor = copy_primary_to_its_replacement();
+  successor.start();
+  pass(10s);
+  EXPECT_TRUE(lists_a_former_machine(successor));
+  old.process().resume();
+  until([&] { return !old.up(); }, "the old one to exit");
+}
+
 /// This shows a known issue. The replacement looks just like the old machine after a power cut.
-TEST_F(Identity, AMachineWhoseFolderIsCopiedToItsReplacementIsNotYetListed) {
+TEST_F(Identity, AMachineWhoseWholeDeviceIsClonedIsNotYetListed) {
+  begin();
+  Machine& old = primary();
+  Machine& successor = copy_primary_to_its_replacement();
+  successor.folder_identity() = old.folder_identity();
+  successor.start();
+  pass(10s);
+  const bool is_listed = lists_a_former_machine(successor);
+  EXPECTED_TO_FAIL(EXPECT_TRUE(is_listed));
+  old.process().resume();
+  until([&] { return !old.up(); }, "the old one to exit");
+}
+
+TEST_F(Identity, AMachineThatIsReplacedWhileEtcdIsEmptyIsListed) {
   begin();
   pass(1s);
   Machine& old = primary();
   old.process().pause();
-  Machine& successor = cluster->replace(old, /*keeps_address=*/true);
-  successor.crash();
-  old.drive().back_up();
-  successor.drive().restore_backup_of(old.drive());
-  successor.start();
-  pass(10s);
-  const std::string membership = cluster->ask(successor, R"({"op":"membership"})");
-  ASSERT_NE(membership.find(R"("former_machines":[)"), membership.npos);
-  EXPECTED_TO_FAIL(EXPECT_EQ(membership.find(R"("former_machines":[])"), membership.npos));
+  cluster->etcd().lose_data();
+  Machine& successor = replace_primary(/*keeps_address=*/true);
+  EXPECT_TRUE(lists_a_former_machine(successor));
   old.process().resume();
   until([&] { return !old.up(); }, "the old one to exit");
+}
+
+TEST_F(Identity, ABrokerThatMissedARebuildOfEtcdIsNotTakenForItsOwnReplacement) {
+  begin();
+  pass(1s);
+  primary().crash(Crash::power_cut);
+  cluster->etcd().lose_data();
+  pass(5s);
+  command(edge(), R"({"op":"rebuild","replace":0,"without":["a1"]})");
+  pass(10s);
+  primary().start();
+  pass(10s);
+  EXPECT_FALSE(lists_a_former_machine(primary()));
+}
+
+TEST_F(Identity, AMachineThatRestartsWhileItIsCutOffDoesNotOustItsReplacement) {
+  begin();
+  keep_busy(publisher(), subscriber());
+  pass(1s);
+  Machine& old = primary();
+  isolate(old);
+  old.crash(Crash::power_cut);
+  old.start();
+  Machine& successor = replace_primary(/*keeps_address=*/true);
+  release_all();
+  pass(30s);
+  EXPECT_FALSE(old.up());
+  EXPECT_TRUE(successor.up());
+}
+
+TEST_F(Identity, AReplacementThatRestartsNeedNotChallengeAnybody) {
+  begin();
+  pass(1s);
+  primary().crash();
+  Machine& successor = replace_primary(/*keeps_address=*/true);
+  for (const bool is_emptied : {false, true, false}) {
+    successor.crash();
+    if (is_emptied) successor.drive().damage(Damage::emptied);
+    successor.start();
+    pass(5 * plan.settings[setting::heartbeat_timeout]);
+    EXPECT_THAT(cluster->ask(successor, R"({"op":"membership"})"), testing::HasSubstr("members"));
+    until_replicated();
+  }
 }
 
 TEST_F(Identity, NeitherARebootNorAnEmptiedFolderLeavesAFormerMachine) {
@@ -451,12 +530,10 @@ TEST_F(Identity, ExpectedToFailAMachineWhoseAddressHasPassedOnExitsThoughItHasTh
   begin();
   keep_busy(publisher(), subscriber());
   Machine& old = primary();
-  const std::vector<Host*> unaware{&old.host(), &backup().host(), &replacement().host()};
-  std::vector<Host*> aware;
+  std::vector<Host*> unaware;
+  for (Machine* machine : cluster->machines()) unaware.push_back(&machine->host());
   Machine& successor = cluster->replace(old, /*keeps_address=*/true);
-  for (Machine* machine : cluster->machines())
-    if (!std::ranges::count(unaware, &machine->host())) aware.push_back(&machine->host());
-  cluster->cut(unaware, aware);
+  cluster->cut(unaware, {&successor.host()});
   pass(10s);
   EXPECTED_TO_FAIL(EXPECT_FALSE(old.up()));
   release_all();

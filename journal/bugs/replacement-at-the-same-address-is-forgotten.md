@@ -1,0 +1,26 @@
+# A replacement at the same address was forgotten or overlooked
+
+**How it showed.** In three ways. `weir tenant revoke` did not count the old machine if it had been replaced while etcd was empty, nor if its replacement had a copy of its folder. And an old machine that restarted while it was cut off
+reached etcd after its replacement, and took the name from it.
+
+**Cause.** [The record of a name's holder](machine-replaced-at-its-own-address-is-not-counted.md) was kept only by etcd and by that holder, named the folder by an id that copies share, and was read only after a process had greeted its peers.
+
+**Fix.** A name belongs to one folder, and any other must earn it.
+
+- A folder's id now includes the time at which the file system made it, so a copy is another folder.
+- A folder that has never held the name, and finds no record in an etcd that has been rebuilt, assumes that its predecessor runs.
+- Once a machine has been replaced at its address, the membership names the folder. A process reads that before it greets anybody, and any other folder that has been used must challenge the holder, as a displaced one does.
+
+**Test.** `Identity.AMachineWhoseFolderIsCopied...`, `AMachineThatIsReplacedWhileEtcdIsEmpty...` and `AMachineThatRestartsWhileItIsCutOff...`.
+
+**Cost.** A member and the journal's header each have one more field. Changes to tenants exit 1 until `weir drain --stopped` in two more harmless cases: a folder was restored from a copy and its machine rebooted, or it was emptied along with etcd.
+If the name has once been replaced at its address, a restored copy starts ten times `heartbeat_timeout` later.
+
+**What remains.** A clone of the whole device reads and sends exactly what the old machine would after a power cut, so only counting every power cut would count it (`Identity.AMachineWhoseWholeDeviceIsCloned...`). A machine's id does not help,
+since a clone of its image shares that too, and containers have none.
+
+The rule does not stop [two machines that both run](two-machines-share-an-address.md) while the later reaches too few witnesses. That one cannot work, and anything that it wrote to make the earlier exit would leave the name with no holder that can.
+
+**Rejected.** Naming every broker's folder in the membership: each of a thousand founders would then write that one key.
+
+**Found by** a review of the documents, and an independent test of replacements.
