@@ -24,7 +24,7 @@ struct Restart {
 /// The directory's record of which brokers hold a log.
 struct Placement {
   static constexpr int kFieldNumbers[] = {1,  2,  3,  4,  5,  6,  7,  8,  9,  10, 11, 12,
-                                          13, 14, 16, 17, 18, 19, 20, 30, 31, 32, 40};
+                                          13, 14, 16, 17, 18, 19, 20, 30, 31, 32, 40, 45};
   Directory::Revision revision = 0;  ///< Zero: the directory has no record of the log, as far as we know.
   Epoch epoch = 0;
   BrokerId primary = kNoBroker, backup = kNoBroker;
@@ -61,6 +61,8 @@ struct Placement {
   bool is_fenced_handover = false;
   /// For a stream, the brokers whose word renews its lease (core/log/placement/site_lease.h).
   std::vector<BrokerId> grantors = {};
+  /// Sums up which machines had the grantors' names, as far as the primary knew. It heeds no earlier ones.
+  std::uint64_t grantor_machines = 0;
 
   /// False if the log has never been placed, as far as we know. An order to recover it may be recorded all the same.
   bool has_holders() const { return primary != kNoBroker; }

@@ -101,6 +101,77 @@ TEST_F(GivenUpSite, ABrokerThatJoinsDoesNotOutvoteThoseWhichGrantTheLease) {
   acknowledged(pub.publish({"red"}));
 }
 
+/// The holders, their publisher and three of their five grantors are cut off together.
+class CutOffGrantors : public Story {
+ protected:
+  static constexpr const char* kGiveUp = R"({"op":"recover","log":"stream-0","empty":true})";
+
+  void SetUp() override {
+    plan.brokers_in_site = {4, 5};
+    begin();
+    pub = &publisher("feed", "a1");
+    acknowledged(pub->publish({"red"}));
+    pass(15s);
+    rack = {&broker("a1"), &broker("a2"), &broker("b3"), &broker("b4"), &broker("b5")};
+  }
+  void cut_rack_off() {
+    std::vector<Host*> hosts{&pub->app().host()};
+    for (Machine* machine : rack) hosts.push_back(&machine->host());
+    cut_off(*cluster, hosts);
+  }
+  void replace(const std::vector<Machine*>& machines, bool keeps_address) {
+    for (Machine* old : machines) cluster->replace(*old, keeps_address);
+    cut_rack_off();
+  }
+  void expect_a_refusal_until_they_are_recorded_as_stopped() {
+    pass(70s);
+    EXPECT_THAT(cluster->ask(broker("a3"), kGiveUp), testing::HasSubstr("b3, b4, b5; stop those"));
+    pub->app().kill();
+    for (Machine* machine : rack) machine->crash();
+    for (const char* name : {"b3", "b4", "b5"})
+      command(broker("a3"), fmt::format(R"({{"op":"drain","broker":"{}","state":"stopped"}})", name));
+    command(broker("a3"), kGiveUp);
+  }
+
+  Publisher* pub = nullptr;
+  std::vector<Machine*> rack;
+};
+
+TEST_F(CutOffGrantors, StillCountOnceTheyAreReplaced) {
+  replace({rack.begin() + 2, rack.end()}, /*keeps_address=*/false);
+  expect_a_refusal_until_they_are_recorded_as_stopped();
+}
+
+TEST_F(CutOffGrantors, StillCountOnceTheyAreReplacedAtTheirOwnAddresses) {
+  replace({rack.begin() + 2, rack.end()}, /*keeps_address=*/true);
+  expect_a_refusal_until_they_are_recorded_as_stopped();
+}
+
+TEST_F(CutOffGrantors, StillCountOnceTheyAreRetired) {
+  cut_rack_off();
+  pass(5s);
+  command(broker("a3"), R"({"op":"rebuild","replace":0,"without":["a1","a2","b3","b4","b5"]})");
+  expect_a_refusal_until_they_are_recorded_as_stopped();
+}
+
+TEST_F(CutOffGrantors, StillCountOnceThePrimaryIsReplaced) {
+  replace({rack.front()}, /*keeps_address=*/false);
+  pass(70s);
+  EXPECT_THAT(cluster->ask(broker("a3"), kGiveUp), testing::HasSubstr("start b3, b4, b5"));
+}
+
+TEST_F(CutOffGrantors, DoNotCountIfThePrimaryKnewOfTheirReplacement) {
+  for (Machine* old : {rack[2], rack[3], rack[4]}) {
+    old->crash();
+    cluster->replace(*old);
+    pass(15s);
+  }
+  pub->app().kill();
+  for (Machine* holder : {rack[0], rack[1]}) holder->crash();
+  pass(5s);
+  command(broker("a3"), kGiveUp);
+}
+
 TEST_F(GivenUpSite, APrimaryThatWasOnlyPausedGoesOnWithoutEtcd) {
   begin();
   Publisher& pub = feed();
@@ -239,6 +310,25 @@ TEST_F(GivenUpSite, OfThreeBrokersTwoDoNotYetGoOnWithoutEtcd) {
   broker("a3").start();
   cluster->etcd().set_down(false);
   acknowledged(late);
+}
+
+/// This shows a known issue. Two brokers go on without etcd, and need nobody's word.
+TEST_F(GivenUpSite, DoesNotYetStopIfItsOnlyTwoBrokersAreBothReplaced) {
+  plan.brokers_in_site = {2};
+  plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
+  cluster.emplace(world, plan);
+  until_replicated();
+  Publisher& pub = publisher("feed", "a1");
+  acknowledged(pub.publish({"red"}));
+  const std::vector<Host*> rack{&broker("a1").host(), &broker("a2").host(), &pub.app().host()};
+  for (const char* name : {"a1", "a2"}) cluster->replace(broker(name));
+  cut_off(*cluster, rack);
+  pass(60s);
+  const bool is_given_up = cluster->ask(broker("a1"), R"({"op":"recover","log":"stream-0","empty":true})") == "{}";
+  const Publication& late = pub.publish({"red"});
+  pass(10s);
+  pub.app().kill();
+  EXPECTED_TO_FAIL(EXPECT_FALSE(is_given_up && late.acknowledged()));
 }
 
 /// This shows a known issue. No lease can be timed by such a clock.

@@ -232,7 +232,7 @@ void PlacementChange::propose(BrokerId primary, const Replicator& partner) {
   if (state_.forced_reset_count() || has_lost_names) next.epoch += kEpochsSkippedByForce;
   next.primary = primary;
   next.backup = primary == self ? other : self;
-  next.grantors = choose_grantors(context_.cluster.membership, storage_.id(), next);
+  choose_grantors(context_.cluster.membership, storage_.id(), next);
   next.replication_id = partner.proposal_token();
   next.saved = state_.is_leading() ? local_log_.saved() : local_log_.head();
   WEIR_CHECK(!learner_ || partner.progress().flushed >= next.saved);

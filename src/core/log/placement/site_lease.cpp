@@ -32,6 +32,23 @@ bool is_retired(const Membership& membership, BrokerId broker) {
   return membership.has(broker) && membership[broker].retired;
 }
 
+std::uint64_t sum_of_machines(const Membership& membership, const std::vector<BrokerId>& brokers) {
+  std::uint64_t sum = 0;
+  for (const BrokerId broker : brokers)
+    if (membership.has(broker)) sum += membership[broker].tenure + membership[broker].folder;
+  return sum;
+}
+
+/// Whether a machine that the cluster has gone on without may still be granting the lease under that name.
+bool may_grant_unseen(const Membership& membership, const Placement& placement, BrokerId broker, bool has_answered) {
+  if (!membership.has(broker)) return false;
+  const Member& member = membership[broker];
+  if (member.retired && !member.is_stopped && !has_answered) return true;
+  const bool has_former_machine =
+      member.has_former_machine_here || member.former_addresses.size() > member.stopped_addresses.size();
+  return has_former_machine && sum_of_machines(membership, placement.grantors) != placement.grantor_machines;
+}
+
 bool can_grant(const Grantors& grantors, const std::function<bool(BrokerId)>& agrees) {
   std::size_t all = 0, agreeing = 0;
   bool has_half_of_each = true;
@@ -52,7 +69,7 @@ Instant earliest_live_renewal(const Context& context) {
 
 }  // namespace
 
-std::vector<BrokerId> choose_grantors(const Membership& membership, LogId log, const Placement& placement) {
+void choose_grantors(const Membership& membership, LogId log, Placement& placement) {
   std::vector<BrokerId> elsewhere, neighbours;
   std::map<std::uint32_t, std::size_t> in_site;
   for (std::uint32_t id = 0; id < membership.members.size() && membership.is_stream(log); ++id) {
@@ -64,7 +81,8 @@ std::vector<BrokerId> choose_grantors(const Membership& membership, LogId log, c
       elsewhere.push_back(BrokerId{id});
     }
   }
-  return elsewhere.empty() ? neighbours : elsewhere;
+  placement.grantors = elsewhere.empty() ? neighbours : elsewhere;
+  placement.grantor_machines = sum_of_machines(membership, placement.grantors);
 }
 
 void SiteLease::renew() {
@@ -97,10 +115,11 @@ bool SiteLease::check(const Placement& placement) {
   calling_since_ = std::min(calling_since_, clock.now);
   // Other grantors take a write. The present ones serve until that has succeeded.
   Placement next = with_recovery(placement, placement.recovery, services_.peers.gossip().known_write());
-  next.grantors = choose_grantors(services_.context.cluster.membership, log_, placement);
+  choose_grantors(services_.context.cluster.membership, log_, next);
   if (call_grantors(placement)) renew_from(calling_since_);
   renew_from(services_.placements.written_at(log_));
-  if (age() > kSiteLease / 3 || next.grantors != placement.grantors) services_.placements.propose(log_, next);
+  const bool have_changed = next.grantors != placement.grantors || next.grantor_machines != placement.grantor_machines;
+  if (age() > kSiteLease / 3 || have_changed) services_.placements.propose(log_, next);
   return !has_run_out();
 }
 
@@ -154,8 +173,8 @@ Error check_lease_has_ended(const ReplicaStorage& storage, const Placement& plac
   // answer for the one that it has replaced.
   for (const BrokerId holder : {placement.primary, placement.backup}) {
     if (!membership.has(holder)) continue;
-    const bool has_answered =
-        answers.contains(holder) && (membership[holder].tenure == 0 || answers.at(holder).head != 0);
+    const bool is_replaced = membership[holder].tenure != 0 || membership[holder].has_former_machine_here;
+    const bool has_answered = answers.contains(holder) && (!is_replaced || answers.at(holder).head != 0);
     if (has_answered || membership[holder].is_stopped) return {};
   }
 
@@ -164,8 +183,13 @@ Error check_lease_has_ended(const ReplicaStorage& storage, const Placement& plac
   const auto is_sure = [&](BrokerId broker) {
     return answers.contains(broker) && answers.at(broker).is_primary_long_silent;
   };
+  const auto is_unseen = [&](BrokerId broker) {
+    return may_grant_unseen(membership, placement, broker, answers.contains(broker));
+  };
+  const auto is_beyond_asking = [&](BrokerId broker) { return is_absent(broker) || is_unseen(broker); };
+  // Those that answer hear the primary's replacement under its name, and have shut the primary out.
   const auto may_have_granted = [&](BrokerId broker) {
-    return answers.contains(broker) ? !is_sure(broker) : is_absent(broker);
+    return is_beyond_asking(broker) || (answers.contains(broker) && !is_sure(broker) && !is_sure(placement.primary));
   };
   if (services.placements.learnt_at(storage.id()) >= earliest_live_renewal(services.context))
     return {Code::unavailable, kHoldersMayBeCutOff};
@@ -173,10 +197,17 @@ Error check_lease_has_ended(const ReplicaStorage& storage, const Placement& plac
   std::vector<std::string> absent;
   for (const BrokerId broker : grantors.empty() ? std::vector{placement.primary, placement.backup} : placement.grantors)
     if (membership.has(broker) && is_absent(broker)) absent.push_back(services.context.cluster.name_of(broker));
-  if (grantors.empty() ? absent.empty() : is_sure(placement.primary) || !can_grant(grantors, may_have_granted))
-    return {};
-  if (!grantors.empty() && (answers.contains(placement.primary) || !can_grant(grantors, is_absent)))
-    return {Code::unavailable, kHoldersMayBeCutOff};
+  if (grantors.empty() ? absent.empty() : !can_grant(grantors, may_have_granted)) return {};
+  if (!grantors.empty() && !can_grant(grantors, is_beyond_asking)) return {Code::unavailable, kHoldersMayBeCutOff};
+  if (!grantors.empty() && !can_grant(grantors, is_absent)) {
+    std::vector<std::string> unseen;
+    for (const BrokerId broker : placement.grantors)
+      if (is_unseen(broker)) unseen.push_back(services.context.cluster.name_of(broker));
+    return {Code::invalid_request,
+            fmt::format("its holders may be running, cut off with the retired or replaced machines of {}; stop those, "
+                        "and record each with weir drain BROKER --stopped",
+                        fmt::join(unseen, ", "))};
+  }
   return {Code::invalid_request,
           fmt::format("too few brokers can say that its holders have stopped; start {}, or if they are gone for good, "
                       "run weir rebuild-etcd with --without for every broker that is gone",

@@ -6,7 +6,8 @@
 //
 // - It hears from half of the *grantors* of every other site, or from all grantors but one. Those are each site's first
 // few brokers, or if there is no other site, the first few that are not holders. A recovery needs so many to say that
-// they have not heard from it that the rest are too few.
+// they have not heard from it that the rest are too few. A machine that was retired or replaced without the primary's
+// knowledge is among that rest, until an operator has recorded it as stopped.
 // - It writes its placement again. A recovery replaces only a placement that is older than a lease.
 
 #pragma once
@@ -21,7 +22,7 @@ inline constexpr Duration kSiteLease = 40s;
 
 /// The placement names them, so that the primary and a recovery count the same brokers whatever each knows of the
 /// membership.
-std::vector<BrokerId> choose_grantors(const Membership& membership, LogId log, const Placement& placement);
+void choose_grantors(const Membership& membership, LogId log, Placement& placement);
 
 /// The primary's half. Primary owns it.
 class SiteLease {
