@@ -13,7 +13,6 @@
 **Later.** `weir plan` only said how to do it, since a plan may be copied to just one new machine, which could then not reach etcd. Now it does it, and says that every host needs its folder and a restart, once.
 That [kept new brokers out](new-broker-cannot-use-an-old-plans-etcd.md) at first.
 
-**What remains.** The peer port asks for no certificate, and `Plan.ClosesAnOldEtcd...` shows that. etcd takes its peers' addresses from its data, so they would have to be changed one by one in the running etcd, while the launchers
-speak both schemes. That has not been tried.
+The peer port [was closed later](old-etcds-peer-port-stays-open.md).
 
 **Found by** a review of the documents and the journal.

@@ -1,5 +1,6 @@
 """A cluster without security serves no foreign web page, though a browser lets any page reach loopback."""
 
+import contextlib
 import http.client
 import shutil
 import ssl
@@ -51,6 +52,14 @@ class WebPages(WeirTest):
         self.up("--brokers", 2, "--sites", 1)
         self.expect_etcd_to_hang_up("/v3/kv/range", UPGRADE | EVIL)
 
+    def await_closed_peer_ports(self):
+        def are_closed():
+            with contextlib.suppress(OSError, AssertionError, http.client.HTTPException):
+                listed = self.ask_etcd(self.etcd[0], "/v3/cluster/member/list", {})["members"]
+                return sum(member["peerURLs"][0].startswith("https:") for member in listed) == len(self.etcd)
+
+        wait_until(are_closed, "every member to close its peer port")
+
     def test_an_etcd_that_had_no_certificates_keeps_its_data_and_is_closed_to_pages(self):
         plan = self.folder / "cluster"
         self.up("--brokers", 3)
@@ -75,9 +84,9 @@ class WebPages(WeirTest):
 
         shutil.rmtree(self.etcd[2]["data"])
         self.up()
+        self.await_closed_peer_ports()
         self.expect_etcd_to_hang_up("/v3/kv/put", EVIL, '{"key": "YQ==", "value": "Yg=="}', ports=[CLIENT_PORT])
-        with self.expected_to_fail("not raised"):
-            self.expect_etcd_to_hang_up("/version", EVIL, ports=[PEER_PORT])
+        self.expect_etcd_to_hang_up("/version", EVIL, ports=[PEER_PORT])
         self.await_health()
         self.assertEqual(self.ask_etcd(self.etcd[2], "/v3/kv/range", {"key": "YQ=="})["kvs"][0]["value"], "YQ==")
         stop(self.subscribe("a1", "away", "n > 0").process)
@@ -85,7 +94,7 @@ class WebPages(WeirTest):
 
         self.await_health()
         stop(self.process)
-        for member in self.etcd:  # Only a new etcd can ask its peers for certificates too.
+        for member in self.etcd:
             shutil.rmtree(member["data"])
         inventory.write_text(inventory.read_text().replace("etcd_plain_peers = true", ""))
         self.up()

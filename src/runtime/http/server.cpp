@@ -31,7 +31,9 @@ constexpr Duration kHandlerTimeout = 3s;
 
 accept::FirstMessage check_request_head(Bytes bytes) {
   const bool has_ended = bytes.find("\n\r\n") != Bytes::npos || bytes.find("\n\n") != Bytes::npos;
-  return has_ended || bytes.size() > kMostHeadBytes ? accept::FirstMessage::complete : accept::FirstMessage::incomplete;
+  const bool is_tls = bytes.starts_with('\x16');  // Its sender waits for an answer, so it is refused at once.
+  return has_ended || is_tls || bytes.size() > kMostHeadBytes ? accept::FirstMessage::complete
+                                                              : accept::FirstMessage::incomplete;
 }
 
 std::string credential_in(const std::string& authorization) {

@@ -5,7 +5,6 @@
 #include "core/cluster/settings.h"
 #include "ports/network.h"
 #include "runtime/os/files.h"
-#include "tests/support/known_issue.h"
 #include "tests/support/scratch_folder.h"
 #include "tools/deploy/broker_file.h"
 #include "tools/deploy/etcd_file.h"
@@ -141,15 +140,14 @@ TEST(Plan, OnlyTheFirstHostsOfEachSiteHaveTheFounders) {
   EXPECT_TRUE(read_broker_file(folder / "hosts/w9/brokers/west-9.toml")->founders.members.empty());
 }
 
-/// Its last check shows a known issue.
-TEST(Plan, ClosesAnOldEtcdToClientsButNotYetToPeers) {
+TEST(Plan, ClosesAnOldEtcdToClientsAndLetsItsMembersCloseTheirPeerPorts) {
   Inventory earlier = *inventory_of(three_sites("'w1'"));
   earlier.security = Inventory::Security::none;
   earlier.etcd_tls = false;
   Inventory next = earlier;
   ASSERT_FALSE(deploy::apply({}, earlier, next));
   EXPECT_TRUE(next.etcd_tls);
-  EXPECTED_TO_FAIL(EXPECT_FALSE(next.etcd_plain_peers));
+  EXPECT_TRUE(next.etcd_plain_peers);
 }
 
 TEST(Plan, AnEtcdMemberReadsItsPlaceAndTheOthers) {

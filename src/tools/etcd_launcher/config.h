@@ -39,9 +39,11 @@ struct Config {
   /// not measured. It is off because whoever can reach etcd can then rewrite the cluster's records. Turn it on only for
   /// brokers that are `insecure` too (journal/bugs/etcd-alone-listens-without-security.md).
   bool insecure = false;
-  /// Only the client port has `security`. This is for members whose data lists each other's addresses as plain HTTP.
+  /// Members begin with `security` on the client port only, since their data may list each other's addresses as plain
+  /// HTTP. They then close their peer ports in turn. See peer_port.h.
   bool plain_peers = false;
-  Duration election_timeout{};  ///< The launcher sets it, and it then overrides the one in `options`.
+  bool has_closed_peer_port = false;  ///< The launcher sets it.
+  Duration election_timeout{};        ///< The launcher sets it, and it then overrides the one in `options`.
 
   /// `option` ends with its equals sign.
   std::optional<std::uint64_t> number_in_option(std::string_view option) const {
@@ -51,7 +53,8 @@ struct Config {
     return number;
   }
 
-  /// The address is that of a peer port.
+  bool is_peer_port_secure() const { return security && (!plain_peers || has_closed_peer_port); }
+  /// The address is that of a peer port. With `plain_peers` this is the URL with which its member began.
   std::string url_of(const os::Address& address) const {
     return (security && !plain_peers ? "https://" : "http://") + address.text();
   }

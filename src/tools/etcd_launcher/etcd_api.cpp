@@ -104,9 +104,7 @@ std::vector<EtcdApi::Reply> EtcdApi::ask_all(const std::vector<http::Client::Req
   for (const http::Client::Request& request : requests) {
     const auto reply = std::make_shared<std::promise<Reply>>();
     awaited.push_back(reply->get_future());
-    const bool is_for_a_peer_port = request.target.starts_with("/members") || request.target == "/notice";
-    http::Client& http = plain_http_ && is_for_a_peer_port ? *plain_http_ : http_;
-    http.run([&http, request, reply] {
+    http_.run([&http = http_, request, reply] {
       const auto finish = [reply](int status, std::string_view body) { reply->set_value({status, std::string(body)}); };
       const Instant times_out_at = Instant::clock::now() + request.timeout;
       http.send(request, [=, &http](int status, std::string_view body) {
@@ -178,7 +176,21 @@ std::optional<Leader> EtcdApi::confirm_leader(std::size_t index) {
 }
 
 std::optional<std::vector<ListedMember>> EtcdApi::members_at(const Member& member) {
-  return members_in(ask({member.peer(), "/members", "", timeout_}).body);
+  auto members = members_in(ask({member.peer(), "/members", "", timeout_}).body);
+  if (!members || !config_.plain_peers) return members;
+  for (ListedMember& listed : *members) {
+    listed.has_closed_peer_port = listed.peer_url.starts_with("https:");
+    if (listed.has_closed_peer_port) listed.peer_url.replace(0, listed.peer_url.find(':'), "http");
+  }
+  return members;
+}
+
+bool EtcdApi::is_serving_with_tls(const Member& member) {
+  const std::optional<Standing> standing = standing_of(member);
+  const auto has_tls = std::make_shared<std::promise<bool>>();
+  std::future<bool> answer = has_tls->get_future();
+  http_.run([this, has_tls, &member] { has_tls->set_value(http_.validity_left_at(member.client).has_value()); });
+  return answer.get() && standing && standing->knows_leader;
 }
 
 std::optional<Standing> EtcdApi::standing_of(const Member& member) {
@@ -284,6 +296,12 @@ std::optional<std::string> EtcdApi::remove(const Leader& leader, std::uint64_t m
 std::optional<std::string> EtcdApi::add_self_as_learner(const Leader& leader) {
   const json::object request{{"peerURLs", json::array{config_.url_of(config_.self.peer())}}, {"isLearner", true}};
   return change_members(leader, "add", json::serialize(request));
+}
+
+void EtcdApi::list_self_as_closed(std::uint64_t member) {
+  const json::object request{{"ID", std::to_string(member)},
+                             {"peerURLs", json::array{secured(config_.url_of(config_.self.peer()))}}};
+  ask({config_.self.client, "/v3/cluster/member/update", json::serialize(request), kMaxTimeout});
 }
 
 std::optional<std::string> EtcdApi::promote(const Leader& leader, std::uint64_t member) {

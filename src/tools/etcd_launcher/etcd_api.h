@@ -40,9 +40,7 @@ struct Space {
 class EtcdApi {
  public:
   EtcdApi(const Config& config, tls::Context tls)
-      : config_(config), http_(std::nullopt, std::move(tls), /*may_be_plain=*/config.plain_peers) {
-    if (config.plain_peers) plain_http_.emplace();
-  }
+      : config_(config), http_(std::nullopt, std::move(tls), /*may_be_plain=*/config.plain_peers) {}
 
   Survey survey();
   /// The list of members as that member knows it, which may be out of date. It is empty if the member does not answer.
@@ -53,6 +51,8 @@ class EtcdApi {
   std::map<std::size_t, std::string> notices();
   /// Sends our own notice to the launchers that show these. It is for a member whose etcd has the peer port.
   void answer_notices(const std::map<std::size_t, std::string>& notices, LogComparison& comparison);
+  /// Whether that member serves clients, has a leader, and has certificates.
+  bool is_serving_with_tls(const Member& member);
   /// Whether an etcd is running there.
   bool answers_at(const std::string& peer_url);
   /// Revision 0 stands for that member's latest.
@@ -73,6 +73,8 @@ class EtcdApi {
   std::optional<std::string> remove(const Leader& leader, std::uint64_t member);
   std::optional<std::string> add_self_as_learner(const Leader& leader);
   std::optional<std::string> promote(const Leader& leader, std::uint64_t member);
+  /// Has the others call this member's peer port with TLS. Only the list of members shows the outcome.
+  void list_self_as_closed(std::uint64_t member);
 
  private:
   struct Reply {
@@ -87,7 +89,6 @@ class EtcdApi {
 
   const Config& config_;
   http::Client http_;
-  std::optional<http::Client> plain_http_;  ///< For peer ports, with Config::plain_peers.
   /// The timeout for each question of a survey. It is short at first, so that a frozen member does not hold up a
   /// restart, and grows while nobody answers in time.
   Duration timeout_ = 1s;

@@ -17,21 +17,22 @@ namespace {
 
 std::vector<std::string> command_for(const Config& config, const Bootstrap& bootstrap, const os::Address& for_clients) {
   const os::Address peer = config.self.peer();
-  std::vector<std::string> command{config.program,
-                                   "--name=" + config.self.name,
-                                   "--data-dir=" + config.data.string(),
-                                   "--listen-client-urls=" + config.client_url_of(for_clients),
-                                   "--advertise-client-urls=" + config.client_url_of(config.self.client),
-                                   "--listen-peer-urls=" + config.url_of({config.listen_host, peer.port}),
-                                   "--initial-advertise-peer-urls=" + config.url_of(peer),
-                                   "--initial-cluster=" + bootstrap.members,
-                                   "--initial-cluster-token=" + config.cluster + bootstrap.token,
-                                   fmt::format("--initial-cluster-state={}", bootstrap.is_new ? "new" : "existing")};
+  const std::string for_peers = config.url_of({config.listen_host, peer.port});
+  std::vector<std::string> command{
+      config.program,
+      "--name=" + config.self.name,
+      "--data-dir=" + config.data.string(),
+      "--listen-client-urls=" + config.client_url_of(for_clients),
+      "--advertise-client-urls=" + config.client_url_of(config.self.client),
+      "--listen-peer-urls=" + (config.is_peer_port_secure() ? secured(for_peers) : for_peers),
+      "--initial-advertise-peer-urls=" + config.url_of(peer),
+      "--initial-cluster=" + bootstrap.members,
+      "--initial-cluster-token=" + config.cluster + bootstrap.token,
+      fmt::format("--initial-cluster-state={}", bootstrap.is_new ? "new" : "existing")};
   if (const auto& files = config.security) {
     // Members and brokers alike must show a certificate from the cluster's authority.
     const std::string certificate = files->certificate, key = files->key, authority = files->authority;
     for (const std::string side : {"--", "--peer-"}) {
-      if (side == "--peer-" && config.plain_peers) continue;
       command.insert(command.end(), {side + "cert-file=" + certificate, side + "key-file=" + key,
                                      side + "trusted-ca-file=" + authority, side + "client-cert-auth=true"});
     }
@@ -88,7 +89,9 @@ Bootstrap Bootstrap::join(const Config& config, const Leader& leader) {
   const std::string own_url = config.url_of(config.self.peer());
   std::string members = config.self.name + '=' + own_url;
   for (const ListedMember& listed : leader.members)
-    if (listed.peer_url != own_url) members += fmt::format(",{:x}={}", listed.id, listed.peer_url);
+    if (listed.peer_url != own_url)
+      members +=
+          fmt::format(",{:x}={}", listed.id, listed.has_closed_peer_port ? secured(listed.peer_url) : listed.peer_url);
   return {members, false};
 }
 

@@ -15,6 +15,7 @@
 #include "tools/etcd_launcher/election_timeout.h"
 #include "tools/etcd_launcher/etcd_api.h"
 #include "tools/etcd_launcher/etcd_process.h"
+#include "tools/etcd_launcher/peer_port.h"
 #include "tools/etcd_launcher/trial_judge.h"
 #include "tools/etcd_launcher/waiting.h"
 #include "tools/etcd_launcher/watchdog.h"
@@ -51,7 +52,8 @@ std::string random_token() {
 Result<std::unique_ptr<Announcement>> announce(const Config& config, const tls::Context& tls, std::string_view text) {
   auto listener = os::listen_on({config.listen_host, config.self.peer().port});
   if (!listener) return listener.error();
-  return std::make_unique<Announcement>(std::move(*listener), tls, text);
+  return std::make_unique<Announcement>(std::move(*listener), config.is_peer_port_secure() ? tls : tls::Context(),
+                                        text);
 }
 
 /// Locks the data folder, if no other launcher has it and no etcd has our ports. This keeps us from judging the data of
@@ -86,6 +88,7 @@ class Launcher {
   Result<Bootstrap> prepare() {
     while (!ready_) {
       const std::optional<LogEnd> log = read_log_end(config_.data);
+      config_.has_closed_peer_port = log && is_peer_port_marked_closed(config_);
       if (auto error = log ? check_data(*log) : start_empty()) return *error;
     }
     if (former_address() != config_.self.peer().text())
@@ -327,11 +330,11 @@ Result<Bootstrap> prepare(Config& config, Certificates& certificates) {
   chmod(config.data.c_str(), S_IRWXU);  // etcd gives its folder this mode.
   if (config.others.empty()) {          // There is nobody to ask, or to copy from.
     config.election_timeout = needed_election_timeout(config);
+    config.has_closed_peer_port = is_peer_port_marked_closed(config);
     return Bootstrap::found(config);
   }
   const std::jthread renewer([&certificates](const std::stop_token& stop) { certificates.keep_renewing(stop); });
-  return Launcher(config, certificates.as_client(), config.plain_peers ? tls::Context() : certificates.as_server())
-      .prepare();
+  return Launcher(config, certificates.as_client(), certificates.as_server()).prepare();
 }
 
 }  // namespace

@@ -29,6 +29,7 @@ struct ListedMember {
   bool is_learner = false;
   std::uint64_t match = 0;  ///< The last index that it told the present leader it had saved. Zero if it has not said.
   bool awaits_snapshot = false;
+  bool has_closed_peer_port = false;  ///< etcd lists it with HTTPS, though `peer_url` is as Config::url_of() gives it.
 };
 
 /// What the leader reports, just after a majority has confirmed that it leads.
@@ -87,6 +88,9 @@ struct Survey {
   /// while etcd replays a log, it lists its first members as if none had served.
   bool must_give_way(const std::string& own_name, const LogEnd& log) const;
 };
+
+/// The same place with HTTPS.
+inline std::string secured(std::string_view url) { return "https" + std::string(url.substr(url.find(':'))); }
 
 /// Whether these are the members of an etcd that has never had a majority, as far as the one that lists them knows.
 bool has_never_served(const std::vector<ListedMember>& members);

@@ -128,6 +128,7 @@ TrialJudge::Keys TrialJudge::compare_keys(std::uint64_t sent, std::uint64_t late
 bool TrialJudge::starts_on_an_empty_folder() {
   Config alone = config_;
   alone.others.clear();
+  alone.has_closed_peer_port = false;
   alone.cluster += "-self-test";
   alone.data /= "self-test";
   std::error_code ignored;

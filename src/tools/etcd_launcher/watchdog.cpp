@@ -14,6 +14,7 @@
 #include "runtime/os/process.h"
 #include "tools/etcd_launcher/election_timeout.h"
 #include "tools/etcd_launcher/etcd_api.h"
+#include "tools/etcd_launcher/peer_port.h"
 #include "tools/etcd_launcher/remote_exec.h"
 
 namespace weir::launcher {
@@ -178,6 +179,7 @@ void start_watchdog(const Config& config, Certificates& certificates, bool is_fo
   std::thread(maintain, std::cref(config), std::cref(tls), std::ref(is_defragmenting)).detach();
   StallWatch stall_watch;
   ElectionWatch election_watch;
+  PeerPortCloser peer_port_closer;
   while (getppid() == member) {
     std::this_thread::sleep_for(kWatchdogInterval);
     if (is_shut_out(api, config, is_founding))
@@ -186,6 +188,8 @@ void start_watchdog(const Config& config, Certificates& certificates, bool is_fo
       os::log("etcd_stalled", config.self.name + " starts again, because it takes no entries from the leader");
     else if (!is_defragmenting && election_watch.needs_longer_timeout(api, config))
       os::log("etcd_far_apart", config.self.name + " starts again, with more time for elections");
+    else if (!is_defragmenting && peer_port_closer.needs_restart(api, config))
+      os::log("etcd_closing", config.self.name + " starts again, to ask its peers for certificates too");
     else
       continue;
     relaunch(member, config);
