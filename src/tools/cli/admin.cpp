@@ -273,7 +273,8 @@ const Registration recover_command("recover", "Restart a log whose other copy is
   command.option("LOG", flags.log, "The log's name, as weir status shows it").not_empty();
   command.option("--on", flags.broker, "The broker that is to lead it, from its own copy").value_name("BROKER");
   command.flag("--all", flags.all, "Recover every log that waits, each from its best copy");
-  command.flag("--empty", flags.empty, "No copy is left: start afresh. Sessions that lose something are told so");
+  command.flag("--empty", flags.empty,
+               "Start afresh, giving up any older copy. Sessions that lose something are told so");
   command
       .option("--site", flags.site,
               "Give this site up for good: retire its brokers, and start afresh the logs that only it had")
