@@ -7,6 +7,9 @@ The opposite happened too: a group that was newer than the restore told its sess
 
 **Fix.** Every group logs `RestoreNoted` when it first hears of the restore, with a break if it has started since the backup. A [suspected restore](feed-that-is-waiting-for-a-restore-publishes-its-numbers-twice.md) waits for the last stream, however long.
 
+**Still open.** If the late log is the only one that shows the restore, the others' starts may be nearer in time to its start before the backup, or over a day away. They then seem to have kept running. Counting every start since its own
+earlier one would make one log's loss a restore of everything whenever the other sites had been restarted in between. No log records when its backup was taken, which would tell the two apart. `RestoreFaults.AGroupThatStartsLong...` is expected to fail.
+
 **Test.** `LateNotice.AGroupThat...`, `LateNotice.SoDoesOne...`, `LateNotice.AStreamThatStartsDaysLater...` and `tests/model/notice.pml`.
 
 **Cost.** One entry in every group for each restore. If one log goes back while every stream is down or has just restarted, that counts as a restore of everything, however late those streams return.

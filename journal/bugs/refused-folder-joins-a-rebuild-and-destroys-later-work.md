@@ -7,11 +7,15 @@ Its placements had higher revisions than the real ones, so logs waited, and `wei
 
 **Fix.** It records that before it exits, and then exits whenever etcd is empty or being rebuilt. A whole etcd that accepts the folder lifts the mark, so that everything can still be restored again.
 
-**Still open.** A folder that was never refused is accepted if it first starts while etcd is empty. Preferring the placement with the later start would not be enough, since the broker
-also passes its own to its peers, and its membership and names have no start to compare. That has not been built.
+**Later.** A folder that had never been refused was still accepted if it first started while etcd was empty. Preferring the placement with the later start would not be enough, since the broker
+also passes its own to its peers, and its membership and names have no start to compare. So brokers now show each other the streams' starts, in etcd's key `latest-starts`, before they write anything or link to a peer.
+One that has just started, and finds etcd empty, waits for five brokers or most of its cluster to do so.
 
-**Test.** `PartialRestore.KeepsAFolderThatItHasRefused...` and `PartialRestore.AcceptsAFolderThatItHasRefused...`. `RestoreFaults.AFolderThatMissedIt...` is expected to fail.
+**Still open.** That wait ends after ten seconds, so a folder that is alone with an empty etcd for longer is accepted. It then looks like the one disk that is left of a cluster, whose other brokers have empty disks
+and cannot say anything until a rebuild has begun. An operator's order to go on without them also needs a broker that has joined.
 
-**Cost.** One more field in the broker's copy of the directory.
+**Test.** `PartialRestore.KeepsAFolderThatItHasRefused...`, `PartialRestore.AcceptsAFolderThatItHasRefused...` and `RestoreAndAnEmptiedEtcd.*`. `RestoreFaults.AFolderThatMissedIt...` is expected to fail.
+
+**Cost.** One more field in the broker's copy of the directory, and one more read of etcd for each broker in a rebuild. If etcd is empty and most brokers are down or have empty disks, the rebuild begins ten seconds later.
 
 **Found by** an independent test of the operator's tools.

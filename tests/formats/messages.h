@@ -7,6 +7,7 @@
 #include "core/cluster/link_messages.h"
 #include "core/directory/holder_record.h"
 #include "core/directory/keys.h"
+#include "core/directory/latest_starts.h"
 #include "core/directory/peer_poll.h"
 #include "core/edge/sessions/session_table.h"
 #include "core/flow/messages.h"
@@ -110,6 +111,7 @@ void for_each_message(Visit&& visit) {
   visit("weir.journal.Update", directory::LocalCopy::Update{});
   visit("weir.directory.Root", directory::Root{});
   visit("weir.directory.RebuildOrder", directory::RebuildOrder{});
+  visit("weir.directory.LatestStarts", directory::LatestStarts{});
   visit("weir.directory.Membership", Membership{});
   visit("weir.directory.Holder", directory::Holder{});
   visit("weir.directory.Placement", Placement{});

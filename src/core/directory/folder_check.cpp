@@ -1,6 +1,5 @@
 #include "core/directory/folder_check.h"
 
-#include "core/cluster/placements.h"
 #include "core/directory/keys.h"
 #include "ports/name_keys.h"
 #include "protocol/directory_value.h"
@@ -12,12 +11,24 @@ std::string key_of_stream(std::size_t stream) { return std::string(kStreamKeys) 
 
 }  // namespace
 
+std::vector<Placement> known_streams(const LocalCopy& local) {
+  std::vector<Placement> streams;
+  while (local.values().contains(key_of_stream(streams.size()))) {
+    const Bytes stored = local.values().at(key_of_stream(streams.size())).bytes;
+    streams.push_back(decode_directory_value<Placement>(stored).value_or(Placement{}));
+  }
+  return streams;
+}
+
+bool has_missed_a_restore(LogPosition known, bool is_member, const std::vector<Restart>& restarts) {
+  return std::ranges::any_of(restarts, [&](const Restart& restart) {
+    return !restart.is_ordered && restart.id > known.start && (restart.after < known || !is_member);
+  });
+}
+
 void FolderCheck::note_what_is_known() {
   std::vector<LogPosition> streams;
-  while (local_.values().contains(key_of_stream(streams.size()))) {
-    const Bytes stored = local_.values().at(key_of_stream(streams.size())).bytes;
-    streams.push_back(decode_directory_value<Placement>(stored).value_or(Placement{}).beginning());
-  }
+  for (const Placement& placement : known_streams(local_)) streams.push_back(placement.beginning());
   if (!streams.empty()) local_.set_unchecked_streams(std::move(streams));
 }
 
@@ -31,16 +42,12 @@ bool FolderCheck::has_passed(std::uint64_t generation) {
   return false;
 }
 
-/// The cluster has been restored if a stream has since started from an earlier placement than this broker knew, or has
-/// started and this broker has never joined.
 void FolderCheck::check_stream(std::uint64_t generation, std::size_t stream, bool is_member) {
   if (stream >= local_.header().unchecked_streams.size()) return local_.set_unchecked_streams({});
   const LogPosition known = local_.header().unchecked_streams[stream];
   read(generation, key_of_stream(stream), [=, this](Bytes stored) {
     const Placement placement = decode_directory_value<Placement>(stored).value_or(Placement{});
-    for (const Restart& restart : placement.restarts)
-      if (!restart.is_ordered && restart.id > known.start && (restart.after < known || !is_member))
-        return lifetime_.stop_as_left_behind();
+    if (has_missed_a_restore(known, is_member, placement.restarts)) return lifetime_.stop_as_left_behind();
     check_stream(generation, stream + 1, is_member);
   });
 }

@@ -1,9 +1,17 @@
 #pragma once
 
+#include "core/cluster/placements.h"
 #include "core/directory/broker_lifetime.h"
 #include "core/directory/local_copy.h"
 
 namespace weir::directory {
+
+/// The placements of the streams that the local copy has, from the first on.
+std::vector<Placement> known_streams(const LocalCopy& local);
+
+/// The cluster has been restored if a stream has since started from an earlier placement than a broker knows, or has
+/// started and that broker has never joined.
+bool has_missed_a_restore(LogPosition known, bool is_member, const std::vector<Restart>& restarts);
 
 /// A broker that has missed a rebuild may also have missed a restore, and its logs then have entries of a history that
 /// the cluster has left. This finds that out before the broker uses the directory. EtcdState owns it.

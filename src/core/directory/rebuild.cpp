@@ -4,6 +4,7 @@
 #include "core/cluster/placements.h"
 #include "core/cluster/routine_interval.h"
 #include "core/cluster/settings.h"
+#include "core/directory/latest_starts.h"
 #include "ports/name_keys.h"
 #include "protocol/directory_value.h"
 
@@ -77,6 +78,8 @@ void Rebuild::on_root(const Store::Value& stored) {
   if (!root || root->cluster != cluster) return owner_.on_foreign_root();
   // Only a whole etcd can show that the cluster has been restored once more.
   if (local_.header().is_left_behind && (stored.revision == 0 || !root->is_complete)) return owner_.on_left_behind();
+  if (!root->is_complete && !attempt_->has_compared_histories)
+    return get(LatestStarts::kKey, [=, this](const Store::Answer& answer) { compare_histories(answer.value, stored); });
   if (root->generation < next) {
     if (root->is_complete && !owner_.is_known_to_share_history() && attempt_->checked_root != stored.revision)
       return check_for_another_history(*root, stored);

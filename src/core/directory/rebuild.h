@@ -17,6 +17,7 @@ using Entries = std::vector<std::pair<std::string, Directory::Value>>;
 /// One broker's share of writing a new generation of etcd's contents. EtcdState owns it for as long as the rebuild
 /// lasts. There is no coordinator, and every broker takes these steps:
 ///
+///  0. It makes sure that its folder has not missed a restore (rebuild_histories.cpp).
 ///  1. It marks the root as incomplete at the next generation, unless another has. That stops all other brokers too.
 ///  2. It writes every value that it knows, unless etcd has a newer one for that key by then.
 ///  3. It writes its "done" key, which says whether etcd still had the newest write that this broker knew of.
@@ -74,6 +75,7 @@ class Rebuild {
   /// All progress since step 1. Answers hold a weak pointer to it, so they are ignored once it has been replaced.
   struct Attempt {
     std::uint64_t generation = 0;  ///< Zero until step 1 is done.
+    bool has_compared_histories = false;
     std::optional<std::uint64_t> interruptions;
     Store::WriteId newest;
     std::deque<Entries::value_type> unwritten;
@@ -116,6 +118,9 @@ class Rebuild {
   void write_done_key(const std::string& key);
   void read_done_key(const std::string& key);
 
+  // Step 0 (rebuild_histories.cpp). `stored` is etcd's LatestStarts.
+  void compare_histories(const Store::Value& stored, const Store::Value& root);
+
   // Before step 3, at a new address (rebuild_moves.cpp).
   void move_with_others(Membership membership, const Store::Value& stored);
   void replace_membership(const Membership& membership, const Store::Value& stored);
@@ -133,6 +138,7 @@ class Rebuild {
   std::shared_ptr<Attempt> attempt_ = std::make_shared<Attempt>();
   std::set<std::string> given_up_;
   Instant next_root_read_;
+  Instant waits_until_ = kNever;  ///< For other brokers to reach step 0.
 };
 
 }  // namespace weir::directory

@@ -120,6 +120,69 @@ TEST_F(PartialRestore, KeepsAFolderThatItHasRefusedOutOfALaterRebuild) {
   until_received(successor(absent), later);
 }
 
+/// The parameter is by how many seconds the folder's broker starts before the others.
+class RestoreAndAnEmptiedEtcd : public Restore, public testing::WithParamInterface<int> {
+ protected:
+  void expect_to_be_kept_out(Machine& stale) {
+    Subscriber& absent = absent_reader();
+    absent.life().may_end_with.reset();
+    const Publication& later = publish_once();
+    restart_all([&] {
+      cluster->etcd().lose_data();
+      if (GetParam() == 0) stale.gone = false;
+      if (GetParam() > 0) stale.start();
+      pass(GetParam() * 1s);
+    });
+    pass(20s);
+    EXPECT_FALSE(stale.up());
+    stale.gone = true;
+    until_received(successor(absent), later);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, RestoreAndAnEmptiedEtcd, testing::Values(0, 5));
+
+TEST_P(RestoreAndAnEmptiedEtcd, KeepOutAFolderThatIsNewerThanTheBackup) {
+  begin();
+  back_up_all();
+  Machine& added = cluster->join(0);
+  pass(10s);
+  kill_for_good(added);
+  restore_all();
+  expect_to_be_kept_out(added);
+}
+
+TEST_P(RestoreAndAnEmptiedEtcd, KeepItOutThoughItKnowsOfFailoversAndOfARebuild) {
+  begin();
+  back_up_all();
+  Machine& added = cluster->join(0);
+  pass(10s);
+  command(broker("a3"), R"({"op":"rebuild","replace":0})");
+  for (int round = 0; round < 3; ++round) fail_over_and_back(primary());
+  kill_for_good(added);
+  restore_all();
+  expect_to_be_kept_out(added);
+}
+
+TEST_P(RestoreAndAnEmptiedEtcd, KeepOutNoFolderThatHasOnlyMissedAStart) {
+  begin();
+  back_up_all();
+  Machine& late = broker("a4");
+  restart_all([&] {
+    for (Machine* machine : cluster->machines()) machine->drive().damage(Damage::rolled_back);
+    cluster->etcd().restore();
+    late.gone = true;
+  });
+  restart_all([&] {
+    cluster->etcd().lose_data();
+    late.gone = false;
+    late.start();
+    pass(GetParam() * 1s);
+  });
+  pass(10s);
+  EXPECT_TRUE(late.up());
+  publish_once();
+}
+
 TEST_F(PartialRestore, AcceptsAFolderThatItHasRefusedIfAllOthersAreRestoredAgain) {
   begin();
   back_up_all();

@@ -34,7 +34,7 @@ TEST_F(RestoreFaults, SnapshotsDoNotYetStartUnaidedIfEtcdWasEmptiedBetweenThem) 
   EXPECTED_TO_FAIL(EXPECT_FALSE(waits));
 }
 
-TEST_F(RestoreFaults, AFolderThatMissedItIsNotYetRefusedIfItFirstMeetsAnEmptyEtcd) {
+TEST_F(RestoreFaults, AFolderThatMissedItIsNotYetRefusedIfItIsLongAloneWithAnEmptyEtcd) {
   begin();
   back_up_all();
   Machine& added = cluster->join(0);
@@ -44,6 +44,8 @@ TEST_F(RestoreFaults, AFolderThatMissedItIsNotYetRefusedIfItFirstMeetsAnEmptyEtc
   restart_all([&] {
     cluster->etcd().lose_data();
     added.gone = false;
+    added.start();
+    pass(15s);
   });
   pass(20s);
   EXPECTED_TO_FAIL(EXPECT_FALSE(added.up()));
@@ -80,6 +82,28 @@ TEST_F(RestoreFaults, AnAbsentSessionIsStillToldTwiceOfWhatItsGroupAndAStreamHav
   EXPECTED_TO_FAIL(EXPECT_FALSE(next.ending()));
   EXPECT_THAT(next.received(), testing::ElementsAre(kept.serial));
   until_received(accept_gap(absent), publish_once());
+}
+
+TEST_F(RestoreFaults, AGroupThatStartsLongAfterTheOthersDoesNotYetShowThemTheRestore) {
+  begin();
+  restart_all();
+  Subscriber& absent = absent_reader();
+  back_up_all();
+  Subscriber& running = subscriber("running", "a3");
+  running.life().may_end_with = Code::data_lost;
+  const std::array late{&broker("a3"), &broker("a4")};
+  restart_all([&] {
+    for (Machine* machine : cluster->machines()) machine->drive().damage(Damage::rolled_back);
+    cluster->etcd().restore();
+    for (Machine* machine : late) machine->gone = true;
+  });
+  pass(20s);
+  for (Machine* machine : late) machine->gone = false;
+  for (Machine* machine : late) machine->start();
+  EXPECT_EQ(ending_of(running), Code::data_lost);
+  Subscriber& back = successor(absent);
+  pass(10s);
+  EXPECTED_TO_FAIL(EXPECT_EQ(back.ending(), Code::data_lost));
 }
 
 TEST_F(RestoreFaults, ASessionThatAcceptsTheGapStillHasTheBackupsFilters) {
