@@ -281,6 +281,24 @@ class NewMachines(WeirTest):
         self.assertEqual(live.events(1), [{"n": 3}])
         self.subscribe("a1", "new", "n > 0")
 
+    def test_a_backup_starts_at_the_clusters_former_addresses_though_one_folder_is_empty(self):
+        home, reserve = ["127.6.0.1", "127.6.0.2", "127.6.0.3"], ["127.6.1.1", "127.6.1.2", "127.6.1.3"]
+        nodes = self.start_on(home, self.folder / "home", etcd=home[:1])
+        self.init(self.folder / "home")
+        self.await_health()
+        stop(self.subscribe("a1", "desk", "n > 0").process)
+        self.back_up(nodes)
+        nodes = self.start_on(reserve, self.folder / "reserve", etcd=reserve[:1], data="copy")
+        self.await_health()
+        self.publish("a1", [{"n": 1}])
+        for node in nodes:
+            stop(node)
+        for name in "a1", "a2":
+            shutil.copytree(self.folder / "copy" / name, self.folder / "returned" / name)
+        self.start_on(home, self.folder / "home-again", etcd=home[:1], data="returned")
+        self.await_health()
+        self.assertEqual(self.resume("a1", "desk").events(1), [{"n": 1}])
+
     def back_up(self, nodes):
         for node in nodes:
             stop(node)

@@ -93,8 +93,10 @@ void MembershipWatcher::enrol(const Directory::Value& current) {
 std::optional<Member> MembershipWatcher::wanted_move(const Membership& membership) {
   const BrokerId id = membership.find(self_.name);
   if (enrolled() || id == kNoBroker || is_listed(membership, self_)) return std::nullopt;
-  if (stop_if_replaced(membership) || must_challenge(membership, membership[id])) return std::nullopt;
-  return self_;
+  if (stop_if_replaced(membership) || is_displaced_in(membership)) return std::nullopt;
+  Member wanted = self_;
+  wanted.is_challenged = must_challenge(membership, membership[id]);
+  return wanted;
 }
 
 bool MembershipWatcher::must_challenge(const Membership& membership, const Member& listed) const {

@@ -51,6 +51,7 @@ class MembershipWatcher {
   void work();
   HolderProbe& probe() { return probe_; }
   /// Returns this broker's addresses, if all that keeps it from enrolling is that the membership has others.
+  /// They are marked `is_challenged` if it may take them only when every other broker moves too.
   std::optional<Member> wanted_move(const Membership& membership);
 
   /// Reads the membership afresh, and says whether the directory answered.

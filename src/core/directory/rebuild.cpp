@@ -174,7 +174,7 @@ void Rebuild::on_membership(const Store::Value& stored, Store::Revision root_rev
            attempt_->moving_revision = answer.value.revision;
            if (answer.swapped) attempt_->moves[moving_key(key)] = *move;
          });
-  } else if (move && !has_read_logs) {
+  } else if (move && !move->is_challenged && !has_read_logs) {
     move_with_others(std::move(*membership), stored);
   } else if (key == attempt_->done_as) {
     wait_for_others(std::move(*membership), stored, root_revision);

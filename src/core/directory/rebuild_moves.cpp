@@ -12,10 +12,14 @@ void Rebuild::move_with_others(Membership membership, const Store::Value& stored
   Attempt& attempt = *attempt_;
   attempt.waiting_for.clear();
   std::vector<Member*> retired;
+  std::vector<std::pair<Member*, const Member*>> returning;
   for (Member& member : membership.members) {
     const std::string done = done_key(attempt.generation, member.name, member.tenure), moving = moving_key(done);
     if (const auto move = attempt.moves.find(moving); move != attempt.moves.end()) {
-      move_member(member, move->second);
+      if (move->second.is_challenged)
+        returning.emplace_back(&member, &move->second);
+      else
+        move_member(member, move->second);
       continue;
     }
     if (member.retired) retired.push_back(&member);
@@ -35,6 +39,8 @@ void Rebuild::move_with_others(Membership membership, const Store::Value& stored
   if (attempt.staying.empty()) {
     ++membership.relocations;
     for (Member* member : retired) leave_address(*member);
+    // Nor is an empty disk at a former address then a replaced machine that has come back alone.
+    for (const auto& [member, to] : returning) move_member(*member, *to);
   }
   replace_membership(membership, stored);
 }
