@@ -58,6 +58,29 @@ class Backups(WeirTest):
         last = desk.next()
         self.assertEqual((last["type"], last.get("code")), ("fatal", "data_lost"))
 
+    def test_a_restored_session_is_told_in_place_of_a_listing_of_its_old_filters(self):
+        self.start()
+        stop(self.subscribe("a1", "desk", "n > 0").process)
+        self.publish("a1", [{"n": 1}])
+        self.back_up()
+        witness = self.subscribe("a2", "witness", "n < 0")
+        self.assertEqual(stop(self.process), 0)
+        shutil.rmtree(self.folder / "cluster")
+        shutil.copytree(self.folder / "backup", self.folder / "cluster")
+        self.start()
+        self.assertEqual(witness.next().get("code"), "data_lost")
+
+        server = "--server", self.brokers["a1"]["client"]
+        wait_until(lambda: "in doubt" in weir("session", "show", "desk", *server).stdout, "the doubt to show")
+        result = weir("sub", "--session", "desk", "--resume", "--list", "--json", *server)
+        lines = [json.loads(line) for line in result.stdout.splitlines()]
+        self.assertNotIn("subscriptions", [line["type"] for line in lines])
+        self.assertEqual(lines[-1].get("code"), "data_lost")
+        next_process = self.resume("a1", "desk", "--accept-gap", "--list")
+        while (line := next_process.next())["type"] == "event":
+            pass
+        self.assertEqual([held["id"] for held in line["subscriptions"]], [1])
+
     def test_ids_rise_though_the_whole_cluster_is_restored(self):
         self.start()
         self.assertEqual(self.publish_one("known"), 1)

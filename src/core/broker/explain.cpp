@@ -133,7 +133,7 @@ json::object locate(Roles& roles, EventView event, std::string_view session, std
 Result<json::object> explain_at_edge(Roles& roles, const ExplainQuery& query, std::string_view session) {
   const EventView event = query.event;
   if (query.first_entry > 0) return json::object{{"summary", evaluate_summary(roles.edge.upstream().summary(), query)}};
-  const auto [record, attached] = find_session(roles.edge, session);
+  const auto [record, attached, is_in_doubt] = find_session(roles.edge, session);
   if (!record) return Error{Code::unavailable, "the session has just moved"};
   // If a tenant's filter brings this broker down, its session must get the blame, and then stay in quarantine.
   std::optional<LoadMarker::Step> step;
@@ -144,7 +144,7 @@ Result<json::object> explain_at_edge(Roles& roles, const ExplainQuery& query, st
     step.emplace(roles.edge.load_marker(), attached);
   }
   json::object hop{{"role", "edge"},
-                   {"state", SessionLookup{record, attached}.state()},
+                   {"state", SessionLookup{record, attached, is_in_doubt}.state()},
                    {"subscriptions", record->selectors.size()}};
   const Account* account = roles.services.context.tenants.accounts.owner_of(session);
   std::vector<wire::SubscriptionId> accepting = read_selectors(hop, *record, account, query);

@@ -26,14 +26,15 @@ json::array groups_led(const Edge& edge) {
 
 std::string_view SessionLookup::state() const {
   if (record->ended != Code::ok) return name_of(record->ended);
-  return record->is_stopped_at_gap ? "stopped at a gap" : state_of(attached);
+  if (record->is_stopped_at_gap) return "stopped at a gap";
+  return is_in_doubt ? "in doubt" : state_of(attached);
 }
 
 SessionLookup find_session(const Edge& edge, std::string_view name) {
   for (const auto& [log, group] : edge.groups())
     if (const SessionTable::Session* record = group.session_table().find(name);
         record && !edge.is_a_deleted_tenants(*record))
-      return {record, group.attached(record->number)};
+      return SessionLookup::of(group, *record);
   return {};
 }
 
@@ -53,7 +54,7 @@ json::object list_sessions(const Edge& edge, const std::string& prefix, std::str
   for (const auto& [name, place] : page) {
     const auto [group, record] = place;
     sessions.push_back({{"name", name.substr(prefix.size())},
-                        {"state", SessionLookup{record, group->attached(record->number)}.state()},
+                        {"state", SessionLookup::of(*group, *record).state()},
                         {"subscriptions", record->selectors.size()},
                         {"lag_ms", lag_of(edge, *group, *record) / 1ms}});
   }

@@ -22,7 +22,11 @@ boost::json::array tenant_figures(const Edge& edge, const Accounts& accounts);
 struct SessionLookup {
   const SessionTable::Session* record = nullptr;
   const Session* attached = nullptr;
+  bool is_in_doubt = false;  ///< See SessionTable::is_in_doubt().
 
+  static SessionLookup of(const SessionGroup& group, const SessionTable::Session& record) {
+    return {&record, group.attached(record.number), group.session_table().is_in_doubt(record)};
+  }
   std::string_view state() const;
 };
 

@@ -4,8 +4,13 @@ namespace weir {
 
 void SubscriptionLister::list(ChannelKey channel_key, wire::SubscriptionId first) {
   constexpr std::size_t kBytesInAPage = 64 << 10, kBytesOfAnId = 32;
-  const Session* session = sessions_.find(channel_key);
+  Session* session = sessions_.find(channel_key);
   if (!session || !session->is_active() || session->state == Session::State::opening) return;
+  // Such a session is otherwise told once it has had its events, but its filters may not be those that were answered.
+  if (SessionGroup& group = *session->group; group.session_table().is_in_doubt(session->record())) {
+    group.write(group.session_table().note_of_a_stop(session->number(), /*lacks_changes=*/true));
+    return sessions_.end(*session, doubt_reason());
+  }
   wire::Listed page{channel_key.channel};
   std::size_t bytes = served_.insert(channel_key).second ? 0 : kBytesInAPage;
   const auto next = session->record().selectors.visit_from(first, [&](const Selectors::Item& item) {
