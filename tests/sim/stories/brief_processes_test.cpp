@@ -34,5 +34,47 @@ TEST(BriefProcesses, AreSentCheckpointsBetweenEventsThatWereSavedFarApart) {
   EXPECT_EQ(order, "event checkpoint event checkpoint event checkpoint event checkpoint ");
 }
 
+TEST(BriefProcesses, ThatConflateAreSentCheckpointsBeyondWhatTheirBookmarkCovers) {
+  SecureCluster secure;
+  secure.add_tenant("acme");
+  const auto open = [&](std::uint64_t instance, std::uint32_t conflate_ms) {
+    wire::Open request{.role = wire::Role::subscriber, .name = "desk", .instance = instance};
+    request.conflate_ms = conflate_ms;
+    request.wants_sources = request.takes_receipts = true;
+    RawConnection& connection = secure.connect("acme");
+    connection.withhold_confirmations();
+    const RawChannel channel = secure.open("acme", connection, request);
+    channel.connection->withhold_confirmations();
+    return channel;
+  };
+  RawChannel feed = secure.open("acme", secure.connect("acme"), wire::Role::publisher, "feed");
+  RawChannel first = open(1, 10);
+  first.subscribe("n = 1");
+  secure.until([&] { return first.is_answered(); }, "the filter to be in force");
+  Event event;
+  event.set("n", 1);
+  for (int second = 0; second < 4; ++second) {
+    feed.publish({event});
+    secure.world().run_for(1s);
+  }
+  const wire::Opened name = feed.connection->received<wire::Opened>().back();
+  const std::string bookmark = fmt::format("{}:{}\n", name.id_name, name.id_base + 3);
+  first.connection->send(wire::Close{.channel = first.number, .graceful = true, .bookmark = bookmark});
+  secure.world().run_for(1s);
+
+  const RawChannel second = open(2, 10);
+  secure.world().run_for(1s);
+  for (const std::string& frame : second.connection->frames()) {
+    if (frame.front() == raw(wire::ClientType::deliveries)) break;
+    wire::dispatch<wire::Checkpoint>(frame,
+                                     [&](const auto& sent) { second.connection->send(wire::Confirm{sent.number}); });
+  }
+  secure.world().run_for(1s);
+  const RawChannel third = open(3, 0);
+  secure.world().run_for(1s);
+  const auto is_delivery = [](Bytes frame) { return frame.front() == raw(wire::ClientType::deliveries); };
+  EXPECT_EQ(std::ranges::count_if(third.connection->frames(), is_delivery), 1);
+}
+
 }  // namespace
 }  // namespace weir::sim

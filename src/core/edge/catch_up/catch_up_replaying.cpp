@@ -157,7 +157,7 @@ std::size_t CatchUp::space_checkpoints_in_time(ReplayGroup& replay_group, std::s
   wire::EventTime& checkpoint_at = replay_group.checkpoint_at[batch.stream];
   if (const wire::EventTime time = time_of(batch.next); time >= checkpoint_at) {
     for (const SessionRef& member : replay_group.with_bookmarks)
-      if (replay_group.has(member)) checkpoints_.send_if_any_was_delivered(*member->connection);
+      if (replay_group.has(member)) checkpoints_.send_if_it_has_moved_on(*member);
     const Duration age = flows_.context.read_time_of_day() - time * 1ns;
     checkpoint_at = time + std::max(kLeastSpacing, age / kPartsOfAge) / 1ns;
   }

@@ -146,10 +146,11 @@ void ChangeCommitter::start(Session& session, std::uint64_t client_has) {
     diversion.resume_interval(context_.clock.now + session.options.conflate_left);
     if (session.logged()) diversion.begin_waiting(session.logged(), session.record().sent_through);
   }
-  // Of the clients of 0.2.0 and earlier, only the gateway's read a bookmark.
-  if (const SessionTable::Session& record = session.record();
-      !session.options.takes_receipts && record.rank == wire::kNoRank && session.logged() && !record.bookmark.empty())
-    writer_.divert(session).skip_what_was_handled(record.bookmark);
+  // Of the clients of 0.2.0 and earlier, only the gateway's read a bookmark. And no checkpoint could pass what is
+  // queued.
+  const bool ignores_bookmark = !session.options.takes_receipts && session.record().rank == wire::kNoRank;
+  if ((ignores_bookmark || session.options.conflate > 0s) && session.logged() && !session.record().bookmark.empty())
+    writer_.divert(session).skip_what_was_handled(session.record().bookmark);
   if (!session.options.takes_leaves) return;
   for (const auto& [id, snapshot] : session.record().wanting_leaves) {
     writer_.divert(session).set_leaves(id, true);

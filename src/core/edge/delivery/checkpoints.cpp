@@ -116,8 +116,10 @@ void Checkpoints::send_if_much_was_delivered(ClientConnection& connection) {
   send_routine(connection);
 }
 
-void Checkpoints::send_if_any_was_delivered(ClientConnection& connection) {
-  if (connection.output().has_unconfirmed) send_routine(connection);
+void Checkpoints::send_if_it_has_moved_on(Session& session) {
+  const bool is_waiting = session.is_diverted() && session.diversion()->is_waiting() && !session.is_looking_ahead();
+  if (is_waiting) session.diversion()->note_reached(offsets_.reached(session));
+  if (is_waiting || session.connection->output().has_unconfirmed) send_routine(*session.connection);
 }
 
 void Checkpoints::send_routine(ClientConnection& connection) {

@@ -44,8 +44,8 @@ class Checkpoints {
   /// written far ahead of a slow reader, which would otherwise have nothing to confirm until it had read them all.
   /// Every live batch so far must have been delivered.
   void send_if_much_was_delivered(ClientConnection& connection);
-  /// The same, however little has been delivered since the last checkpoint.
-  void send_if_any_was_delivered(ClientConnection& connection);
+  /// The same, however little the session's replay has delivered or dropped since the last checkpoint.
+  void send_if_it_has_moved_on(Session& session);
   /// About how many bytes of events come between two such checkpoints, on a connection with few sessions.
   std::size_t spacing_bytes() const { return settings_[setting::chunk_bytes] / 4; }
   /// Says that the session's record has refusals of changes, which can be dropped once the client has heard them.

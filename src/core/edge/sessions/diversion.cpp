@@ -92,14 +92,14 @@ bool Diversion::is_wanted(wire::Source source, std::uint64_t number, Ids& ids) {
       return (has_new_value && std::ranges::binary_search(last_value_.ids, id)) || !wanting_leaves_.contains(id);
     };
     ids.erase(std::remove_if(ids.begin(), ids.end(), is_not_told), ids.end());
-    return !ids.empty() && !was_handled(source, number);
+    return !ids.empty();
   }
   if (source.kind() == wire::Source::Kind::value) {
     last_value_.number = number;
     last_value_.ids = ids;
     last_value_.publisher.assign(publisher.begin(), publisher.end());
   }
-  return !was_handled(source, number);
+  return true;
 }
 
 bool Diversion::passes(const wire::SplitPublication& event, Bytes recipient, KeyOfLeave& keys, Buffer& out) {
@@ -108,7 +108,7 @@ bool Diversion::passes(const wire::SplitPublication& event, Bytes recipient, Key
   Ids ids;
   read_ids(in, ids);
   const wire::Source source(event.publisher);
-  if (!is_wanted(source, event.number, ids)) return false;
+  if (!is_wanted(source, event.number, ids) || was_handled(source, event.number)) return false;
   if (source.kind() != wire::Source::Kind::replaced) return true;
   wire::write(out, wire::Left{channel_, event.publisher, event.number, keys.of(event), {ids.begin(), ids.end()}});
   return false;
@@ -118,14 +118,15 @@ bool Diversion::passes(const wire::SplitPublication& event, Bytes recipient, Key
 void Diversion::take(const wire::DeltaDecoder& event, Ids& ids, Bytes frames, Buffer& out) {
   const wire::Source source(event.publisher);
   const bool is_leave = source.kind() == wire::Source::Kind::replaced;
-  if (!is_wanted(source, event.number, ids)) return;
+  if (!is_wanted(source, event.number, ids) || (conflate_ == 0s && was_handled(source, event.number))) return;
   if (conflate_ == 0s && !is_leave) return out.append(frames);
   Update update{is_leave, std::string(event.publisher), event.number, {}, {ids.begin(), ids.end()}, stream_};
   update.event.reserve(event.shape.size() + event.values.size());
   update.event.append(event.shape).append(event.values);
   if (conflate_ == 0s) return write(update, out);
   if (is_repeat(update)) return;
-  if (looking_from_) return queue_.drop_obsolete(update);
+  // One that was handled may have replaced a value of an older series, which the bookmark does not cover.
+  if (looking_from_ || was_handled(source, event.number)) return queue_.drop_obsolete(update);
   queue_.push(std::move(update));
 }
 
@@ -159,6 +160,10 @@ void Diversion::flush(Buffer& out, Instant now, OffsetVector reached, const std:
   else if (!queue_.empty())
     next_flush_ = std::max(next_flush_, now + kPollWhileWaiting);
   reservation_ = MemoryReservation(tenants_bytes_, queue_.bytes());
+  note_reached(std::move(reached));
+}
+
+void Diversion::note_reached(OffsetVector reached) {
   if (!queue_.empty()) {
     Offsets sent = *reached;
     for (const std::uint32_t stream : queue_.streams()) sent[stream] = (*before_queue_)[stream];

@@ -43,7 +43,7 @@ class Diversion {
       : channel_(channel), conflate_(conflate), tenants_bytes_(tenants_bytes) {}
 
   void set_leaves(wire::SubscriptionId id, bool are_wanted);
-  /// Drops the events and leaves that the bookmark covers, for a client that would not. Only its last lines are read.
+  /// Drops the events and leaves that the bookmark covers. Only its last lines are read.
   void skip_what_was_handled(Bytes bookmark);
   bool is_needed() const { return conflate_ > 0s || !wanting_leaves_.empty() || !handled_.empty(); }
 
@@ -64,6 +64,9 @@ class Diversion {
   /// `reached`, if it is known, is how far the session has then been sent its events. The updates of the streams that
   /// are marked in `waiting` stay in the queue.
   void flush(Buffer& out, Instant now, OffsetVector reached, const std::vector<bool>& waiting = {});
+  /// Lets the next checkpoint go that far in the streams of which nothing is queued. Unless the queue is empty, the
+  /// session must be waiting.
+  void note_reached(OffsetVector reached);
   void discard_queue();
 
   /// Call it when a session is opened that has been confirmed up to those offsets. No earlier process was sent anything

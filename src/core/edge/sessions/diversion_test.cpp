@@ -41,6 +41,28 @@ TEST_F(DiversionTest, SkipsExactlyWhatABookmarkCovers) {
   EXPECT_TRUE(sends("c", 1));
 }
 
+TEST_F(DiversionTest, AValueThatWasHandledStillReplacesOneOfAnOlderSeries) {
+  constexpr std::uint64_t kOfALaterSeries = std::uint64_t{1} << wire::kBitsWithinSeries | 1;
+  Diversion conflating(1, 1s, tenants_bytes);
+  conflating.skip_what_was_handled(fmt::format("p:{}\n", kOfALaterSeries));
+  Event event;
+  event.set("key", 1);
+  std::string source;
+  wire::Source::write(source, "p", 1, Kind::value, Bytes("\0", 1));
+  Buffer out;
+  for (const std::uint64_t number : {std::uint64_t{1}, kOfALaterSeries}) {
+    Buffer frame;
+    const std::size_t start = wire::begin_frame(frame, wire::ClientType::deliveries);
+    wire::DeltaEncoder::write_alone(frame, {source, number, event.bytes()});
+    frame.append_varint(1);
+    encode(frame, std::vector<wire::SubscriptionId>{7});
+    frame.append_varint(0);
+    wire::end_frame(frame, start, wire::ClientType::deliveries);
+    conflating.take(frame.view(), 0, out);
+    EXPECT_EQ(conflating.queued_bytes() > 0, number == 1);
+  }
+}
+
 TEST_F(DiversionTest, StillSendsWhatOnlyTheStartOfALongBookmarkCovers) {
   std::string bookmark;
   for (int number = 0; number < 5000; ++number) bookmark += fmt::format("publisher-{:06}:1\n", number);
