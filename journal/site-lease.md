@@ -30,6 +30,6 @@ The wait counts from the silence and not from the order, so an operator who come
   which is `copies=two-sites`, or no site can be given up, or a clock is trusted. Time for which [the machine was suspended](bugs/suspended-holders-outlast-their-lease.md) does count.
 - *Half of every other site is cut off with the holders, and is recorded as stopped while it runs.* Whatever set of brokers may renew the lease during an outage of etcd can be given up as a whole, so in the end an operator's word is trusted.
   [Retiring or replacing them](bugs/replaced-grantors-go-on-granting-a-lease.md) is not that word.
-- *The holders know of no third broker.* They go on without etcd, so [they must be retired or replaced](bugs/holders-without-grantors-are-given-up-while-they-run.md) before a recovery, and that is still taken as word that they have stopped.
+- *The holders know of no third broker.* They go on without etcd, so [only an operator can say that they have stopped](bugs/holders-without-grantors-are-given-up-while-they-run.md), which makes this the case above.
 - *The only grantor and etcd are both down,* as in a cluster of three brokers. Publishers then wait, where 0.2.0 went on. The holders hear just the same if they are cut off, and are about to be given up.
   Going on would bring back that loss for every such cluster, so they wait. `GivenUpSite.OfThreeBrokers...` is expected to fail.

@@ -5,6 +5,7 @@
 **Cause.** Their placement named no grantors, so their [lease](../site-lease.md) needed nobody's word. The recovery took that to mean that nobody could have renewed it.
 
 **Fix.** Such a recovery is refused until both holders have been retired or replaced. Making them need etcd instead would stop every cluster of two during its outages.
+One of them must now also be [recorded as stopped](replaced-grantors-go-on-granting-a-lease.md).
 
 **Test.** `GivenUpSite.HoldersThatNeedNobodysWord...`.
 

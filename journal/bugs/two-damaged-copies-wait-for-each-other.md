@@ -29,5 +29,6 @@ on both, so it was never acknowledged.
 - Let a2 skip 19, which is trimmed. Its state would lack whatever 19 did.
 - Keep the previous snapshot until all that the new one covers is saved, and fall back to it. This looks right, but changes what a restart reads and
   when segments are freed, so it needs its own stories.
+- Let a restart ignore such a snapshot if the previous one happens to be left. That helps only then, and harms if both disks have also lost a saved entry: without the snapshot, a recovery has no state beyond that hole.
 
 The checker and the round are unchanged, but the seed no longer leads here. `LocalLogTest.StillNeedsADamaged...` shows a3's half, and is expected to fail. `weir recover` has not been tried on this state.

@@ -201,7 +201,7 @@ TEST_F(GivenUpSite, HoldersThatWereSuspendedMeanwhileAcknowledgeNothing) {
   EXPECT_FALSE(late.acknowledged());
 }
 
-TEST_F(GivenUpSite, HoldersThatNeedNobodysWordKeepTheirStreamUntilTheyAreRetired) {
+TEST_F(GivenUpSite, HoldersThatNeedNobodysWordKeepTheirStreamUntilTheyAreRecordedAsStopped) {
   plan.brokers_in_site = {2};
   plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
   cluster.emplace(world, plan);
@@ -219,6 +219,8 @@ TEST_F(GivenUpSite, HoldersThatNeedNobodysWordKeepTheirStreamUntilTheyAreRetired
   for (const char* name : {"a1", "a2"}) kill_for_good(broker(name));
   command(broker("a3"), R"({"op":"rebuild","replace":0,"without":["a1","a2"]})");
   pass(60s);
+  EXPECT_THAT(cluster->ask(broker("a3"), order), testing::HasSubstr("a1, a2; stop those"));
+  command(broker("a3"), R"({"op":"drain","broker":"a1","state":"stopped"})");
   for (const char* log : {kStream, "sessions-a1-0", "sessions-a2-0"})
     if (!cluster->report().find(log, "primary"))
       command(broker("a3"), fmt::format(R"({{"op":"recover","log":"{}","empty":true}})", log));
@@ -312,8 +314,8 @@ TEST_F(GivenUpSite, OfThreeBrokersTwoDoNotYetGoOnWithoutEtcd) {
   acknowledged(late);
 }
 
-/// This shows a known issue. Two brokers go on without etcd, and need nobody's word.
-TEST_F(GivenUpSite, DoesNotYetStopIfItsOnlyTwoBrokersAreBothReplaced) {
+/// Two brokers go on without etcd, and need nobody's word.
+TEST_F(GivenUpSite, IsKeptIfItsOnlyTwoBrokersAreBothReplaced) {
   plan.brokers_in_site = {2};
   plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
   cluster.emplace(world, plan);
@@ -328,7 +330,7 @@ TEST_F(GivenUpSite, DoesNotYetStopIfItsOnlyTwoBrokersAreBothReplaced) {
   const Publication& late = pub.publish({"red"});
   pass(10s);
   pub.app().kill();
-  EXPECTED_TO_FAIL(EXPECT_FALSE(is_given_up && late.acknowledged()));
+  EXPECT_FALSE(is_given_up && late.acknowledged());
 }
 
 /// This shows a known issue. No lease can be timed by such a clock.

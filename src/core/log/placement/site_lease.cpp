@@ -39,14 +39,17 @@ std::uint64_t sum_of_machines(const Membership& membership, const std::vector<Br
   return sum;
 }
 
-/// Whether a machine that the cluster has gone on without may still be granting the lease under that name.
-bool may_grant_unseen(const Membership& membership, const Placement& placement, BrokerId broker, bool has_answered) {
+bool has_former_machine(const Member& member) {
+  return member.has_former_machine_here || member.former_addresses.size() > member.stopped_addresses.size();
+}
+
+/// Whether a machine that the cluster has gone on without may still be working for the primary under that name.
+bool may_run_unseen(const Membership& membership, const Placement& placement, BrokerId broker, bool has_answered) {
   if (!membership.has(broker)) return false;
   const Member& member = membership[broker];
   if (member.retired && !member.is_stopped && !has_answered) return true;
-  const bool has_former_machine =
-      member.has_former_machine_here || member.former_addresses.size() > member.stopped_addresses.size();
-  return has_former_machine && sum_of_machines(membership, placement.grantors) != placement.grantor_machines;
+  return has_former_machine(member) &&
+         (placement.names(broker) || sum_of_machines(membership, placement.grantors) != placement.grantor_machines);
 }
 
 bool can_grant(const Grantors& grantors, const std::function<bool(BrokerId)>& agrees) {
@@ -184,7 +187,7 @@ Error check_lease_has_ended(const ReplicaStorage& storage, const Placement& plac
     return answers.contains(broker) && answers.at(broker).is_primary_long_silent;
   };
   const auto is_unseen = [&](BrokerId broker) {
-    return may_grant_unseen(membership, placement, broker, answers.contains(broker));
+    return may_run_unseen(membership, placement, broker, answers.contains(broker));
   };
   const auto is_beyond_asking = [&](BrokerId broker) { return is_absent(broker) || is_unseen(broker); };
   // Those that answer hear the primary's replacement under its name, and have shut the primary out.
@@ -194,17 +197,19 @@ Error check_lease_has_ended(const ReplicaStorage& storage, const Placement& plac
   if (services.placements.learnt_at(storage.id()) >= earliest_live_renewal(services.context))
     return {Code::unavailable, kHoldersMayBeCutOff};
   // Holders that knew of no other broker need nobody's word, so only an operator can say that they have stopped.
-  std::vector<std::string> absent;
-  for (const BrokerId broker : grantors.empty() ? std::vector{placement.primary, placement.backup} : placement.grantors)
+  const std::vector<BrokerId> needed =
+      grantors.empty() ? std::vector{placement.primary, placement.backup} : placement.grantors;
+  std::vector<std::string> absent, unseen;
+  for (const BrokerId broker : needed) {
     if (membership.has(broker) && is_absent(broker)) absent.push_back(services.context.cluster.name_of(broker));
-  if (grantors.empty() ? absent.empty() : !can_grant(grantors, may_have_granted)) return {};
+    if (is_unseen(broker)) unseen.push_back(services.context.cluster.name_of(broker));
+  }
+  if (grantors.empty() ? absent.empty() && unseen.size() < needed.size() : !can_grant(grantors, may_have_granted))
+    return {};
   if (!grantors.empty() && !can_grant(grantors, is_beyond_asking)) return {Code::unavailable, kHoldersMayBeCutOff};
-  if (!grantors.empty() && !can_grant(grantors, is_absent)) {
-    std::vector<std::string> unseen;
-    for (const BrokerId broker : placement.grantors)
-      if (is_unseen(broker)) unseen.push_back(services.context.cluster.name_of(broker));
+  if (grantors.empty() ? absent.empty() : !can_grant(grantors, is_absent)) {
     return {Code::invalid_request,
-            fmt::format("its holders may be running, cut off with the retired or replaced machines of {}; stop those, "
+            fmt::format("it may still be running on the word of the retired or replaced machines of {}; stop those, "
                         "and record each with weir drain BROKER --stopped",
                         fmt::join(unseen, ", "))};
   }
