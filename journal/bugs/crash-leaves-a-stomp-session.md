@@ -30,6 +30,17 @@ of a live connection:
 - Any link to another incarnation, which `fate_of` also takes for a death. That link may be to the predecessor of the session's
   owner, and have yet to time out.
 
+The first was then built: the edge deleted a session whose owner its failure detector took to be down. On real processes, a STOMP
+subscriber of a broker that was paused for five seconds got `session_expired` in place of an event that it is owed. So that was
+undone, and `test_those_of_a_paused_broker_lose_nothing...` guards against it.
+
+No rule that goes by what brokers hear can do better. The others hear the same from a dead machine as from one that is paused or cut
+off and will return just before the limit. Whatever deletes the first one's sessions early deletes the second one's too. A lease that
+the gateway must renew is only a shorter `temporary_session_limit`.
+
+An operator's `weir drain BROKER --stopped` would be proof, if the edge read the membership afresh after it had seen the session. That
+was not built, since an operator can as well delete the sessions.
+
 **Test.** `GatewaySessions` in `tests/end_to_end/retention_test.py`, `RetentionTest.ATemporarySessionOfAnEarlierProcess...` and
 `ProofThatAProcessIsGone.*`. `RetentionTest.DoesNotYetDeleteTheTemporarySessionsOfABrokerThatStaysDead` is expected to fail.
 

@@ -1,7 +1,10 @@
 """A session is ended only for its own fault, and no session can keep the logs from being trimmed."""
 
 import json
+import os
 import re
+import signal
+import time
 import unittest
 
 import hostile_client_test as raw
@@ -170,6 +173,19 @@ class GatewaySessions(RetentionTest):
         wait_until(lambda: is_trimmed("a1") or is_trimmed("a2"), "the stream to be trimmed")
         survivor.sendall(frame("SEND", {"destination": "/topic/t"}, "afterwards"))
         self.read_until(survivor, b"afterwards")
+
+    def test_those_of_a_paused_broker_lose_nothing_though_it_is_as_silent_as_a_dead_one(self):
+        self.up("--brokers", 3, "--sites", 1, "--streams", 1, *SMALL_DISKS)
+        self.await_health()
+        sender, reader = self.subscribe_by_stomp("a2"), self.subscribe_by_stomp("a3")
+        os.kill(self.brokers["a3"]["pid"], signal.SIGSTOP)
+        try:
+            time.sleep(5)  # Its groups fail over, and their sessions are reviewed many times.
+            sender.sendall(frame("SEND", {"destination": "/topic/t"}, "while it is paused"))
+            self.read_until(sender, b"while it is paused")
+        finally:
+            os.kill(self.brokers["a3"]["pid"], signal.SIGCONT)
+        self.read_until(reader, b"while it is paused")
 
 
 class NeverConfirming(RetentionTest):
