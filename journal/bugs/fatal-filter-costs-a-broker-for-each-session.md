@@ -13,7 +13,8 @@ Stopping the tenant at its first fatal session would stop its sound ones for a s
 
 **Cost.** A tenant with two fatal sessions gets no deliveries until one is deleted. Its time limits stand still for ten minutes of that.
 
-**Wrong guess.** A plain count seemed enough. But two brokers count a group's sessions while it moves, so one fatal session would have disconnected the others each time. `FatalSessions` tells them apart.
+**Wrong guess.** A plain count seemed enough. But two brokers count a group's sessions while it moves, so one fatal session would have disconnected the others each time. `FatalSessions` tells them apart,
+and `AnAccount.IsNotInQuarantineForOneFatalSession...` fails with a plain count.
 
 **What is left.** The second session still costs a broker, so `test_a_second_session_with_the_same_filter_costs_no_further_broker` is expected to fail. One event can reach twins at several brokers at once.
 A cluster without security has no tenants to stop.

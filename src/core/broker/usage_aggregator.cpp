@@ -114,6 +114,8 @@ void UsageAggregator::review_reservations() {
 void UsageAggregator::ask_for_reservations() {
   Accounts& accounts = context_.tenants.accounts;
   const Instant now = context_.clock.now;
+  // The last question is repeated, or the next one would not be waited for, however long ago the root had come back.
+  if (is_root_silent_ && has_quotas_ && context_.clock.housekeeping) pass_up(kLeaf, {questions_asked_});
   if (!question_ && std::exchange(accounts.has_new_wants, false)) {
     // Even if every broker has its share, half of the room is left for those that need more.
     const std::size_t shares = 2 * context_.cluster.membership.members.size();

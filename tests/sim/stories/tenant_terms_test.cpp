@@ -153,6 +153,70 @@ TEST_F(TenantTerms, RoomThatIdleBrokersHaveReservedCanBeUsedAtAnother) {
   secure.until([&] { return desks[1].is_answered(); }, "the whole quota to be used");
 }
 
+TEST_F(TenantTerms, AnEnsureThatWaitsForAReservationStillSaysThatItsSubscriptionExisted) {
+  secure.add_tenant("acme");
+  RawChannel desk = secure.open("acme", secure.connect("acme"),
+                                {.role = Role::subscriber, .name = "desk", .instance = 1, .takes_existed = true});
+  desk.subscribe("n = 1");
+  secure.until([&] { return desk.is_answered(); }, "the subscription");
+  secure.set_terms("acme", R"(,"filter_bytes":8000000)");  // None of a new quota has been reserved.
+  desk.connection->send(
+      wire::Change{desk.number, ++desk.requests, 0, wire::Op::ensure, 1, "n = 1 OR symbol IN ('a', 'b', 'c')"});
+  secure.until([&] { return desk.is_answered(); }, "the ensure");
+  EXPECT_THAT(desk.connection->received<wire::Existed>(),
+              testing::ElementsAre(testing::Field(&wire::Existed::change, desk.requests)));
+}
+
+/// a1 leads the first stream. It is cut off, and cannot be replaced because the others do not reach etcd either.
+struct ASilentFirstStream : TenantTerms {
+  ASilentFirstStream() {
+    secure.add_tenant("acme", R"(,"subscriptions":10)");
+    desks = {open_without_a1("a2"), open_without_a1("a3")};
+    world.run_for(15s);
+  }
+  /// Returns a session that stays open through the outage, because a1 is not its group's backup.
+  RawChannel open_without_a1(std::string_view broker) {
+    const ClusterReport report = cluster.report();
+    for (int n = 0; n < 20; ++n) {
+      const RawChannel desk = open("acme", Role::subscriber, fmt::format("{}-{}", broker, n), broker);
+      const LogId group = desk.connection->received<wire::Opened>().back().log;
+      const auto is_a1_in_sync = [](const ClusterReport::Copy& copy) { return copy.broker == "a1" && copy.in_sync; };
+      if (std::ranges::none_of(report.logs.at(fmt::format("sessions-{}-{}", broker, raw(group) % 3)), is_a1_in_sync))
+        return desk;
+    }
+    throw std::runtime_error("a1 holds every group");
+  }
+  void subscribe_at_both(int times) {
+    for (RawChannel& desk : desks)
+      for (int n = 0; n < times; ++n) desk.subscribe("n = 1");
+  }
+  void subscribe_during_an_outage(int times) {
+    const std::vector<Host*> brokers{&cluster.machine("a2").host(), &cluster.machine("a3").host()};
+    const std::vector<Host*> out_of_reach{&cluster.machine("a1").host(), &cluster.etcd().host()};
+    cluster.cut(brokers, out_of_reach);
+    subscribe_at_both(times);
+    world.run_for(5s);
+    cluster.heal(brokers, out_of_reach);
+    world.run_for(30s);
+  }
+
+  std::vector<RawChannel> desks;
+};
+
+TEST_F(ASilentFirstStream, StillLetsAQuotaBeTakenOnceAtEachBroker) {
+  subscribe_during_an_outage(10);
+  const std::int64_t used = listed_terms().at("used").at("subscriptions").as_int64();
+  EXPECTED_TO_FAIL(EXPECT_LE(used, 10));
+}
+
+TEST_F(ASilentFirstStream, LeavesQuotasExactOnceItIsBack) {
+  subscribe_during_an_outage(1);
+  ASSERT_EQ(listed_terms().at("used").at("subscriptions"), 2);
+  subscribe_at_both(10);
+  world.run_for(10s);
+  EXPECT_EQ(listed_terms().at("used").at("subscriptions"), 10);
+}
+
 /// The parameters are the kind of name, and its quota.
 struct AQuotaOfNames : TenantTerms, testing::WithParamInterface<std::tuple<Role, int>> {};
 INSTANTIATE_TEST_SUITE_P(, AQuotaOfNames,
