@@ -2,6 +2,7 @@
 // from what is left.
 
 #include "tests/sim/stories/restore_story.h"
+#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -103,6 +104,27 @@ TEST_P(OlderCopies, OfAStreamKeepItsEventsAndItsReadersAreTold) {
   const Publication& later = publish_once();
   EXPECT_GT(later.number, lost.number);
   until_received(fresh, later);
+}
+
+TEST_P(OlderCopies, OfAStreamCannotYetBeUsedIfAThirdBrokerHadBegunToCopyIt) {
+  begin();
+  publish_once();
+  back_up(kStream);
+  publish_once();
+  pass(6s);
+  cluster->etcd().set_down(true);
+  holder(kStream, "backup").crash();
+  pass(2s);
+  for (Machine* machine : holders) machine->crash();
+  cluster->etcd().set_down(false);
+  for (Machine* machine : holders) machine->drive().damage(Damage::rolled_back);
+  for (Machine* machine : holders) machine->start();
+  pass(10s);
+  std::vector<std::string> answers;
+  for (const char* name : {"a1", "a2", "a3"})
+    answers.push_back(cluster->ask(broker(name), fmt::format(R"({{"op":"recover","log":"{}"}})", kStream)));
+  EXPECTED_TO_FAIL(EXPECT_THAT(answers, testing::Contains("{}")));
+  recover_stuck_logs(/*empty=*/true);
 }
 
 }  // namespace
