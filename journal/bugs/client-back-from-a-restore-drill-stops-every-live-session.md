@@ -14,6 +14,7 @@ is a copy's. It shows no loss. The process that brings it is told `data_lost`, a
 
 **What no fix can mend.** If the original has started from its disks since the copy did, take a second run: the copy was the cluster, and the operator went back to the old machines. The bytes are the same, and
 that loss must be told. A copy at the same addresses, on a network of its own, likewise looks like a restore under a slow clock. Clients of earlier releases have no receipt, so their word still counts.
+If the original has itself moved since the backup, the counts are equal, and the copy looks like an earlier restore that a slow clock has followed.
 
 **Test.** `test_clients_that_come_back_from_such_a_copy_stop_nobody_in_the_original`. `RestoreDrill.*` show the rest, and are expected to fail.
 

@@ -6,6 +6,9 @@
 
 **Fix.** A snapshot rests on the whole of every stream, so `SessionTable::SnapshotTaken` makes its session count as having read from the start. Any loss that is found later then concerns it.
 
+**Later.** An independent test of that fix found snapshots and replays that had waited for the last stream, and ran just before the verdict on a suspected restore. Their group had its break already, so no other followed.
+They now heed a restore that is still in question too (`LateNotice.SnapshotsAndReplaysThatWaited...`). If it turns out to be one log's loss, those of that moment have been told needlessly.
+
 **Rejected.** Telling every session that wants leaves would tell an older one twice, and would miss a snapshot without leaves.
 
 **Test.** `LateNotice.ASessionIsToldIfItTookASnapshot...` and `LateNotice.SoItIs...`.

@@ -37,9 +37,8 @@ void BindingAudit::work() {
     if (directory_.generation() > 0 || reset_of_group(*replica, context_.cluster.membership) != 0) advance(*replica);
     if (!context_.clock.housekeeping) continue;
     const LogHistory& history = replica->state_machine().history();
-    if (const LogStart* const latest = history.latest_break(); latest && latest->must_be_reported())
-      report(log, {latest->id, latest == history.starts().data() ? 0 : std::prev(latest)->id},
-             extent_of(history, *latest));
+    if (const WholeRestore restore = history.possible_restore(); restore.start != 0)
+      report(log, restore, extent_of(restore));
     if (context_.cluster.membership.is_stream(log)) judge_suspected_restore(log);
   }
   if (context_.clock.housekeeping)
@@ -53,29 +52,21 @@ void BindingAudit::report(LogId log, WholeRestore restore, BreakExtent extent) {
 }
 
 /// One log's break may be all that shows a restore of everything, but not if some stream has stayed up.
-BreakExtent BindingAudit::extent_of(const LogHistory& history, const LogStart& broken) {
-  const auto is_simultaneous = [&](const Restart& restart) { return history.at_about(restart.id) == &broken; };
+BreakExtent BindingAudit::extent_of(const WholeRestore& restore) {
   const Membership& membership = context_.cluster.membership;
-  if (std::ranges::count(membership.lone_breaks, broken.id) > 0) return BreakExtent::lone;
-  BreakExtent extent = BreakExtent::whole;
-  for (std::uint32_t stream = 0; stream < membership.shape.streams; ++stream) {
-    const Placement& placement = placements_.of(LogId{stream});
-    if (std::ranges::any_of(placement.restarts, is_simultaneous)) continue;
-    if (placement.start.id > broken.id) return BreakExtent::lone;
-    extent = BreakExtent::unknown;
-  }
-  return extent;
+  if (std::ranges::count(membership.lone_breaks, restore.start) > 0) return BreakExtent::lone;
+  for (std::uint32_t stream = 0; stream < membership.shape.streams; ++stream)
+    if (!restore.may_precede(placements_.of(LogId{stream}).start.id)) return BreakExtent::unknown;
+  return BreakExtent::whole;
 }
 
 /// Every stream that runs takes part, so the question is open only while some stream is down.
 void BindingAudit::judge_suspected_restore(LogId led_stream) {
   const WholeRestore suspected = context_.cluster.membership.suspected_restore;
   if (suspected.start == 0) return;
-  const auto has_started = [&](LogId stream) { return suspected.may_precede(placements_.of(stream).start.id); };
-  if (!has_started(led_stream)) return membership_watcher_.rule_out_suspected_restore();
-  for (std::uint32_t stream = 0; stream < context_.cluster.membership.shape.streams; ++stream)
-    if (!has_started(LogId{stream})) return;
-  report(led_stream, suspected, BreakExtent::whole);
+  if (!suspected.may_precede(placements_.of(led_stream).start.id))
+    return membership_watcher_.rule_out_suspected_restore();
+  if (extent_of(suspected) == BreakExtent::whole) report(led_stream, suspected, BreakExtent::whole);
 }
 
 void BindingAudit::advance(Replica& replica) {

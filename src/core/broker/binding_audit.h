@@ -55,7 +55,7 @@ class BindingAudit {
   };
 
   void report(LogId log, WholeRestore restore, BreakExtent extent);
-  BreakExtent extent_of(const LogHistory& history, const LogStart& broken);
+  BreakExtent extent_of(const WholeRestore& restore);
   void judge_suspected_restore(LogId led_stream);
   void advance(Replica& replica);
   void take_step(Replica& replica, const std::shared_ptr<Pass>& pass);

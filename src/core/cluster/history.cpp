@@ -4,7 +4,6 @@
 #include <chrono>
 #include <functional>
 #include <numeric>
-#include <span>
 
 namespace weir {
 
@@ -63,24 +62,19 @@ bool LogHistory::has_break_after(Offset offset) const {
   return std::ranges::any_of(starts_, [&](const LogStart& start) { return start.is_break() && start.first > offset; });
 }
 
-static std::uint64_t distance_between(std::uint64_t one, std::uint64_t other) {
-  return std::max(one, other) - std::min(one, other);
-}
-
-static const LogStart* nearest_to(std::uint64_t id, std::span<const LogStart> starts) {
-  const auto distance = [id](const LogStart& start) { return distance_between(start.id, id); };
-  return starts.empty() ? nullptr : &*std::ranges::min_element(starts, {}, distance);
-}
-
-const LogStart* LogHistory::at_about(std::uint64_t id) const {
-  const LogStart* const nearest = nearest_to(id, starts_);
-  return nearest && distance_between(nearest->id, id) < kMostApartNs ? nearest : nullptr;
+WholeRestore LogHistory::possible_restore() const {
+  const LogStart* const latest = latest_break();
+  if (!latest || !latest->must_be_reported()) return {};
+  return {latest->id, latest == starts_.data() ? 0 : std::prev(latest)->id};
 }
 
 const LogStart* LogHistory::after(const WholeRestore& restore) const {
   const auto first =
       std::ranges::find_if(starts_, [&](const LogStart& start) { return restore.may_precede(start.id); });
-  return nearest_to(restore.start, {first, starts_.end()});
+  const auto distance = [&](const LogStart& start) {
+    return std::max(start.id, restore.start) - std::min(start.id, restore.start);
+  };
+  return first == starts_.end() ? nullptr : &*std::ranges::min_element(first, starts_.end(), {}, distance);
 }
 
 const LogStart* LogHistory::latest_break() const {

@@ -79,8 +79,8 @@ class LogHistory {
   /// lost.
   const LogStart* start_that_lacks(LogPosition position) const;
   bool has_break_after(Offset offset) const;
-  /// The start that is nearest in time to another log's, if it is near enough to have followed the same outage.
-  const LogStart* at_about(std::uint64_t id) const;
+  /// The restore that the latest break shows, unless some stream kept running. It is empty if there is none to report.
+  WholeRestore possible_restore() const;
   /// The start that followed it, however late, or null.
   const LogStart* after(const WholeRestore& restore) const;
   /// The last one that has an id, or null.

@@ -1,5 +1,6 @@
 // A loss comes to light late, or only some logs are there to hear of it. Those that come later must still be told.
 
+#include "core/transit/stream/settings.h"
 #include "tests/sim/stories/restore_story.h"
 
 namespace weir::sim {
@@ -143,6 +144,47 @@ TEST_F(LateNotice, SoItIsIfOnlyTheStreamHasGoneBack) {
   Subscriber& next = accept_gap(sub);
   pass(10s);
   EXPECT_FALSE(next.ending());
+}
+
+TEST_F(LateNotice, SnapshotsAndReplaysThatWaitedForTheLastStreamAreTold) {
+  plan.settings[setting::keep] = 1h;
+  begin();
+  const Time began(1'800'000'000s + world.now());
+  quote("red", 6);
+  pass(6s);
+  back_up_all();
+  excuse(quote("red", 7));
+  Subscriber& running = witness("b5");
+  const std::vector late{&holder("stream-1", "backup")};
+  restore_without(late);
+  EXPECT_EQ(ending_of(running), Code::data_lost);
+  SessionLife &screen_life = cluster->new_session("screen"), &replay_life = cluster->new_session("replay");
+  screen_life.uses_keys = true;
+  replay_life.may_end_with = Code::data_lost;
+  Subscriber& screen = app_near("b5").subscriber(screen_life, OpenMode::create);
+  screen.send({{}, ChangeOp::subscribe, 1, everything(), false, {true, true}});
+  Subscriber& replay = app_near("b5").subscriber(replay_life, SessionOptions{.from = ReplayStart{began}});
+  replay.subscribe(1, everything());
+  pass(3s);
+  start(late);
+  pass(10s);
+  EXPECT_EQ(screen.record().snapshots.at(0).ending, Code::data_lost);
+  EXPECT_EQ(replay.ending(), Code::data_lost);
+  screen.app().kill();
+  screen_life.incarnations.back().snapshots.clear();  // The checkers allow no incomplete one.
+  screen_life.incarnations.back().changes.clear();
+}
+
+TEST_F(LateNotice, AStreamThatFirstStartsAtALaterRestartDoesNotHideTheRestore) {
+  begin();
+  Subscriber &sub = change_a_filter_after_a_backup("b5"), &running = witness("a3");
+  running.app().pause_reading(true);
+  Machine& late = holder("stream-1", "backup");
+  restore_without({&late});
+  restart_all([&] { late.gone = false; });
+  running.app().pause_reading(false);
+  EXPECT_EQ(ending_of(running), Code::data_lost);
+  expect_to_be_told(sub);
 }
 
 TEST_F(LateNotice, ASequencedPublisherWaitsForNoStreamThatHasKeptRunning) {

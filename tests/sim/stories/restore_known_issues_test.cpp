@@ -106,6 +106,27 @@ TEST_F(RestoreFaults, AGroupThatStartsLongAfterTheOthersDoesNotYetShowThemTheRes
   EXPECTED_TO_FAIL(EXPECT_EQ(back.ending(), Code::data_lost));
 }
 
+TEST_F(RestoreFaults, TwoHoldersThatGoBackToARecentColdBackupStillCountAsARestoreOfEverything) {
+  begin();
+  back_up_all();
+  restart_all();
+  publish_once();
+  pass(6s);
+  for (Machine* machine : {&primary(), &backup()}) machine->crash();
+  for (Machine* machine : {&primary(), &backup()}) {
+    machine->drive().damage(Damage::rolled_back);
+    machine->start();
+  }
+  pass(10s);
+  recover_stuck_logs(/*empty=*/false);
+  pass(10s);
+  SessionLife& life = cluster->new_session("new");
+  life.may_end_with = Code::data_lost;
+  Subscriber& sub = app_near("b5").subscriber(life);
+  pass(5s);
+  EXPECTED_TO_FAIL(EXPECT_FALSE(sub.ending()));
+}
+
 TEST_F(RestoreFaults, ASessionThatAcceptsTheGapStillHasTheBackupsFilters) {
   begin();
   Subscriber& sub = reader("desk", topic_is("red"));
@@ -144,6 +165,12 @@ TEST(RestoreDrill, ACopysReceiptStillShowsALossInTheOriginal) {
   LogHistory original;
   original.note({.id = LogStart::id_above(1000, 0), .previous = offset_at(1, 5), .first = offset_at(2, 6)});
   EXPECTED_TO_FAIL(EXPECT_EQ(original.start_that_lacks({LogStart::id_above(2000, 0), offset_at(2, 6)}), nullptr));
+}
+
+TEST(RestoreDrill, SoDoesOneIfTheOriginalHasMovedSinceTheBackup) {
+  LogHistory original;
+  original.note({.id = LogStart::id_above(1000, 1), .previous = offset_at(1, 5), .first = offset_at(2, 6)});
+  EXPECTED_TO_FAIL(EXPECT_EQ(original.start_that_lacks({LogStart::id_above(2000, 1), offset_at(2, 6)}), nullptr));
 }
 
 TEST(RestoreDrill, SoDoesOneFromOtherAddressesIfTheOriginalHasStartedSince) {

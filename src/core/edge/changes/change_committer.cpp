@@ -386,7 +386,7 @@ void ChangeCommitter::log_batch(Session& session, const OffsetVector& offsets) {
                                                               batch.size());
   std::uint64_t request = changes.answered + changes.logged;
   if (changes.may_need_queries && StreamQueries::starts_replay(session, request))
-    log_start_of_replay(session, context_.cluster.membership.last_restore);
+    log_start_of_replay(session, StreamQueries::restore_to_heed(session, context_.cluster.membership));
   changes.logged += batch.size();
   Cost cost = session.logged_cost();
   for (const ChangePtr& logged : batch) {

@@ -48,6 +48,13 @@ bool StreamQueries::has_room_for_a_change(const Session& session) {
           changes.admitted_bytes < kLeastForAReplay);
 }
 
+WholeRestore StreamQueries::restore_to_heed(const Session& session, const Membership& membership) {
+  const WholeRestore own = session.group->session_table().history().possible_restore();
+  const WholeRestore unreported = own.start > membership.last_reported_break ? own : WholeRestore{};
+  return std::ranges::max({membership.last_restore, membership.suspected_restore, unreported}, {},
+                          &WholeRestore::start);
+}
+
 std::size_t StreamQueries::openable(Session& session, std::size_t most, flow::FenceNumber passed) {
   const auto& pending = session.changes().pending;
   std::size_t without_queries = 0;
@@ -272,7 +279,7 @@ void StreamQueries::take_answer(Task& task, flow::Stream stream, const flow::Que
 void StreamQueries::take_rows(Task& task, Query::Page& page, std::int64_t& budget) {
   const Session& session = *task.session;
   // This group may have logged its break for a restore before the stream has heard of that.
-  if (page.answer.may_lack_values || flows_.context.cluster.membership.last_restore.start != 0)
+  if (page.answer.may_lack_values || restore_to_heed(session, flows_.context.cluster.membership).start != 0)
     for (Snapshot& snapshot : task.snapshots)
       mark_incomplete(
           task, snapshot,
