@@ -13,6 +13,8 @@ unaided, however long a subscriber stays away ([rule 2](../fault-model.md)).
 `suspected_restore`, and sequenced names wait meanwhile. The first idea was to leave the verdict to the broken log's primary, as before. But that hears from other streams only if it has sessions, so the wait might never end.
 Each stream's primary now speaks for itself.
 
+**Still open.** Other logs hear of a break only through etcd, so numbers are also repeated while that is down. Brokers could pass it to each other as well. That has not been built.
+
 **Test.** `Restore.ASequencedPublisherThatOpenedBefore...`, `LateNotice.NoNumberIsPublishedAgain...` and `tests/model/notice.pml`. `RestoreFaults.ANumberIsStill...` shows the repeats that remain, and is expected to fail.
 
 **Cost.** One more number for each name. If some log has a break, a stream is down and all other streams have restarted, a new sequenced process waits for that stream, unless it says where to go on.

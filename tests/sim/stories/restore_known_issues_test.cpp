@@ -141,6 +141,30 @@ TEST_F(RestoreFaults, ASessionThatAcceptsTheGapStillHasTheBackupsFilters) {
   sub.life().incarnations.front().changes.pop_back();  // The checkers would report the same.
 }
 
+TEST_F(RestoreFaults, ANumberIsStillPublishedAgainIfTheEvidenceComesWhileEtcdIsDown) {
+  begin();
+  Publisher& first = feed(Sequencing::sequenced);
+  acknowledged(first.publish({.topic = "red", .sequence = 1}));
+  back_up_all();
+  Subscriber& running = subscriber("running");
+  running.life().may_end_with = Code::data_lost;
+  const Publication& lost = acknowledged(first.publish({.topic = "red", .sequence = 3}));
+  first.app().kill();
+  running.app().pause_reading(true);
+  restore_all();
+  Publisher& second = feed(Sequencing::sequenced);
+  until([&] { return second.opened(); }, "the name");
+  cluster->etcd().set_down(true);
+  running.app().pause_reading(false);
+  pass(10s);
+  const Publication& again = second.publish({.topic = "red", .sequence = 3});
+  pass(5s);
+  EXPECTED_TO_FAIL(EXPECT_FALSE(again.acknowledged()));
+  cluster->etcd().set_down(false);
+  EXPECT_EQ(ending_of(second), Code::data_lost);
+  cluster->history().events[lost.serial].content.sequence = 2;  // The checkers would report the same.
+}
+
 TEST_F(RestoreFaults, ANumberIsStillPublishedAgainBeforeTheEvidenceComes) {
   begin();
   Subscriber& running = reader("running");
