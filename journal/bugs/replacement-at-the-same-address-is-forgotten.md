@@ -9,12 +9,14 @@ reached etcd after its replacement, and took the name from it.
 
 - A folder's id now includes the time at which the file system made it, so a copy is another folder.
 - A folder that has never held the name, and finds no record in an etcd that has been rebuilt, assumes that its predecessor runs.
-- Once a machine has been replaced at its address, the membership names the folder. A process reads that before it greets anybody, and any other folder that has been used must challenge the holder, as a displaced one does.
+- Once a machine has been replaced at its address, the membership names the folder. A process reads that before it greets anybody, and any other folder that has held the name must challenge the holder, as a displaced one does.
 
 **Test.** `Identity.AMachineWhoseFolderIsCopied...`, `AMachineThatIsReplacedWhileEtcdIsEmpty...` and `AMachineThatRestartsWhileItIsCutOff...`.
 
 **Cost.** A member and the journal's header each have one more field. Changes to tenants exit 1 until `weir drain --stopped` in two more harmless cases: a folder was restored from a copy and its machine rebooted, or it was emptied along with etcd.
-If the name has once been replaced at its address, a restored copy starts ten times `heartbeat_timeout` later.
+A folder that takes the name back starts ten times `heartbeat_timeout` later, and several that do so at once take turns.
+
+**What failed.** At first a restored copy had to challenge too. An independent test restored a cluster twice, and its twelve brokers then took 88 s to start, since each winner's write made the others wait again (`Identity.RestoredCopiesOfAll...`).
 
 **What remains.** A clone of the whole device reads and sends exactly what the old machine would after a power cut, so only counting every power cut would count it (`Identity.AMachineWhoseWholeDeviceIsCloned...`). A machine's id does not help,
 since a clone of its image shares that too, and containers have none.

@@ -64,7 +64,12 @@ struct Broker::Parts {
         next_housekeeping(now) {
     membership_watcher.owner = {
         .last_enrolment = [this] { return directory.lifetime().last_enrolment(); },
-        .folder = [this] { return directory.lifetime().folder(); },
+        .folder =
+            [this] {
+              // A folder that has never held the name, such as a restored copy, has not been displaced.
+              const std::uint64_t folder = directory.lifetime().folder();
+              return folder == directory.local_copy().header().recorded_folder ? folder : 0;
+            },
         .on_enrolled =
             [this](Enrolment enrolment) {
               enrolment.broker = own_name;

@@ -108,7 +108,8 @@ bool MembershipWatcher::is_displaced_in(const Membership& membership) const {
   const Enrolment last = owner.last_enrolment();
   if (last.cluster != membership.identity || has_won_) return false;
   const std::uint64_t folder = is_listed(membership, self_) ? membership[membership.find(self_.name)].folder : 0;
-  return last.is_displaced || (folder != 0 && folder != owner.folder());
+  const std::uint64_t ours = owner.folder();
+  return last.is_displaced || (folder != 0 && ours != 0 && folder != ours);
 }
 
 Duration MembershipWatcher::patience() const {

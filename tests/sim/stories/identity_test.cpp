@@ -169,6 +169,22 @@ TEST_F(Identity, AReplacementThatRestartsNeedNotChallengeAnybody) {
   }
 }
 
+TEST_F(Identity, RestoredCopiesOfAllFoldersStartTogetherAgainAndAgain) {
+  begin();
+  for (int restores = 0; restores < 2; ++restores) {
+    pass(2s);
+    for (Machine* machine : cluster->machines()) machine->crash(Crash::power_cut);
+    for (Machine* machine : cluster->machines()) {
+      ++machine->folder_identity();
+      machine->start();
+    }
+    pass(5 * plan.settings[setting::heartbeat_timeout]);
+    for (Machine* machine : cluster->machines())
+      EXPECT_THAT(cluster->ask(*machine, R"({"op":"membership","cached":true})"), testing::HasSubstr("members"));
+    until_replicated();
+  }
+}
+
 TEST_F(Identity, NeitherARebootNorAnEmptiedFolderLeavesAFormerMachine) {
   begin();
   pass(1s);
