@@ -12,4 +12,7 @@ own entry in the list. Until that write, the member takes part through the calls
 **Cost.** Each member restarts once more, which may cost an election. One that rejoins with an empty folder begins with an open port, and takes another turn, unless `etcd_plain_peers` has been taken out of the plan's inventory.
 Ports stay open while any member is down or has the old folder.
 
+**What failed.** A restart forgets the last commit unless a later entry has flushed it. So a member could forget its predecessor's new address just when nobody could call it, and then had to rejoin. That happened in 6 of 16 runs
+with random kills during the turns. A member now makes one empty write before it marks its data, and it happened in none of 16. No test in the repository shows this.
+
 **Found by** a review of the documents and the journal.

@@ -298,6 +298,12 @@ std::optional<std::string> EtcdApi::add_self_as_learner(const Leader& leader) {
   return change_members(leader, "add", json::serialize(request));
 }
 
+bool EtcdApi::flush_commit_index() {
+  // It makes an entry, though there is no such key.
+  const std::string request = fmt::format(R"({{"key": "{}"}})", to_base64("/weir-etcd/nothing"));
+  return ask({config_.self.client, "/v3/kv/deleterange", request, kMaxTimeout}).status == 200;
+}
+
 void EtcdApi::list_self_as_closed(std::uint64_t member) {
   const json::object request{{"ID", std::to_string(member)},
                              {"peerURLs", json::array{secured(config_.url_of(config_.self.peer()))}}};

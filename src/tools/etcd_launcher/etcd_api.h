@@ -73,6 +73,9 @@ class EtcdApi {
   std::optional<std::string> remove(const Leader& leader, std::uint64_t member);
   std::optional<std::string> add_self_as_learner(const Leader& leader);
   std::optional<std::string> promote(const Leader& leader, std::uint64_t member);
+  /// Has this member's disk say how far its log is committed, which etcd otherwise flushes only with the next entry.
+  /// Returns whether it succeeded.
+  bool flush_commit_index();
   /// Has the others call this member's peer port with TLS. Only the list of members shows the outcome.
   void list_self_as_closed(std::uint64_t member);
 

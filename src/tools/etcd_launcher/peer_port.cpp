@@ -31,7 +31,9 @@ bool PeerPortCloser::needs_restart(EtcdApi& api, const Config& config) {
     return theirs != members.end() && !theirs->is_learner &&
            (theirs->has_closed_peer_port || config.self.name < other.name) && api.is_serving_with_tls(other);
   };
-  return std::ranges::all_of(config.others, lets_us_go) && !os::replace_file(mark_of(config), "");
+  // The others will be unable to call this member, so its restart must not forget how to call them.
+  return std::ranges::all_of(config.others, lets_us_go) && api.flush_commit_index() &&
+         !os::replace_file(mark_of(config), "");
 }
 
 }  // namespace weir::launcher
