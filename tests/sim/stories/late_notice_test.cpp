@@ -166,16 +166,9 @@ TEST_F(LateNotice, SnapshotsAndReplaysThatWaitedForTheLastStreamAreTold) {
   Subscriber& replay = app_near("b5").subscriber(replay_life, SessionOptions{.from = ReplayStart{began}});
   replay.subscribe(1, everything());
   pass(3s);
-  // Without etcd, the verdict cannot follow the stream's start.
-  const auto placement = [this] { return cluster->etcd().keys().at("streams/1").bytes; };
-  const std::string before = placement();
-  late.front()->gone = false;
-  late.front()->start();
-  ASSERT_TRUE(world.run_until([&] { return placement() != before; }, 30s, 1ms));
-  pass(5ms);
-  cluster->etcd().set_down(true);
-  pass(10s);
-  cluster->etcd().set_down(false);
+  cluster->etcd().hold_swaps_of(Membership::kKey);  // They finish before the verdict.
+  start(late);
+  cluster->etcd().let_swaps_through();
   pass(10s);
   EXPECT_EQ(screen.record().snapshots.at(0).ending, Code::data_lost);
   EXPECT_EQ(replay.ending(), Code::data_lost);

@@ -33,7 +33,12 @@ class Etcd {
   void set_flaky(unsigned percent) { flaky_percent_ = percent; }
   /// Makes swaps from that host time out, and holds them in the network until let_swaps_through().
   void hold_swaps(const Host& from) { held_host_ = &from; }
-  void stop_holding_swaps() { held_host_ = nullptr; }
+  /// The same for everybody's swaps of one key.
+  void hold_swaps_of(std::string key) { held_key_ = std::move(key); }
+  void stop_holding_swaps() {
+    held_host_ = nullptr;
+    held_key_.reset();
+  }
   /// Swaps of saved marks are held too, but are not counted.
   std::size_t held_swaps() const { return held_swaps_.size() - held_marks_; }
   void let_swaps_through();
@@ -123,6 +128,7 @@ class Etcd {
   std::deque<Client> clients_;
   std::deque<Watch> watches_;
   const Host* held_host_ = nullptr;
+  std::optional<std::string> held_key_;
   std::vector<Operation> held_swaps_;
   std::uint64_t requests_ = 0, root_reads_ = 0, mark_swaps_ = 0;
   std::size_t held_marks_ = 0;
