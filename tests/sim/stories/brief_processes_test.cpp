@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "tests/sim/stories/secure_cluster.h"
+#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -74,6 +75,34 @@ TEST(BriefProcesses, ThatConflateAreSentCheckpointsBeyondWhatTheirBookmarkCovers
   secure.world().run_for(1s);
   const auto is_delivery = [](Bytes frame) { return frame.front() == raw(wire::ClientType::deliveries); };
   EXPECT_EQ(std::ranges::count_if(third.connection->frames(), is_delivery), 1);
+}
+
+/// This shows a known issue. Processes that each stop early may never reach the stream that comes last.
+TEST(BriefProcesses, AreStillSentOneStreamsNewestEventsBeforeAnothersOldest) {
+  SecureCluster secure({}, /*streams=*/3);
+  secure.add_tenant("acme");
+  std::vector<RawChannel> feeds;
+  for (const char* name : {"one", "two", "three"})
+    feeds.push_back(secure.open("acme", secure.connect("acme"), wire::Role::publisher, name));
+  RawChannel first = secure.open("acme", secure.connect("acme"), wire::Role::subscriber, "desk");
+  first.subscribe("age <> ''");
+  secure.until([&] { return first.is_answered(); }, "the filter to be in force");
+  first.connection->send(wire::Close{.channel = first.number, .graceful = true, .bookmark = "other:1\n"});
+  for (const std::string_view age : {"oldest", "newest"}) {
+    secure.world().run_for(5s);
+    Event event;
+    event.set("age", age);
+    for (RawChannel& feed : feeds) feed.publish({event});
+  }
+  secure.world().run_for(1s);
+
+  const RawChannel next =
+      secure.open("acme", secure.connect("acme"), {.role = wire::Role::subscriber, .name = "desk", .instance = 2});
+  secure.world().run_for(2s);
+  std::string sent;
+  for (const std::string& frame : next.connection->frames()) sent += frame;
+  ASSERT_THAT(sent, testing::AllOf(testing::HasSubstr("oldest"), testing::HasSubstr("newest")));
+  EXPECTED_TO_FAIL(EXPECT_LT(sent.rfind("oldest"), sent.find("newest")));
 }
 
 }  // namespace
