@@ -248,6 +248,15 @@ TEST_F(AJustAcknowledgedEntry, IsGivenUpOnlyByAnOperatorAndSessionsAreTold) {
   expect_a_loss_after(39);
 }
 
+TEST_F(AJustAcknowledgedEntry, IsNotForgottenIfOneHoldersDamageBeginsAnEntryEarlier) {
+  const Location last = record_of(primary(), 39).location;
+  primary().drive().overwrite(last.segment, last.byte_offset + last.length - 8, "????????");
+  const Location from = record_of(backup(), 38).location, to = record_of(backup(), 39).location;
+  backup().drive().overwrite(from.segment, from.byte_offset,
+                             std::string(to.byte_offset + to.length - from.byte_offset, '?'));
+  expect_the_log_to_wait_for_the_backups_disk();
+}
+
 /// Where in the record the damage begins, counted from its end if that is negative, and what it leaves there.
 using Overwriting = std::pair<int, std::string>;
 class AnOverwrittenLastEntry : public AJustAcknowledgedEntry, public testing::WithParamInterface<Overwriting> {

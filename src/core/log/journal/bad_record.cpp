@@ -135,6 +135,12 @@ std::optional<BadRecord> examine_bad_record(Bytes bytes, Location at, std::uint3
     bad.remains.was_written_whole = sector.size() >= telling_bytes && !is_blank(sector);
     return bad;
   }
+  // A body may have blank sectors of its own, but a last sector that was written ends with the nonce.
+  if (nonce != 0 && bad.was_file_erased && record.back() != 0 && !is_blank(sector_around(record, at, 0))) {
+    const std::string field = nonce_field(nonce);
+    const Bytes last = sector_around(record, at, record.size() - 1);
+    bad.remains.was_written_whole = !last.ends_with(field) && !field.ends_with(last);
+  }
   if (nonce != 0 && !bad.was_file_erased && !record.ends_with(nonce_field(nonce))) return bad;
   bad.has_no_blank_sector =
       record.back() != 0 && sector_around(record, at, 0).size() >= telling_bytes && has_no_blank_sector(record, at);

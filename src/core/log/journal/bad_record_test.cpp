@@ -118,6 +118,11 @@ TEST(ABadLastEntry, IsKnownToBeDamagedIfEitherEndOrAllOfItIsOverwritten) {
   }
 }
 
+TEST(ABadLastEntry, IsKnownToBeDamagedIfItsEndIsOverwrittenThoughItsBodyIsBlank) {
+  std::string bytes = Segment(400, std::string(1500, 0)).bytes;
+  EXPECT_TRUE(is_found_spoiled(bytes.replace(bytes.size() - 8, 8, 8, '?')));
+}
+
 TEST(ABadLastEntry, IsNeverCalledDamagedIfOnlySomeOfItsSectorsWereWritten) {
   std::mt19937 random(1);
   // The record begins, and ends, at every place near the edge of a sector.

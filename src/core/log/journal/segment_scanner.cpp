@@ -64,7 +64,8 @@ std::uint64_t SegmentScanner::examine(std::uint64_t byte_offset, std::uint64_t e
   for (int count = 0; byte_offset < end; ++count) {
     const Location at{at_.segment, static_cast<std::uint32_t>(byte_offset)};
     const std::optional<BadRecord> bad = count < kMostBadRecordsInARow ? bad_record_at(at, end) : std::nullopt;
-    const bool is_explained = bad && (bad->remains.are_fields_certain || bad->has_no_blank_sector);
+    const bool is_explained =
+        bad && (bad->remains.are_fields_certain || bad->remains.was_written_whole || bad->has_no_blank_sector);
     if (!is_explained && is_ruined(at, end)) ruins_.push_back(at);
     if (!bad) break;
     if (bad->is_entry) bad_entries_.push_back(*bad);

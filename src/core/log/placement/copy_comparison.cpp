@@ -46,7 +46,7 @@ void CopyComparison::send_copy_report(Link link) {
     return peers_.send(link, CopyReport{storage_.id(), placement_, 0, ours.withdrawn(), false, 0, ours.history_bytes(),
                                         0, report_question()});
   peers_.send(link, CopyReport{storage_.id(), placement_, ours.head(), ours.saved(), ours.is_complete(),
-                               ours.furthest(), ours.history_bytes(), ours.spoiled(), report_question()});
+                               ours.furthest(), ours.history_bytes(), ours.spoiled_at_most(), report_question()});
 }
 
 bool CopyComparison::may_fill_a_hole_from(BrokerId partner) const {
@@ -104,7 +104,7 @@ void CopyComparison::compare_with(Link from, const CopyReport& theirs) {
 bool CopyComparison::is_last_entry_spoiled_on_both(const CopyReport& theirs) const {
   const Offset head = local_log_.head(), saved = std::max(placement_.saved, local_log_.saved());
   const bool is_their_disk_lost = std::max({theirs.head, theirs.furthest, theirs.spoiled}) < saved;
-  return local_log_.spoiled() > head && (theirs.spoiled > head || is_their_disk_lost);
+  return local_log_.spoiled_at_most() > head && (theirs.spoiled > head || is_their_disk_lost);
 }
 
 void CopyComparison::on(Link, const DiscardCopy& discard) {

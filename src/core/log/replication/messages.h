@@ -170,8 +170,8 @@ struct CopyReport {
   bool complete;
   Offset furthest = 0;  ///< It is beyond the head if there are entries which damage keeps the sender from applying.
   std::uint64_t history_bytes = 0;  ///< Room that a new copy there would not need again.
-  Offset spoiled = 0;          ///< The newest entry that reached the sender's disk whole, and has been damaged since.
-  std::uint64_t question = 0;  ///< It changes whenever the sender has followed a source.
+  Offset spoiled = 0;               ///< As LocalLog::spoiled_at_most().
+  std::uint64_t question = 0;       ///< It changes whenever the sender has followed a source.
 };
 
 /// Tells a former holder that the log has two complete copies elsewhere, so that it may discard its own.

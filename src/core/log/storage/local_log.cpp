@@ -43,6 +43,7 @@ void LocalLog::append(Offset offset, Bytes body) {
   WEIR_CHECK(offset > head());
   WEIR_CHECK(run().empty() || run().last() == head());
   chain_.append(write(Record::Kind::entry, head(), offset, body));
+  restorer_.note_going_on();
   hole_.set_furthest(offset);
   marks_.set_withdrawn(0);
   drop_other_branches();

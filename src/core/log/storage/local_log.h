@@ -37,6 +37,8 @@ class LocalLog {
   Offset furthest() const { return std::max(hole_.furthest(), head()); }
   /// The newest entry that may have been written whole and damaged since, by what was found at start.
   Offset spoiled() const { return restorer_.findings().spoiled; }
+  /// The same, but beyond every offset if the entries end in bytes so ruined that they may have been any number more.
+  Offset spoiled_at_most() const { return restorer_.findings().ends_in_ruin ? ~Offset{0} : spoiled(); }
   /// The newest entry of which a bad record was found at start, whether it was damaged or its write was interrupted.
   Offset last_remains() const { return restorer_.findings().last_remains; }
   /// The newest saved entry that a restart could apply. Unlike the head, it cannot be on an abandoned branch.

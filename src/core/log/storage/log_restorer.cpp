@@ -76,7 +76,9 @@ bool LogRestorer::note_remains(const Remains& remains) {
 
 void LogRestorer::note_ruin(Location at) {
   Offset suspect = 0;
-  if (Journal::end_of(at) >= last_entry_.end)
+  const bool is_at_the_end = Journal::end_of(at) >= last_entry_.end;
+  findings_.ends_in_ruin |= is_at_the_end;
+  if (is_at_the_end)
     suspect = std::max(last_entry_.offset, log_.head()) + 1;
   else if (const Gap* gap = gap_around(at))
     suspect = gap->missing;

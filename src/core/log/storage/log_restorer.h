@@ -23,8 +23,10 @@ class LogRestorer {
   /// What was found. See LocalLog.
   struct Findings {
     Offset spoiled = 0, last_remains = 0, saved_and_applied = 0;
+    bool ends_in_ruin = false;
   };
   const Findings& findings() const { return findings_; }
+  void note_going_on() { findings_.ends_in_ruin = false; }
   void forget_findings() {
     findings_ = {};
     gaps_.clear();
