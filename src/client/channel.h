@@ -77,6 +77,8 @@ class Channel {
 
   /// Returns an error if the channel's options may not be sent in an Open.
   virtual std::optional<Error> check_options() const;
+  /// Set once the library has refused a request without which the channel cannot go on.
+  const std::optional<Error>& fatal_refusal() const { return fatal_refusal_; }
   virtual wire::Open open_message() const;
   /// The oldest version of the protocol whose brokers do all that the application has asked of the channel.
   wire::Version needed_version() const { return needed_version_; }
@@ -128,7 +130,7 @@ class Channel {
 
   Outbox outbox_;
   wire::Version needed_version_ = 1;
-  std::optional<Error> instead_of_closed_;
+  std::optional<Error> instead_of_closed_, fatal_refusal_;
 
  private:
   Intent intent_ = Intent::run;

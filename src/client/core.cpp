@@ -309,6 +309,7 @@ void Core::Parts::advance(Channel& channel) {
   leave_unless_listening(channel);
   if (channel.intent() == Intent::release) return destroy(channel);
   if (channel.ended()) return;
+  if (channel.fatal_refusal() && channel.listening()) return end(channel, *channel.fatal_refusal());
   if (const Link* old = finder.find_too_old(channel)) {
     return end(channel, {Code::protocol_error,
                          fmt::format("what was asked for needs version {} of Weir's client protocol, and broker {} "

@@ -58,6 +58,8 @@ class Outbox {
       if (requests_[index].id == id) return true;
     return false;
   }
+  /// The oldest request that the library has refused and not yet answered, or null.
+  const Refusal* first_refusal() const { return refusals_.empty() ? nullptr : &refusals_.front(); }
   /// The bytes of request answered() + 1.
   Bytes first_bytes() const { return bodies_.view().substr(0, requests_.front().bytes); }
   bool awaits_broker() const { return ever_sent_ > answered_; }

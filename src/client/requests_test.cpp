@@ -194,6 +194,17 @@ TEST_F(Subscribing, AChangeBehindAnUnansweredOneLeavesWithAConfirmationOrTheAnsw
   EXPECT_EQ(harness.heard("a"), Lines{"change 1 #4 4 []"});
 }
 
+TEST_F(Subscribing, AReplayEndsIfTheLibraryRefusesOneOfItsFilters) {
+  for (const std::uint32_t filters : {1, 2}) {
+    auto& desk = harness.core.open_session(
+        {.name = "s" + std::to_string(filters), .from = ReplayStart{.subscriptions = filters}});
+    desk.change(ChangeOp::subscribe, 1, "x > 1");
+    desk.refuse({Code::invalid_request});
+    harness.turn();
+    EXPECT_EQ(desk.ending().code, filters == 2 ? Code::invalid_request : Code::ok);
+  }
+}
+
 TEST_F(Subscribing, KeepsWithinTheProtocolsWindow) {
   auto& desk = session();
   open_at_a();

@@ -186,6 +186,11 @@ void SessionChannel::save_bookmark(std::string bookmark, BookmarkSaver::OnSaved 
 }
 
 void SessionChannel::complete_local_refusals() {
+  // The broker would wait for that filter for ever, or take a later change for it.
+  if (const Outbox::Refusal* refusal = outbox_.first_refusal();
+      refusal && from_ && refusal->after < from_->subscriptions)
+    fatal_refusal_ = {refusal->error.code,
+                      "the replay has not begun, because one of its filters was refused: " + refusal->error.message};
   Channel::complete_local_refusals();
   if (!saver_.has_to_send()) return;
   if (ended() || (search.open() && search.current.link->version < 2))
