@@ -6,6 +6,7 @@
 
 #include "core/log/journal/journal.h"
 #include "core/log/settings.h"
+#include "tests/support/known_issue.h"
 #include "tests/support/memory_disk.h"
 
 namespace weir {
@@ -121,6 +122,13 @@ TEST(ABadLastEntry, IsKnownToBeDamagedIfEitherEndOrAllOfItIsOverwritten) {
 TEST(ABadLastEntry, IsKnownToBeDamagedIfItsEndIsOverwrittenThoughItsBodyIsBlank) {
   std::string bytes = Segment(400, std::string(1500, 0)).bytes;
   EXPECT_TRUE(is_found_spoiled(bytes.replace(bytes.size() - 8, 8, 8, '?')));
+}
+
+/// This shows a known issue. The blank sector may be one that was never written.
+TEST(ABadLastEntry, IsNotYetKnownToBeDamagedWithinABodyThatHasABlankSector) {
+  std::string bytes = Segment(400, std::string(1500, 0) + std::string(100, 'b')).bytes;
+  bytes.replace(bytes.size() - 50, 8, 8, '?');
+  EXPECTED_TO_FAIL(EXPECT_TRUE(is_found_spoiled(bytes)));
 }
 
 TEST(ABadLastEntry, IsNeverCalledDamagedIfOnlySomeOfItsSectorsWereWritten) {
