@@ -51,8 +51,8 @@ bool StreamQueries::has_room_for_a_change(const Session& session) {
 WholeRestore StreamQueries::restore_to_heed(const Session& session, const Membership& membership) {
   const WholeRestore own = session.group->session_table().history().possible_restore();
   const WholeRestore unreported = own.start > membership.last_reported_break ? own : WholeRestore{};
-  return std::ranges::max({membership.last_restore, membership.suspected_restore, unreported}, {},
-                          &WholeRestore::start);
+  return std::max({membership.last_restore, membership.suspected_restore, unreported},
+                  [](const WholeRestore& one, const WholeRestore& other) { return one.start < other.start; });
 }
 
 std::size_t StreamQueries::openable(Session& session, std::size_t most, flow::FenceNumber passed) {
