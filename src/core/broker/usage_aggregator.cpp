@@ -153,7 +153,11 @@ void UsageAggregator::grant_reservations() {
 
 void UsageAggregator::work() {
   if (context_.tenants.accounts.empty()) return;
-  if (context_.clock.housekeeping) review_reservations();
+  if (context_.clock.housekeeping) {
+    review_reservations();
+    for (auto& [name, account] : context_.tenants.accounts)
+      account.review_quarantine(context_.clock.now, context_.settings[setting::heartbeat_timeout]);
+  }
   ask_for_reservations();
   if (context_.clock.housekeeping && context_.tenants.accounts.has_unreported_usage) report_own_usage();
   if (context_.clock.housekeeping) context_.tenants.accounts.has_several_in_use = count_tenants_in_use() > 1;
@@ -215,7 +219,8 @@ void UsageAggregator::apply_usage_elsewhere(const std::vector<Reading>& elsewher
       elsewhere_.erase(reading.tenant);
       account->elsewhere = reading.usage;
       account->tally_elsewhere = reading.tally;
-      account->changes.charge(Duration(reading.spent.changes_ns), context_.clock.now);
+      // Even a charge of nothing would use up the time in which changes have waited here.
+      if (reading.spent.changes_ns > 0) account->changes.charge(Duration(reading.spent.changes_ns), context_.clock.now);
       // A reading may come after its quota has been lifted.
       if (account->tenant.quotas.limits_publishing())
         account->publishing.charge(Duration(reading.spent.publishing_ns), context_.clock.now);

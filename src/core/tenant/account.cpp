@@ -3,6 +3,12 @@
 #include "core/tenant/credential.h"
 
 namespace weir {
+namespace {
+
+/// This is time enough for a failover, and for the new primary to report what it has taken over.
+constexpr int kTimeoutsToSettle = 8;
+
+}  // namespace
 
 Usage Account::usage_here() const {
   Usage usage = here;
@@ -51,6 +57,15 @@ Error Account::refusal(const Resource& resource) const {
   return {Code::quota_exceeded, name + " may have at most " + most + ' ' + std::string(resource.noun)};
 }
 
+void Account::review_quarantine(Instant now, Duration heartbeat_timeout) {
+  if (has_grounds_for_quarantine())
+    quarantine_ends = kNever;
+  else if (quarantine_ends == kNever)
+    quarantine_ends = now + kTimeoutsToSettle * heartbeat_timeout;
+  else if (quarantine_ends && now >= *quarantine_ends)
+    quarantine_ends.reset();
+}
+
 Error Account::reason_for_quarantine() const {
   return {Code::unavailable,
           "brokers have crashed or hung in the filters of several of this tenant's sessions, so none of its sessions "
@@ -65,8 +80,6 @@ void Account::note_moved_usage(const Usage& before) {
 }
 
 void Accounts::unsettle(Instant now, Duration heartbeat_timeout) {
-  // This is time enough for a failover, and for the new primary to report what it has taken over.
-  constexpr int kTimeoutsToSettle = 8;
   for (auto& [name, account] : *this) {
     for (const Resource& resource : kResources)
       account.least_elsewhere.*resource.amount = believed_elsewhere(account, resource, now);

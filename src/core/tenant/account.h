@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "core/tenant/memory_reservation.h"
 #include "core/tenant/quota_reservation.h"
@@ -28,8 +29,9 @@ struct Account {
   Usage least_elsewhere;
   QuotaReservation reservation;
   Tally tally_elsewhere;
-  FatalSessions fatal_sessions;        ///< Of the groups that this broker leads.
-  std::uint64_t idle_connections = 0;  ///< The part of `here.connections` that the STOMP gateway has reported.
+  FatalSessions fatal_sessions;            ///< Of the groups that this broker leads.
+  std::optional<Instant> quarantine_ends;  ///< It is kNever while there are grounds. See review_quarantine().
+  std::uint64_t idle_connections = 0;      ///< The part of `here.connections` that the STOMP gateway has reported.
   RateLimiter changes, publishing;
   RateLimiter matching;  ///< Of this broker's time for matching its filters.
   /// Of this broker's time for compiling and indexing its filters, and for compiling its advertisements.
@@ -85,11 +87,14 @@ struct Account {
 
   /// One fatal session may be an accident. A second suggests that more have the same filter, and each would cost a
   /// broker. None of the tenant's sessions is served then.
-  bool is_in_quarantine() const {
+  bool has_grounds_for_quarantine() const {
     FatalSessions all = fatal_sessions;
     all += tally_elsewhere.fatal_sessions;
     return all.has_several();
   }
+  bool is_in_quarantine() const { return quarantine_ends || has_grounds_for_quarantine(); }
+  /// Nobody reports a fatal session while its group moves, so a quarantine outlasts its grounds by a failover's time.
+  void review_quarantine(Instant now, Duration heartbeat_timeout);
   Error reason_for_quarantine() const;
 
   /// Whether `matching` and `loading` apply. An operator who lifts the quota on work lifts these too.

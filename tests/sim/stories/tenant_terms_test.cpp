@@ -5,8 +5,11 @@
 #include <boost/json.hpp>
 
 #include "core/broker/clients/settings.h"
+#include "core/cluster/crash_report.h"
 #include "core/cluster/settings.h"
+#include "core/directory/keys.h"
 #include "core/tenant/widenings.h"
+#include "protocol/directory_value.h"
 #include "tests/sim/stories/secure_cluster.h"
 #include "tests/support/known_issue.h"
 
@@ -215,6 +218,130 @@ TEST_F(ASilentFirstStream, LeavesQuotasExactOnceItIsBack) {
   subscribe_at_both(10);
   world.run_for(10s);
   EXPECT_EQ(listed_terms().at("used").at("subscriptions"), 10);
+}
+
+struct ChangesThatWaitForAReservation : ASilentFirstStream {
+  /// Subscribes 95 times a second, with a quota of 100, while the first stream's primary is out of reach.
+  std::size_t count_refusals(bool is_another_session_changing) {
+    RawChannel other = secure.open("acme", *desks[1].connection, Role::subscriber, "other");
+    other.subscribe("n = 1");
+    world.run_for(15s);
+    secure.set_terms("acme", R"(,"changes_per_second":100,"subscriptions":100000)");
+    cluster.cut({&cluster.machine("a2").host(), &cluster.machine("a3").host()},
+                {&cluster.machine("a1").host(), &cluster.etcd().host()});
+    for (int n = 0; n < 240; ++n) {
+      desks[1].subscribe("n = 1");
+      if (is_another_session_changing && n % 32 == 16)  // This takes no more room, so it does not wait.
+        other.connection->send(wire::Change{other.number, ++other.requests, 0, wire::Op::modify, 1, "n = 1"});
+      world.run_for(10500us);
+    }
+    cluster.heal({&cluster.machine("a2").host(), &cluster.machine("a3").host()},
+                 {&cluster.machine("a1").host(), &cluster.etcd().host()});
+    world.run_for(30s);
+    EXPECT_GT(desks[1].connection->answered(desks[1].number), 0u);
+    return desks[1].connection->received<wire::Refused>().size();
+  }
+};
+
+TEST_F(ChangesThatWaitForAReservation, AreNotTakenForABurst) { EXPECT_EQ(count_refusals(false), 0u); }
+
+TEST_F(ChangesThatWaitForAReservation, AreStillTakenForABurstIfOthersOvertakeThem) {
+  const std::size_t refusals = count_refusals(true);
+  EXPECTED_TO_FAIL(EXPECT_EQ(refusals, 0u));
+}
+
+/// Says what a broker says as it crashes in one of a session's filters.
+class CrashReporter final : public Process {
+ public:
+  CrashReporter(Cluster& cluster, std::string_view session, std::string_view to)
+      : Process(cluster.network(), cluster.network().add_host(fmt::format("reporter-{}", to), 0)) {
+    const auto& keys = cluster.etcd().keys();
+    const auto generation = decode_directory_value<directory::Root>(keys.at(directory::Root::kKey).bytes)->generation;
+    const auto stored = directory::value_from(generation, keys.at(directory::prefix_of(generation) + Membership::kKey));
+    wire::write(output(dial(cluster.machine(to).member().peer_address)),
+                CrashReport{decode_directory_value<Membership>(stored.bytes)->identity, BrokerId{0},
+                            CrashReport::Kind::crashed, session, /*incarnation=*/1});
+    wake();
+  }
+
+ private:
+  void begin_turn(Instant) override {}
+  Instant end_turn() override { return kNever; }
+  void on_frame(ConnectionId, Bytes) override {}
+  void on_closed(ConnectionId) override {}
+  void on_killed() override {}
+};
+
+/// Two of the tenant's sessions are fatal. A third, at another broker, keeps trying to open.
+struct ATenantsQuarantine : TenantTerms {
+  ATenantsQuarantine() {
+    secure.add_tenant("acme");
+    for (const char* broker : {"a1", "a2", "a3"})
+      twins_group = open("acme", Role::subscriber, broker, broker).connection->received<wire::Opened>().back().log;
+    for (const char* broker : {"a1", "a2"}) reporters.emplace_back(cluster, fmt::format("acme/{}", broker), broker);
+    world.run_for(15s);
+  }
+  bool lets_the_twin_in_within(Duration time) {
+    std::vector<RawConnection*> attempts;
+    for (; time > 0s; time -= 50ms) {
+      RawConnection& connection = *attempts.emplace_back(&secure.connect("acme", "a3"));
+      connection.send(wire::Open{.channel = connection.new_channel(),
+                                 .role = Role::subscriber,
+                                 .name = "a3",
+                                 .instance = 1,
+                                 .log = twins_group,
+                                 .claim = wire::kUnclaimed});
+      world.run_for(50ms);
+    }
+    return std::ranges::any_of(attempts, [](const RawConnection* attempt) {
+      const auto redirects = attempt->received<wire::Redirect>();
+      return !attempt->received<wire::Opened>().empty() || (!redirects.empty() && wire::is_held(redirects[0].claim));
+    });
+  }
+
+  LogId twins_group = kNoLog;
+  std::deque<CrashReporter> reporters;
+};
+
+TEST_F(ATenantsQuarantine, LastsWhileTheFatalSessionsGoUnreportedForAFailoversTime) {
+  ASSERT_FALSE(lets_the_twin_in_within(1s));
+  for (const char* broker : {"a1", "a2"}) cluster.machine(broker).crash();
+  EXPECT_FALSE(lets_the_twin_in_within(3s));
+}
+
+TEST_F(ATenantsQuarantine, StillLapsesIfTheFatalSessionsGoUnreportedForLong) {
+  cluster.cut({&cluster.etcd().host()}, cluster.hosts_other_than(cluster.etcd().host()));
+  cluster.machine("a2").crash();
+  const bool is_let_in = lets_the_twin_in_within(20s);
+  EXPECTED_TO_FAIL(EXPECT_FALSE(is_let_in));
+}
+
+TEST_F(ATenantsQuarantine, StillLapsesWhenAllBrokersRestart) {
+  for (Machine* machine : cluster.machines()) machine->crash();
+  for (Machine* machine : cluster.machines()) machine->start();
+  const bool is_let_in = lets_the_twin_in_within(20s);
+  EXPECTED_TO_FAIL(EXPECT_FALSE(is_let_in));
+}
+
+TEST(PublishersThatWaitForAReservation, PayForOneLookupEach) {
+  constexpr std::size_t kNames = 18;
+  SecureCluster secure;  // Its only stream is at a1, so nobody is redirected.
+  World& world = secure.world();
+  secure.add_tenant("acme", fmt::format(R"(,"publishers":{},"lookups_per_second":1)", kNames));
+  world.run_for(30s);
+  std::vector<RawConnection*> connections;
+  for (std::size_t n = 0; n < kNames; ++n) connections.push_back(&secure.connect("acme"));
+  world.run_for(1s);
+  for (std::size_t n = 0; n < kNames; ++n)
+    connections[n]->send(wire::Open{.channel = connections[n]->new_channel(),
+                                    .role = Role::publisher,
+                                    .name = fmt::format("p{}", n),
+                                    .instance = 1,
+                                    .log = kNoLog,
+                                    .claim = wire::kUnclaimed});
+  world.run_for(5s);
+  const auto is_open = [](const RawConnection* connection) { return !connection->received<wire::Opened>().empty(); };
+  EXPECT_EQ(std::ranges::count_if(connections, is_open), kNames);
 }
 
 /// The parameters are the kind of name, and its quota.

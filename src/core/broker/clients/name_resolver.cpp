@@ -162,22 +162,38 @@ void NameResolver::work() {
   release_those_awaiting_reservation();
 }
 
-bool NameResolver::awaits_reservation(ChannelKey key, const wire::Open& open) {
+bool NameResolver::awaits_reservation(ChannelKey key, const wire::Open& open, std::optional<Written> written) {
   Account* const account = connections_.account_of(key.connection);
   if (open.erase || (open.resuming && !open.is_lost) || !limits_.must_await_reservation(account, open.role))
     return false;
   // A reservation is never pending for long, so this queue needs no time limit.
-  if (!hold({key, open, std::string(open.name), std::string(open.advertisement)}, awaiting_reservation_[account->name],
-            0))
+  std::deque<HeldOpen>& queue = awaiting_reservation_[account->name];
+  if (!hold({key, open, std::string(open.name), std::string(open.advertisement)}, queue, 0))
     redirect(key, kNoLog);
+  else if (open.role == wire::Role::publisher)  // A session's binding is deleted if it is not used at once.
+    queue.back().written = written;
   return true;
+}
+
+void NameResolver::withdraw_invitations() {
+  invitations_.withdraw_all();
+  for (auto& [tenant, queue] : awaiting_reservation_)
+    for (HeldOpen& held : queue) held.written.reset();
 }
 
 void NameResolver::release_those_awaiting_reservation() {
   for (auto& [tenant, queue] : awaiting_reservation_) {
     if (context_.tenants.accounts.at(tenant).reservation.is_pending()) continue;
-    for (auto held = std::exchange(queue, {}); !held.empty(); held.pop_front())
-      if (const Request& request = held.front().request; cancel(request.key)) route(request.key, request.open());
+    for (auto held = std::exchange(queue, {}); !held.empty(); held.pop_front()) {
+      const Request& request = held.front().request;
+      const std::optional<Written>& written = held.front().written;
+      if (!cancel(request.key)) continue;
+      if (written && logs_.leads(written->log) && placements_.of(written->log).epoch == written->epoch &&
+          !logs_.knows(written->log, request.name) && is_listing_complete(wire::Role::publisher))
+        open_new_name(request.key, request.open(), written->log, written->binding);
+      else
+        route(request.key, request.open());
+    }
     context_.clock.wake_at(context_.clock.now);  // What an Open has appended is sent in the next turn.
   }
   std::erase_if(awaiting_reservation_, [](const auto& entry) { return entry.second.empty(); });
@@ -248,7 +264,7 @@ void NameResolver::open_new_name(ChannelKey key, const wire::Open& open, LogId l
   Account* account = connections_.account_of(key.connection);
   if (const Error error = limits_.check_new_name(account, open.role, log); error.code != Code::ok)
     return refuse(key, error);
-  if (awaits_reservation(key, open)) return;
+  if (awaits_reservation(key, open, Written{log, placements_.of(log).epoch, binding})) return;
   if (account && open.role == wire::Role::subscriber) ++account->here.sessions;
   open_or_redirect(key, open, log, binding);
 }

@@ -82,8 +82,8 @@ class NameResolver {
   /// See LoadBalancer::update(). `own` does not count the sessions that are about to be created.
   BrokerLoad update_loads(LoadBalancer::Reading own, LoadBalancer::Loads others);
   void do_housekeeping() { invitations_.expire(context_.clock.now); }
-  /// Call it when the directory is rebuilt from the logs, which do not have the names that are only invited.
-  void withdraw_invitations() { invitations_.withdraw_all(); }
+  /// Call it when the directory is rebuilt from the logs, which do not have the names that are only invited or held.
+  void withdraw_invitations();
 
  private:
   /// The channels of one connection.
@@ -113,10 +113,17 @@ class NameResolver {
     std::size_t bytes() const;
   };
 
+  /// A publisher's binding that this broker has written, and the log's epoch at that time.
+  struct Written {
+    LogId log;
+    Epoch epoch;
+    Binding binding;
+  };
   struct HeldOpen {
     Request request;
     Instant until;
     MemoryReservation reservation;
+    std::optional<Written> written = {};  ///< With it, the Open goes on without the directory.
   };
 
   using Then = std::function<void(const Request&, const Directory::Answer&)>;
@@ -127,8 +134,8 @@ class NameResolver {
   bool hold(const Request& request, std::deque<HeldOpen>& queue, int heartbeats);
   void release_those_awaiting_takeover();
   void release_those_awaiting_loads();
-  /// Returns true if the Open would create a name for which no room is reserved yet. It is then routed again later.
-  bool awaits_reservation(ChannelKey key, const wire::Open& open);
+  /// Returns true if the Open would create a name for which no room is reserved yet. It then goes on later.
+  bool awaits_reservation(ChannelKey key, const wire::Open& open, std::optional<Written> written = {});
   void release_those_awaiting_reservation();
   /// Has the request wait for an operation. `then` is called with its answer, unless the client has gone.
   void submit(Request request, DirectoryLimiter::Operation operation, Then then);

@@ -216,7 +216,8 @@ Error QuotaKeeper::charge(const Session& session, Change& change, const Compiled
                        filters_.phase(replaces) == FilterTable::Phase::steady &&
                        Selectors::Iterator(session.record().selectors.run_from(change.id, 1).records)->selector ==
                            Bytes(change.selector);
-  if (!is_owed && !account.spend_change(context_.clock.now)) {
+  // Changes that came steadily and have waited are no burst, so each is paid for as of its arrival if it can be.
+  if (!is_owed && !account.spend_change(change.arrived) && !account.spend_change(context_.clock.now)) {
     const std::string most = std::to_string(account.tenant.quotas.changes_per_second);
     return {Code::quota_exceeded, account.name + " may make at most " + most + " changes a second"};
   }

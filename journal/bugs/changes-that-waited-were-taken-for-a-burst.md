@@ -1,0 +1,19 @@
+# Changes that had waited for a reservation were taken for a burst
+
+**How it showed.** A client made changes steadily at 80% of `--max-changes`. When the first stream's holders were paused, some were refused with `quota_exceeded`.
+
+**Cause.** A silent root is awaited for two heartbeat timeouts, and the rate was spent after that wait. So 1.4 seconds' worth of changes met a burst of one second together.
+
+**Fix.** A change is paid for as of its arrival if the limiter has room then, and otherwise as of now. Each still pays its full price. A reading from another broker that has spent nothing
+no longer touches the limiter, since that used up the time of the wait.
+
+**Wrong guess.** Paying only as of the arrival looks simpler. But any later charge moves the limiter on, and then every change that has waited for a second would be refused.
+
+**Test.** `ChangesThatWaitForAReservation.AreNotTakenForABurst`.
+
+**Cost.** After a wait, the changes that came during it are admitted together.
+
+**What is left.** Changes of the same tenant that do not wait still move the limiter on (`...AreStillTakenForABurstIfOthersOvertakeThem`). To mend that, a change must pay when it is received,
+and be refunded if it is refused for another reason. That has not been tried.
+
+**Found by** an independent test of the reservations.
