@@ -147,6 +147,24 @@ TEST_F(CutOffGrantors, StillCountOnceTheyAreReplacedAtTheirOwnAddresses) {
   expect_a_refusal_until_they_are_recorded_as_stopped();
 }
 
+TEST_F(CutOffGrantors, StillCountIfTheBackupsReplacementHasACopyOfItsFolder) {
+  rack[1]->drive().back_up();
+  acknowledged(pub->publish({"red"}));
+  pass(10s);
+  for (Machine* old : rack) {
+    Machine& successor = cluster->replace(*old);
+    if (old != rack[1]) continue;
+    successor.crash();
+    successor.drive().restore_backup_of(old->drive());
+    successor.start();
+  }
+  cut_rack_off();
+  pass(70s);
+  EXPECT_THAT(cluster->ask(broker("a2"), R"({"op":"recover","log":"stream-0"})"),
+              testing::HasSubstr("b3, b4, b5; stop those"));
+  expect_a_refusal_until_they_are_recorded_as_stopped();
+}
+
 TEST_F(CutOffGrantors, StillCountOnceTheyAreRetired) {
   cut_rack_off();
   pass(5s);

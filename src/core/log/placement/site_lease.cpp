@@ -176,8 +176,7 @@ Error check_lease_has_ended(const ReplicaStorage& storage, const Placement& plac
   // answer for the one that it has replaced.
   for (const BrokerId holder : {placement.primary, placement.backup}) {
     if (!membership.has(holder)) continue;
-    const bool is_replaced = membership[holder].tenure != 0 || membership[holder].has_former_machine_here;
-    const bool has_answered = answers.contains(holder) && (!is_replaced || answers.at(holder).head != 0);
+    const bool has_answered = answers.contains(holder) && !has_former_machine(membership[holder]);
     if (has_answered || membership[holder].is_stopped) return {};
   }
 
