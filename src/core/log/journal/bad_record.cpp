@@ -29,7 +29,8 @@ Prefix read_prefix(Bytes bytes) {
     if (!rest.starts_with(key)) return 0;
     Reader in(rest.substr(1));
     const std::uint64_t number = in.varint();
-    rest = in.rest();
+    // A number that runs on ends the fields here. One that is cut short takes all that is left.
+    if (in.ok() || rest.size() <= kMaxVarintBytes) rest = in.rest();
     return number;
   };
   Prefix prefix{};

@@ -46,18 +46,28 @@ struct Segment {
   Location last;
 };
 
-/// Whether a start finds that the last entry, or a record that may be it, was written whole, and damaged afterwards.
-bool is_found_spoiled(std::string bytes, std::uint64_t segment_bytes = 1 << 20) {
+std::vector<Remains> remains_in(std::string bytes, std::uint64_t segment_bytes) {
   MemoryDisk disk;
   disk.files[1] = std::move(bytes);
   Context context;
   context.settings[setting::segment_bytes] = segment_bytes;
   Journal journal(context, disk);
   journal.load([](const Record&, Location) {});
-  return std::ranges::any_of(journal.take_remains(), [](const Remains& remains) {
-    const bool is_named = remains.log == LogId{3} && remains.previous == 1 && remains.offset == 2;
-    return remains.was_written_whole && (is_named || remains.log == kNoLog);
+  return journal.take_remains();
+}
+
+/// Whether a start finds that the last entry was written whole, and damaged afterwards.
+bool is_found_spoiled(std::string bytes, std::uint64_t segment_bytes = 1 << 20) {
+  return std::ranges::any_of(remains_in(std::move(bytes), segment_bytes), [](const Remains& remains) {
+    return remains.was_written_whole && remains.log == LogId{3} && remains.previous == 1 && remains.offset == 2;
   });
+}
+
+/// The same, or it finds such a record that no longer says whose entry it was.
+bool may_be_spoiled(const std::string& bytes, std::uint64_t segment_bytes = 1 << 20) {
+  return is_found_spoiled(bytes, segment_bytes) ||
+         std::ranges::any_of(remains_in(bytes, segment_bytes),
+                             [](const Remains& remains) { return remains.was_written_whole && remains.log == kNoLog; });
 }
 
 std::string old_contents(std::size_t bytes, std::mt19937& random) {
@@ -74,6 +84,7 @@ TEST(ABadLastEntry, IsKnownToBeDamagedWhicheverBitHasFlipped) {
       bytes[bit / 8] ^= static_cast<char>(1 << bit % 8);
       // An interrupted write may leave a zero there.
       EXPECT_EQ(is_found_spoiled(bytes), bytes[segment.bytes.size() - 1] != 0) << bit;
+      EXPECT_EQ(may_be_spoiled(bytes), is_found_spoiled(bytes)) << bit;
     }
   }
 }
@@ -94,7 +105,7 @@ TEST(ABadLastEntry, IsToldFromATornOneInANearlyFullSegmentToo) {
     const std::size_t sector = (bytes.size() / kSector - 4) * kSector;
     bytes.append(5000, 0);
     EXPECT_TRUE(is_found_spoiled(bytes.replace(sector, kSector, old_contents(kSector, random)), kSegmentBytes));
-    EXPECT_FALSE(is_found_spoiled(bytes.replace(sector, kSector, kSector, 0), kSegmentBytes));
+    EXPECT_FALSE(may_be_spoiled(bytes.replace(sector, kSector, kSector, 0), kSegmentBytes));
   }
 }
 
@@ -102,7 +113,7 @@ TEST(ABadLastEntry, IsKnownToBeDamagedIfItsFirstFieldsAreOverwritten) {
   for (const char filler : {'?', '\0'}) {
     Segment segment(400, 2000);
     segment.bytes.replace(segment.last.byte_offset, 20, 20, filler);
-    EXPECT_TRUE(is_found_spoiled(segment.bytes));
+    EXPECT_TRUE(may_be_spoiled(segment.bytes));
   }
 }
 
@@ -113,9 +124,18 @@ TEST(ABadLastEntry, IsKnownToBeDamagedIfEitherEndOrAllOfItIsOverwritten) {
     for (std::size_t count = 1; count <= end - start; ++count) {
       for (const std::size_t from : {start, end - count}) {
         std::string bytes = segment.bytes + std::string(5000, 0);
-        EXPECT_TRUE(is_found_spoiled(bytes.replace(from, count, count, '?'))) << from << " " << count;
+        EXPECT_TRUE(may_be_spoiled(bytes.replace(from, count, count, '?'))) << from << " " << count;
       }
     }
+  }
+}
+
+TEST(ABadLastEntry, IsKnownToBeDamagedIfANumberAmongItsFieldsRunsOn) {
+  const Segment segment(400, 700);
+  for (std::size_t from = segment.last.byte_offset; from < segment.bytes.size(); ++from) {
+    std::string bytes = segment.bytes + std::string(5000, 0);
+    const std::size_t count = segment.bytes.size() - from;
+    EXPECT_TRUE(may_be_spoiled(bytes.replace(from, count, count, '\xff'))) << from - segment.last.byte_offset;
   }
 }
 
@@ -128,7 +148,7 @@ TEST(ABadLastEntry, IsKnownToBeDamagedIfItsEndIsOverwrittenThoughItsBodyIsBlank)
 TEST(ABadLastEntry, IsNotYetKnownToBeDamagedWithinABodyThatHasABlankSector) {
   std::string bytes = Segment(400, std::string(1500, 0) + std::string(100, 'b')).bytes;
   bytes.replace(bytes.size() - 50, 8, 8, '?');
-  EXPECTED_TO_FAIL(EXPECT_TRUE(is_found_spoiled(bytes)));
+  EXPECTED_TO_FAIL(EXPECT_TRUE(may_be_spoiled(bytes)));
 }
 
 TEST(ABadLastEntry, IsNeverCalledDamagedIfOnlySomeOfItsSectorsWereWritten) {
@@ -144,7 +164,7 @@ TEST(ABadLastEntry, IsNeverCalledDamagedIfOnlySomeOfItsSectorsWereWritten) {
         std::string bytes = old;
         for (std::size_t at = 0; at < size; ++at)
           if (at < start || written >> at / kSector & 1) bytes[at] = segment.bytes[at];
-        EXPECT_FALSE(is_found_spoiled(bytes)) << first_bytes << " " << written;
+        EXPECT_FALSE(may_be_spoiled(bytes)) << first_bytes << " " << written;
       }
     }
   }
@@ -168,7 +188,7 @@ TEST(ABadLastEntry, IsNotCalledDamagedIfItIsTornInAFileThatAnEarlierReleaseReuse
     write_as_released(2, std::string(last_bytes, 'b'));
     std::string bytes(file.view());
     bytes.replace((bytes.size() / kSector - 4) * kSector, kSector, old_contents(kSector, random)).append(5000, 0);
-    EXPECT_FALSE(is_found_spoiled(bytes, kSegmentBytes)) << first_bytes;
+    EXPECT_FALSE(may_be_spoiled(bytes, kSegmentBytes)) << first_bytes;
     EXPECT_TRUE(is_found_spoiled(bytes, 10 * kSegmentBytes)) << "old contents would show after " << first_bytes;
   }
 }
@@ -178,15 +198,15 @@ TEST(ABadLastEntry, IsNotCalledDamagedIfASectorWithASingleSetBitWasNotWritten) {
   body[2 * kSector] = 1;
   std::string bytes = Segment(0, body).bytes;
   bytes.replace(2 * kSector, kSector, kSector, 0);
-  EXPECT_FALSE(is_found_spoiled(bytes));
+  EXPECT_FALSE(may_be_spoiled(bytes));
 }
 
 TEST(ABadLastEntry, IsNeverCalledDamagedIfItsWriteStoppedAtAnyByte) {
   for (std::uint64_t secret = 1; secret < 20; ++secret) {
     const Segment segment(secret % 2 * 50, 50, secret);
     for (std::size_t end = segment.last.byte_offset; end < segment.bytes.size(); ++end) {
-      EXPECT_FALSE(is_found_spoiled(segment.bytes.substr(0, end)));
-      EXPECT_FALSE(is_found_spoiled(segment.bytes.substr(0, end) + std::string(200, 0)));
+      EXPECT_FALSE(may_be_spoiled(segment.bytes.substr(0, end)));
+      EXPECT_FALSE(may_be_spoiled(segment.bytes.substr(0, end) + std::string(200, 0)));
     }
   }
 }
