@@ -97,7 +97,8 @@ std::uint64_t Accounts::believed_elsewhere(const Account& account, const Resourc
 
 bool Accounts::has_room(const Account& account, const Resource& resource, std::uint64_t more, Instant now) const {
   const std::uint64_t most = account.tenant.quotas.most.*resource.amount;
-  const std::uint64_t elsewhere = believed_elsewhere(account, resource, now);
+  // What is only remembered of a silent broker may have died with it. It makes a request wait, in available_here().
+  const std::uint64_t elsewhere = now < double_counted_until ? 0 : account.elsewhere.*resource.amount;
   return most == 0 || account.usage_here().*resource.amount + elsewhere + more <= most;
 }
 

@@ -58,6 +58,23 @@ TEST_P(AUsedUpQuota, StaysUsedUpWhenABrokerGoes) {
   EXPECT_EQ(asker.connection->received<wire::Refused>().size(), 200u);
 }
 
+TEST_F(TenantTerms, ChangesThatDiedWithTheirBrokerCauseNoRefusal) {
+  secure.add_tenant("acme", R"(,"subscriptions":10)");
+  RawChannel doomed = open("acme", Role::subscriber, "doomed", "a2");
+  RawChannel asker = open("acme", Role::subscriber, "asker", "a1");
+  world.run_for(15s);
+  cluster.cut({&cluster.machine("a2").host()}, {&cluster.machine("a3").host()});  // No fence can pass.
+  for (int n = 0; n < 10; ++n) doomed.subscribe("n = 1");
+  world.run_for(300ms);
+  ASSERT_EQ(listed_terms().at("used").at("subscriptions"), 10);
+  cluster.machine("a2").crash();
+  world.run_for(2s);
+  for (int n = 0; n < 10; ++n) asker.subscribe("n = 2");
+  world.run_for(10s);
+  EXPECT_THAT(asker.connection->received<wire::Refused>(), testing::SizeIs(0));
+  EXPECT_TRUE(asker.is_answered());
+}
+
 TEST_F(TenantTerms, AnOrderThatWaitsDoesNotActOnceItsSenderIsRevoked) {
   secure.add_tenant("acme", R"(,"entitlement":"n = 1")");
   secure.add_tenant("deputy");
