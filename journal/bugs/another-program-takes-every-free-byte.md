@@ -11,3 +11,5 @@ Giving the files back when they alone make a broker full was weighed, and not bu
 **Test.** `tests/known_issues/other-program-fills-the-disks`, which is expected to fail.
 
 **Found by** a test of the fixes for full disks.
+
+**Cost.** None, since nothing is fixed.

@@ -15,3 +15,5 @@ Where no owed event lies between the two, one notice would do. That has not been
 **Test.** `RestoreFaults.ASessionWhoseProcess...` and `.AnAbsentSessionIsStillToldTwice...` are expected to fail.
 
 **Found by** an independent test of restores, which also found the fault of that attempt.
+
+**Cost.** None, since nothing is fixed.

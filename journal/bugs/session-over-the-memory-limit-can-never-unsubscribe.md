@@ -12,3 +12,5 @@ Leaving out the filters that it is removing is right only if no stream has had a
 **Test.** `ASessionBeyondTheMemoryLimit.StillCannotBeOpenedToUnsubscribe`, in which the reading of memory is fixed, is expected to fail.
 
 **Found by** an independent test of tenants.
+
+**Cost.** None, since nothing is fixed.

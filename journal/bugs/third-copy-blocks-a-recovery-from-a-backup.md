@@ -13,3 +13,5 @@ With plain `kill -9` that happened in about one run of four, and always if etcd 
 - Go on from the third copy, with a break. It needs proof that the copy is of the last primary's branch, and a way to join it to the older copies' history if it has only the newest entries. This is the one to try.
 
 **Test.** `OlderCopies.OfAStreamCannotYetBeUsedIfAThirdBrokerHadBegunToCopyIt` is expected to fail. It passes if both holders die at once.
+
+**Cost.** None, since nothing is fixed.

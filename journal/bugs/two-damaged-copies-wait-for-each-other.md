@@ -32,3 +32,7 @@ on both, so it was never acknowledged.
 - Let a restart ignore such a snapshot if the previous one happens to be left. That helps only then, and harms if both disks have also lost a saved entry: without the snapshot, a recovery has no state beyond that hole.
 
 The checker and the round are unchanged, but the seed no longer leads here. `LocalLogTest.StillNeedsADamaged...` shows a3's half, and is expected to fail. `weir recover` has not been tried on this state.
+
+**Cost.** None, since nothing is fixed.
+
+**Found by** the simulator.

@@ -558,6 +558,23 @@ TEST_F(Identity, ExpectedToFailAMachineWhoseAddressHasPassedOnExitsThoughItHasTh
   EXPECT_TRUE(successor.up());
 }
 
+TEST_F(Identity, AMachineWhoseAddressHasPassedOnExitsThoughItIsCutOffWithTwoOthers) {
+  begin();
+  keep_busy(publisher(), subscriber());
+  Machine& old = primary();
+  const std::vector<Host*> unaware{&old.host(), &backup().host(), &replacement().host()};
+  std::vector<Host*> aware;
+  Machine& successor = cluster->replace(old, /*keeps_address=*/true);
+  for (Machine* machine : cluster->machines())
+    if (!std::ranges::count(unaware, &machine->host())) aware.push_back(&machine->host());
+  cluster->cut(unaware, aware);
+  pass(10s);
+  EXPECT_FALSE(old.up());
+  release_all();
+  until_replicated();
+  EXPECT_TRUE(successor.up());
+}
+
 TEST_F(Identity, AReplacedBrokerThatBootsExitsAlthoughEtcdHasGoneBackToItsTenure) {
   begin();
   keep_busy(publisher(), subscriber());
