@@ -14,7 +14,8 @@ TEST(UnsettledCounts, KeepWhatWasUsedBetweenTwoFailures) {
   acme.elsewhere.subscriptions = 10;
   accounts.unsettle(start + 3s, 1s);
   acme.elsewhere.subscriptions = 0;
-  EXPECT_FALSE(accounts.has_room(acme, kSubscriptions, 1, start + 10s));
+  EXPECT_EQ(accounts.available_here(acme, start + 10s).subscriptions, 0u);
+  EXPECT_EQ(accounts.available_here(acme, start + 12s).subscriptions, 10u);
   EXPECT_TRUE(accounts.has_room(acme, kSubscriptions, 1, start + 12s));
 }
 

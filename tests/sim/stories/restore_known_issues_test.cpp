@@ -127,6 +127,31 @@ TEST_F(RestoreFaults, TwoHoldersThatGoBackToARecentColdBackupStillCountAsARestor
   EXPECTED_TO_FAIL(EXPECT_FALSE(sub.ending()));
 }
 
+TEST_F(RestoreFaults, OneSitesRecoveryStillCountsAsARestoreOfEverythingIfAllRestartAtOnce) {
+  begin();
+  pass(1s);
+  const std::array site{&broker("a1"), &broker("a2"), &broker("a3"), &broker("a4")};
+  for (Machine* machine : site) machine->drive().back_up();
+  publish_once();
+  cluster->history().lost_publishers.insert("far");
+  Publisher& far = app_near("b1").publisher("far", {}, Sequencing::sequenced);
+  acknowledged(far.publish({.topic = "red", .sequence = 1}));
+  far.app().kill();
+  pass(6s);
+  for (Machine* machine : site) machine->crash();
+  for (Machine* machine : site) machine->drive().damage(Damage::rolled_back);
+  for (Machine* machine : site) machine->start();
+  pass(10s);
+  recover_stuck_logs(/*empty=*/false);
+  until_replicated();
+  for (Machine* machine : cluster->machines()) machine->crash();
+  for (Machine* machine : cluster->machines()) machine->start();
+  pass(10s);
+  Publisher& again = app_near("b1").publisher("far", {}, Sequencing::sequenced);
+  pass(5s);
+  EXPECTED_TO_FAIL(EXPECT_FALSE(again.ending()));
+}
+
 TEST_F(RestoreFaults, ASessionThatAcceptsTheGapStillHasTheBackupsFilters) {
   begin();
   Subscriber& sub = reader("desk", topic_is("red"));
