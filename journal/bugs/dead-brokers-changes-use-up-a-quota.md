@@ -13,3 +13,4 @@
 `UnsettledCounts.KeepWhatWasUsed...` now asks what may be reserved, where it asked whether a request is refused.
 
 **Cost.** Just after a failover, a request at the quota may wait eight heartbeat timeouts where it was refused at once.
+A modify that does not grow its filter needs no reservation. So for that time the old versions of a client that never confirms can also take the silent broker's share of `--max-filter-bytes`.
