@@ -32,3 +32,20 @@ The same method, with 86723c5f. It also erases files before reusing them, and gi
 | Its longest | 175, 146, 151 | 265, 191, 217 |
 
 Processor time is still about 6% higher. A failover is slower in every run, by 66 ms at the median. Which fix costs that was not traced.
+
+## With reserved quotas
+
+The same method, with ca90981e. It also reserves quotas, and says in each checkpoint which sessions that covers.
+
+| | 7fbcd3fa | ca90981e |
+|---|---|---|
+| p50 | 9.2, 8.1, 7.9 | 8.7, 8.7, 9.2 |
+| p99 | 28.2, 23.0, 22.5 | 27.6, 27.1, 29.7 |
+| Worst second's p99 | 36.9, 30.2, 43.0 | 37.9, 38.9, 41.0 |
+| Longest | 83.0, 74.5, 74.1 | 69.3, 61.9, 82.0 |
+| Change p99 | 73.7, 58.4, 56.3 | 77.8, 73.7, 77.8 |
+| Brokers' cores | 13.8, 13.5, 13.2 | 14.6, 14.3, 14.5 |
+| With a broker killed: p99 | 27.6, 35.8, 25.1 | 33.8, 31.2, 28.7 |
+| Its longest | 186, 159, 174 | 142, 176, 180 |
+
+Processor time is 7% higher, and the median p99 is 4.6 ms higher. The slower failover of the last table did not show.

@@ -8,7 +8,7 @@ Replacing only the primary had the same effect.
 **Fix.** A machine that the recovery cannot ask may be granting, until an operator records it as stopped. That does not hold for one that the primary knows to be gone. The placement already drops retired grantors, and now also sums up which machines have their names.
 A holder that was replaced at its own address no longer answers for its predecessor either. If the holders know of no third broker, and both were retired or replaced, one must be recorded as stopped.
 At first a replacement with any entries did answer. An independent test gave it a backup of its folder, and lost events again. Now no holder answers while it has a former machine that may be running.
-That test's script passes, and `CutOffGrantors.StillCountIfTheBackupsReplacement...` was seen failing. So after a restore at new addresses, too, a recovery needs `weir drain --stopped`.
+That test's script passes, and `CutOffGrantors.StillCountIfTheBackupsReplacement...` was seen failing. So after a restore at new addresses, too, a recovery waits for the lease, which took 37 s, and may need `weir drain --stopped`.
 
 **Test.** `CutOffGrantors.*`, `GivenUpSite.IsKeptIfItsOnlyTwo...` and `HoldersThatNeedNobodysWord...`.
 
