@@ -207,6 +207,33 @@ class NewMachines(WeirTest):
             self.await_health()
             self.assertEqual(self.resume("a1", "desk").events(1), [{"n": 1}])
 
+    def test_all_does_not_advise_empty_for_a_copy_that_only_waits_for_an_order(self):
+        hosts, plan = ["127.6.0.1", "127.6.0.2"], self.folder / "plan"
+        nodes = self.start_on(hosts, plan)
+        self.spawn(WEIR, "node", "--plan", plan, "--host", "127.6.0.9")
+        self.init(plan)
+        self.await_health()
+        self.back_up(nodes)
+        nodes = self.start_on(hosts, plan)
+        self.await_health()
+        self.publish("a1", [{"n": 1}])
+        for node in nodes:
+            stop(node)
+
+        for name in self.brokers:
+            shutil.rmtree(self.folder / "data" / name)
+            (self.folder / "copy" / name).rename(self.folder / "data" / name)
+        self.start_on(["127.6.1.1", "127.6.1.2"], plan)
+        outcomes = []
+
+        def names_the_order():
+            outcomes.append(weir("recover", "--all", "--json", "--server", self.brokers["a1"]["client"]))
+            return "--stopped" in outcomes[-1].stdout + outcomes[-1].stderr
+
+        wait_until(names_the_order, "the advice")
+        self.assertIn("--stopped", outcomes[-1].stdout)
+        self.assertNotIn("--empty", outcomes[-1].stdout)
+
     def test_such_a_copy_never_calls_the_address_of_a_retired_broker(self):
         old_plan = self.folder / "old"
         nodes = self.start_on([f"127.6.0.{n}" for n in range(1, 5)], old_plan, etcd=["127.6.0.1"])

@@ -207,7 +207,8 @@ Result<std::string> recover_all(const RecoverFlags& flags) {
     const Result<std::string> outcome = under_way.front().second.get();
     under_way.pop_front();
     print_note(outcome ? *outcome : fmt::format("{}: {}", log, outcome.error().message));
-    if (outcome) std::erase(lost, log);
+    // Only this refusal says that the copy will not do.
+    if (outcome || outcome.error().code != Code::data_lost) std::erase(lost, log);
     if (outcome) return recovered.push_back(log);
     if (std::ranges::count(lost, log) == 0) failures.emplace_back(log, outcome.error());
   };
