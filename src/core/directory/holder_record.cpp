@@ -51,10 +51,7 @@ void HolderRecord::work() {
 /// Two processes can have neither one folder nor one listener. A machine at another address is listed already.
 bool HolderRecord::may_predecessor_be_running(const Directory::Value& present) const {
   const Holder ours = own();
-  if (present.revision == 0) {  // Either there was none, or a rebuild has lost its record.
-    const Member& self = context_.cluster.membership[context_.cluster.self];
-    return context_.listing.generation > self.joined_in_generation && local_.header().recorded_folder != ours.folder;
-  }
+  if (present.revision == 0) return false;
   const Holder last = decode_directory_value<Holder>(present.bytes).value_or(ours);
   return last.folder != ours.folder && last.listener != ours.listener && last.tenure == ours.tenure;
 }

@@ -18,9 +18,8 @@ struct Holder {
 /// own address. The Broker owns it.
 ///
 /// A process that finds its record overwritten steps aside. One that overwrites the record of another folder and
-/// another listener cannot know that its predecessor has stopped, and first has the membership say so. So does a
-/// new folder that finds the record lost. The membership then names the folder too, so that the predecessor cannot take
-/// the name back merely by starting again.
+/// another listener cannot know that its predecessor has stopped, and first has the membership say so. The membership
+/// then names the folder too, so that the predecessor cannot take the name back merely by starting again.
 class HolderRecord {
  public:
   HolderRecord(Context& context, Guard& directory, MembershipWatcher& membership, std::uint64_t incarnation);

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "tests/support/known_issue.h"
+
 namespace weir {
 namespace {
 
@@ -17,6 +19,18 @@ TEST(UnsettledCounts, KeepWhatWasUsedBetweenTwoFailures) {
   EXPECT_EQ(accounts.available_here(acme, start + 10s).subscriptions, 0u);
   EXPECT_EQ(accounts.available_here(acme, start + 12s).subscriptions, 10u);
   EXPECT_TRUE(accounts.has_room(acme, kSubscriptions, 1, start + 12s));
+}
+
+/// This shows a known issue.
+TEST(UnsettledCounts, StillNeverFallWhileABrokerKeepsRestarting) {
+  Accounts accounts;
+  Account& acme = accounts["acme"];
+  acme.tenant.quotas.most.subscriptions = acme.elsewhere.subscriptions = 10;
+  Instant now = Instant{} + 1h;
+  accounts.unsettle(now, 1s);
+  acme.elsewhere.subscriptions = 0;
+  for (int restart = 0; restart < 20; ++restart) accounts.unsettle(now += 4s, 1s);
+  EXPECTED_TO_FAIL(EXPECT_EQ(accounts.available_here(acme, now).subscriptions, 10u));
 }
 
 TEST(AnAccount, IsNotInQuarantineForOneFatalSessionThatTwoBrokersCount) {

@@ -114,16 +114,17 @@ TEST_F(Identity, AMachineWhoseWholeDeviceIsClonedIsNotYetListed) {
   until([&] { return !old.up(); }, "the old one to exit");
 }
 
-TEST_F(Identity, AMachineThatIsReplacedWhileEtcdIsEmptyIsListed) {
+/// This shows a known issue.
+TEST_F(Identity, AMachineThatIsReplacedWhileEtcdIsEmptyIsNotYetListed) {
   begin();
   pass(1s);
   Machine& old = primary();
   old.process().pause();
   cluster->etcd().lose_data();
   Machine& successor = replace_primary(/*keeps_address=*/true);
-  EXPECT_TRUE(lists_a_former_machine(successor));
-  old.process().resume();
-  until([&] { return !old.up(); }, "the old one to exit");
+  const bool is_listed = lists_a_former_machine(successor);
+  EXPECTED_TO_FAIL(EXPECT_TRUE(is_listed));
+  old.crash();
 }
 
 TEST_F(Identity, ABrokerThatMissedARebuildOfEtcdIsNotTakenForItsOwnReplacement) {
@@ -194,6 +195,16 @@ TEST_F(Identity, NeitherARebootNorAnEmptiedFolderLeavesAFormerMachine) {
   start_empty({&primary()});
   pass(10s);
   EXPECT_THAT(cluster->ask(primary(), R"({"op":"membership"})"), testing::HasSubstr(R"("former_machines":[])"));
+}
+
+TEST_F(Identity, AFolderThatIsEmptiedAlongWithEtcdLeavesNoFormerMachine) {
+  begin();
+  pass(1s);
+  primary().crash();
+  cluster->etcd().lose_data();
+  start_empty({&primary()});
+  pass(20s);
+  EXPECT_FALSE(lists_a_former_machine(primary()));
 }
 
 TEST_F(Identity, ANewClusterTakesNothingFromAnOldOneThatIsSlowToStop) {
