@@ -103,7 +103,10 @@ class Room(RetentionTest):
             self.publish("a1", BATCH)
             missed += len(BATCH)
             self.await_round()
+        segments = self.metric("weir_journal_segments")
         self.delete("oldest")
+        # Only the first 16 batches may go, and they fill 12 segments. The ratio alone would fall with mere waiting.
+        wait_until(lambda: self.metric("weir_journal_segments") <= segments - 11, "both holders to free the oldest events")
         for _ in range(30):
             self.await_round()
         self.assertLess(self.metric("weir_retention_used_ratio"), 1)
