@@ -49,7 +49,7 @@ constexpr Scalar kScalars[] = {
     {"gauges", "disk_recovering", "disk_recovering", "1 while this broker is given no logs because its disk was lately slow."},
     {"gauges", "disk_latency_ms", "disk_latency_seconds", "The wait of the disk's latest or present read or flush.", 1e3},
     {"gauges", "disk_unflushed_bytes", "disk_unflushed_bytes", "Bytes held in memory until the disk has flushed them."},
-    {"gauges", "retention_used_percent", "retention_used_ratio", "Share in use of the room for events. At 1, sessions are ended.", 100},
+    {"gauges", "retention_used_percent", "retention_used_ratio", "Share in use of the room for events. At 1, only a margin is left.", 100},
     {"gauges", "sessions_at_risk", "sessions_at_risk", "Sessions here that hold back a stream that is short of room."},
     {"runtime", "processor_us", "processor_seconds_total", "Processor time of the whole process.", 1e6},
     {"runtime", "resident_bytes", "resident_bytes", "Memory in use."},
