@@ -14,3 +14,5 @@ If so it would know of a takeover, and the client asks nobody else. With the fir
 **Cost.** If a broker freezes within a minute of an earlier silence, its clients notice after 1.4 s and not 0.7. After several silences that is up to 5.6 s. A crash is noticed at once, as before. A broker that is cut off while a change waits may say for two more seconds that it is in touch. Clients of earlier releases behave as they did.
 
 **Found by** a test of the limits, and then a run made to reproduce it.
+
+**Still open** for clients of 0.2.0, which no change to a broker can make patient without slowing every failover. `test_it_does_not_yet_grow_patient` is expected to fail. With today's client in its place, the bug does not show.

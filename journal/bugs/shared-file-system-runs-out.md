@@ -22,3 +22,5 @@ If another program takes the reserve and keeps it, a broker lives on the held sp
 and publishes are then refused until the program gives the space back.
 
 **Found by** a reviewer of the attempt to fix crowded-broker-stays-full.
+
+**Still open** where `fallocate` reserves nothing. `FileDiskTest.SpaceIsNotYetHeldOnAFileSystemThatCannotAllocateAhead` is expected to fail.

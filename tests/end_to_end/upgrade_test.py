@@ -1,5 +1,6 @@
 """This build opens what the releases stored, and serves their clients. scripts/build-released builds them."""
 
+import contextlib
 import json
 import os
 import select
@@ -493,6 +494,39 @@ class ReleasedSuccessor(harness.WeirTest):
             self.assertEqual(weir(*session, "--count", 3).returncode, 0)
             successor = harness.Subscriber(self.spawn(release, *session, stdout=subprocess.PIPE))
             self.assertEqual(successor.events(7), [{"n": n} for n in range(3, 10)], name)
+
+
+class ReleasedClientOfASlowBroker(harness.WeirTest):
+    def signal_brokers(self, number):
+        for broker in self.brokers.values():
+            os.kill(broker["pid"], number)
+
+    def leaves_a_broker_that_stops(self, desk, number):
+        """Whether it hangs up within 4 s. A client that has left three times should wait for 5.6 s."""
+        def sockets():
+            links = set()
+            for file in Path(f"/proc/{desk.process.pid}/fd").iterdir():
+                with contextlib.suppress(FileNotFoundError):  # It has just been closed.
+                    links.add(os.readlink(file))
+            return {link for link in links if link.startswith("socket:")}
+
+        self.assertEqual(desk.change("subscribe", number, "n > 0")["type"], "ack")
+        wait_until(lambda: len(sockets()) == 1, "the client to have one connection")
+        before = sockets()
+        self.signal_brokers(signal.SIGSTOP)
+        try:
+            return harness.poll(lambda: before - sockets(), 4)
+        finally:
+            self.signal_brokers(signal.SIGCONT)
+
+    def test_it_does_not_yet_grow_patient(self):
+        self.up("--brokers", 2, "--sites", 1)
+        self.await_health()
+        with mock.patch.object(harness, "WEIR", str(SECOND_RELEASE)):
+            desk = self.subscribe("a1", "desk", "n > 0")
+        departures = [self.leaves_a_broker_that_stops(desk, number) for number in range(2, 6)]
+        with self.expected_to_fail("left every time"):
+            self.assertFalse(all(departures), "the client left every time")
 
 
 class ReleasedScreen(SecureTest):

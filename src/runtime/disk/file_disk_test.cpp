@@ -14,6 +14,7 @@
 #include <random>
 
 #include "runtime/os/files.h"
+#include "tests/support/known_issue.h"
 #include "tests/support/scratch_folder.h"
 
 namespace weir::disk {
@@ -403,18 +404,32 @@ TEST_F(FileDiskTest, HoldingSpaceDoesNotUseUpTheBallastIfThereIsNoReserve) {
   });
 }
 
+/// From now on this process's `fallocate` succeeds and reserves nothing, as on ZFS.
+void only_claim_to_allocate() {
+  sock_filter succeed_idly[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                                BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fallocate, 0, 1),
+                                BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO),
+                                BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
+  const sock_fprog program{std::size(succeed_idly), succeed_idly};
+  ASSERT_EQ(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), 0);
+  ASSERT_EQ(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program), 0);
+}
+
 TEST_F(FileDiskTest, SpaceThatAFileSystemOnlyClaimsToAllocateIsNotCountedTwice) {
   on_a_small_disk([this] {
-    sock_filter succeed_idly[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-                                  BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fallocate, 0, 1),
-                                  BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO),
-                                  BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
-    const sock_fprog program{std::size(succeed_idly), succeed_idly};
-    ASSERT_EQ(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), 0);
-    ASSERT_EQ(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program), 0);
+    only_claim_to_allocate();
     SegmentWriter writer(std::move(*os::lock_folder(folder.path())), 1 << 20, 4 << 20);
     writer.hold_space(8 << 20);
     EXPECT_EQ(writer.free_bytes(), 24 << 20);
+  });
+}
+
+TEST_F(FileDiskTest, SpaceIsNotYetHeldOnAFileSystemThatCannotAllocateAhead) {
+  on_a_small_disk([this] {
+    only_claim_to_allocate();
+    SegmentWriter writer(std::move(*os::lock_folder(folder.path())), 1 << 20, 4 << 20);
+    writer.hold_space(12 << 20);
+    EXPECTED_TO_FAIL(EXPECT_LE(bytes_free_to_all(), 12 << 20));
   });
 }
 
