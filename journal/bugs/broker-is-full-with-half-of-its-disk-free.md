@@ -9,3 +9,5 @@
 **Test.** `Keeping.ABrokerDoesNotYetTakeEventsWhileLastValuesFillHalfOfItsDisk` is expected to fail.
 
 **Found by** the developers. Who first saw it was not recorded.
+
+**Cost.** None, since nothing is fixed.

@@ -11,3 +11,5 @@ that begins as a time is never an ID.
 **Test.** `Csv.DeclaredTypesAreKeptOrTheRowIsRefused`.
 
 **Found by** an independent test of the clients, and a review.
+
+**Cost.** A row with such a time, which used to be accepted, is refused.

@@ -9,3 +9,7 @@
 **Test.** `Selector.ADivisionByJmsExpirationIsStillRefusedBesideAnotherName`, which is expected to fail.
 
 **Found by** an independent test of the clients.
+
+**Cost.** None.
+
+**Since then.** [Fixed](stomp-selector-is-refused-for-a-fields-default.md). The test is now `Selector.AFieldsDefaultNeverGetsASelectorRefusedAsNeverTrue`.

@@ -10,3 +10,5 @@
 program that handles an event, moves a filter and flushes, as the manual of 0.2.0 allows. The manual now says to finish with the event first.
 
 **Test.** `check_that_an_event_is_confirmed_only_once_it_is_handled` in `tests/end_to_end/python_client/cases.py` relies on the present behaviour.
+
+**Cost.** None, since only the manual changed.

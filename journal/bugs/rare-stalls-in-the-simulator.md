@@ -15,3 +15,5 @@ such a seed still fails.
 **Cost.** None.
 
 **Found by** the simulator.
+
+**Since then.** That script has given way to the stories named in [client-knows-only-replaced-brokers](client-knows-only-replaced-brokers.md).

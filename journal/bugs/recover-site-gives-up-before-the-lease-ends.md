@@ -10,3 +10,5 @@ but the layer beneath it repeated the same one, which expires after 8 s. The sim
 **Test.** `test_the_command_waits_out_the_lease_of_a_site_that_is_silent` in `sites_test.py`.
 
 **Found by** an independent test of the fixes to recovery.
+
+**Cost.** The command may run for as long as the lease, which is 65 s.

@@ -15,3 +15,8 @@ The last wait lends room to such disks, but `filters_fill_a_broker` counts only 
 **What failed.** The first suspect was `f1b935ce`, which ends a full broker's repeated snapshots. More snapshots could not shrink this state. The seed was not run without it.
 
 **Found by** the simulator.
+
+**Cost.** None, since nothing is fixed.
+
+**Since then.** The seed now stops at "a new client was not served", with 60,548 bytes of sessions and 11,472 of streams on the full broker. That is the same
+[open bug](broker-is-full-with-half-of-its-disk-free.md), and the simulator is right to report it, so its check stays as it is.

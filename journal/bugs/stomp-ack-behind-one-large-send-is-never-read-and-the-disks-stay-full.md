@@ -9,3 +9,5 @@
 **Test.** `Stomp.AnAckIsReadBehindALargeSend`.
 
 **Found by** an independent test of the clients.
+
+**Cost.** A connection that waits may hold large frames in memory, within its tenant's buffers.

@@ -9,3 +9,5 @@
 **Test.** `Attributes.WhatAHeaderCannotCarryIsAlsoGivenExactly`.
 
 **Found by** an independent test of the clients.
+
+**Cost.** A message with such an attribute has one more header.

@@ -10,3 +10,5 @@ became one.
 **Test.** `Dialects.AnEmptyNameDoesNotHideAnother` and `.ASubscribeThatAsksForWhatWeirLacksIsRefused`.
 
 **Found by** an independent test of the clients.
+
+**Cost.** A client that gave only an empty name must give a real one, or none.

@@ -9,3 +9,5 @@
 **Test.** `Stomp.AnErrorThatEndsASessionOrAPublisherNamesItsFrame`.
 
 **Found by** an independent test of the clients.
+
+**Cost.** None.

@@ -10,3 +10,5 @@ frame got no pong.
 **Test.** `Stomp.HeartbeatsAreReadAndMissedWhileAFrameWaits`.
 
 **Found by** an independent test of the clients.
+
+**Cost.** A little more input is buffered for a connection that waits.

@@ -9,3 +9,5 @@
 **Test.** `Attributes.APaddedNameCannotPassForAnother`.
 
 **Found by** an independent test of the clients.
+
+**Cost.** A reader must take such an attribute from `weir-attributes`.

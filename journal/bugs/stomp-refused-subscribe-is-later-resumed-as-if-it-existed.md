@@ -12,3 +12,5 @@ made.
 `Stomp.ARefusedSubscribeDeletesOnlyASessionThatItHasMade`.
 
 **Found by** an independent test of the clients.
+
+**Cost.** A refused SUBSCRIBE that made a session takes one more write, to delete it.

@@ -9,3 +9,5 @@
 **Test.** `OverStomp.test_a_durable_subscription_is_resumed_with_the_start_that_it_was_made_with`.
 
 **Found by** an independent test of the clients.
+
+**Cost.** With `open:resume`, a `from` that has changed is ignored too.

@@ -10,3 +10,5 @@ time limit.
 **Test.** `Stomp.MissedMessagesAndADisconnectDoNotWaitForEverForAnEarlierSubscription`.
 
 **Found by** an independent test of the clients.
+
+**Cost.** A subscription's missed messages can precede its RECEIPT.

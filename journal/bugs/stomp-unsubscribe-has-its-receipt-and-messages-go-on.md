@@ -9,3 +9,5 @@
 **Test.** `Stomp.AnUnsubscribeWhoseIdAndNameDisagreeIsRefused`.
 
 **Found by** an independent test of the clients.
+
+**Cost.** A client that sent such a frame gets an ERROR.

@@ -12,3 +12,5 @@ number.
 **Test.** `LastValuesTest.UntypedTextIsTheSameKeyAsItsStringAndAsItsNumber`.
 
 **Found by** two independent tests of that fix.
+
+**Cost.** None. Differently spelled texts stay apart, as in 0.2.0.
