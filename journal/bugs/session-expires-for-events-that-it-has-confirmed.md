@@ -12,8 +12,7 @@ A client that is late to confirm gets further ones, at every second round or a s
 
 Taking a new bookmark for progress was rejected, since a client could then keep events for ever. So was doing this for every session: after a restart, thousands of connections would each get some for every stream.
 
-**What is left.** A replay sends each stream's events a chunk at a time, in much the same order for every process. A worker with three publishers and a backlog of 4-5 s never reached one stream, and expired under `--max-lag 10`.
-A fix would send a session with a bookmark the oldest next event of any stream first, and wait briefly for the streams that have yet to answer. That has not been tried. `BriefProcesses.AreStillSent...` is expected to fail.
+With several streams it also needs [the oldest events first](replay-starves-a-stream.md).
 
 **Test.** `BriefProcesses.*` and `CheckpointsTest.AClientThatConfirmsLateIsStillSentSome...`.
 

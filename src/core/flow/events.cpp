@@ -71,6 +71,21 @@ std::optional<std::uint32_t> count_events(const Batch& batch) {
   return batch.from <= batch.to ? std::optional(count) : std::nullopt;
 }
 
+std::optional<Cut> cut_at(const Batch& batch, wire::EventTime time) {
+  EventDecoder decoder;
+  Offset offset = 0;
+  std::uint32_t count = 0;
+  for (Reader in(batch.events); !in.empty(); ++count) {
+    const Offset before = std::max(offset, batch.from);
+    offset += in.varint();
+    decoder.read_next(in);
+    if (offset <= before) continue;
+    if (const wire::EventTime saved = wire::Source(decoder.publisher).time(); saved >= time)
+      return Cut{count, before, saved};
+  }
+  return std::nullopt;
+}
+
 void EventList::add(const Batch& batch, std::size_t skip, std::size_t take) {
   EventDecoder decoder;
   Offset offset = 0;

@@ -13,6 +13,7 @@
 #include "base/prefetch.h"
 #include "core/flow/messages.h"
 #include "protocol/delta_encoding.h"
+#include "protocol/source.h"
 
 namespace weir::flow {
 
@@ -103,6 +104,15 @@ inline bool has_duplicates(const Batch& batch) {
   return !batch.events.empty() && Reader(batch.events).varint() <= batch.from;
 }
 inline bool is_well_formed(const Batch& batch) { return count_events(batch).has_value(); }
+
+/// Where a batch can be divided, so that its first part is whole entries that were saved before some time.
+struct Cut {
+  std::uint32_t events_before;  ///< Duplicates are counted.
+  Offset to;                    ///< Where the first part ends. It is the batch's `from` if that part is empty.
+  wire::EventTime next_time;    ///< When the first entry of the rest was saved.
+};
+/// Cuts a well-formed batch before its first entry that was saved at or after that time, if it has one.
+std::optional<Cut> cut_at(const Batch& batch, wire::EventTime time);
 
 /// The decoded events of any number of batches. The list owns their bytes.
 class EventList {

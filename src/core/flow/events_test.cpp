@@ -169,5 +169,22 @@ TEST(Events, ADamagedRunIsMalformedOrIsReadWithinItsBounds) {
   }
 }
 
+TEST(Cut, LiesBeforeTheFirstEntryThatIsNotEarlierAndIgnoresDuplicates) {
+  const auto saved_at = [](Offset offset, wire::EventTime time) {
+    std::string source;
+    return Sent{offset, std::string(wire::Source::write(source, "p", time)), offset, "abcdefgh"};
+  };
+  const std::string events =
+      written({saved_at(2, 90), saved_at(5, 10), saved_at(5, 30), saved_at(7, 20), saved_at(8, 15)});
+  const Batch batch{.from = 3, .to = 9, .events = events};
+  const auto cut = [&](wire::EventTime time) {
+    const Cut found = cut_at(batch, time).value();
+    return std::tuple(found.events_before, found.to, found.next_time);
+  };
+  EXPECT_EQ(cut(10), std::tuple(1, 3, 10));
+  EXPECT_EQ(cut(11), std::tuple(3, 5, 20));
+  EXPECT_FALSE(cut_at(batch, 21));
+}
+
 }  // namespace
 }  // namespace weir::flow

@@ -52,8 +52,10 @@ class Replay : public ChildEnd {
   /// Keeps it going as those two do, but takes nothing. Returns has_batch().
   bool poll();
   bool has_batch() const { return !arrived_.empty(); }
-  /// The next batch without its events. It must have one.
-  const flow::Batch& peek() const { return arrived_.front().head; }
+  /// The next batch. It must have one.
+  flow::Batch peek() const { return arrived_.front().get(); }
+  /// The next batch has been read up to that offset, which lies within it. Its earlier events become duplicates.
+  void skip_to(Offset offset) { arrived_.front().head.from = offset; }
   bool is_done() const { return received_ >= until_ && arrived_.empty(); }
   Offset until() const { return until_; }
   flow::Stream stream() const { return stream_; }

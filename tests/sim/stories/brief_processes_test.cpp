@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "tests/sim/stories/secure_cluster.h"
-#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -77,8 +76,8 @@ TEST(BriefProcesses, ThatConflateAreSentCheckpointsBeyondWhatTheirBookmarkCovers
   EXPECT_EQ(std::ranges::count_if(third.connection->frames(), is_delivery), 1);
 }
 
-/// This shows a known issue. Processes that each stop early may never reach the stream that comes last.
-TEST(BriefProcesses, AreStillSentOneStreamsNewestEventsBeforeAnothersOldest) {
+/// Otherwise processes that each stop early might never reach the stream that comes last.
+TEST(BriefProcesses, AreSentTheOldestEventsOfAllStreamsFirst) {
   SecureCluster secure({}, /*streams=*/3);
   secure.add_tenant("acme");
   std::vector<RawChannel> feeds;
@@ -102,7 +101,7 @@ TEST(BriefProcesses, AreStillSentOneStreamsNewestEventsBeforeAnothersOldest) {
   std::string sent;
   for (const std::string& frame : next.connection->frames()) sent += frame;
   ASSERT_THAT(sent, testing::AllOf(testing::HasSubstr("oldest"), testing::HasSubstr("newest")));
-  EXPECTED_TO_FAIL(EXPECT_LT(sent.rfind("oldest"), sent.find("newest")));
+  EXPECT_LT(sent.rfind("oldest"), sent.find("newest"));
 }
 
 }  // namespace

@@ -128,7 +128,10 @@ class CatchUp {
   /// Returns true if the replay group has caught up, or has no members left.
   bool advance(ReplayGroup& replay_group);
   bool is_failing_over(const ReplayGroup& replay_group) const;
+  bool reads_oldest_first(const ReplayGroup& replay_group) const;
   void read_streams(ReplayGroup& replay_group);
+  void read_most_urgent_first(ReplayGroup& replay_group, std::ptrdiff_t& budget);
+  void read_oldest_first(ReplayGroup& replay_group, std::ptrdiff_t& budget);
   /// Delivers the stream's next batch, from its log or from the buffer. Returns false if it cannot just now.
   bool read_batch(ReplayGroup& replay_group, flow::Stream stream, std::ptrdiff_t& budget);
   void deliver(ReplayGroup& replay_group, flow::Stream stream, const ReplayFeed::Range& range);

@@ -24,6 +24,14 @@ std::size_t end_of_entries(const flow::EventList& events, std::size_t first, std
   return end;
 }
 
+/// For a session with a bookmark, the events from that time until the one that is returned count as equally old.
+wire::EventTime end_of_period(wire::EventTime time, const Context& context) {
+  constexpr Duration kLeastLength = 500ms;
+  constexpr int kPartsOfAge = 16;
+  const Duration age = context.read_time_of_day() - time * 1ns;
+  return time + std::max(kLeastLength, age / kPartsOfAge) / 1ns;
+}
+
 }  // namespace
 
 std::vector<const Replay*> CatchUp::replays_waiting_since(Instant then) const {
@@ -149,8 +157,6 @@ std::size_t CatchUp::stop_members_in_doubt(ReplayGroup& replay_group, std::size_
 /// would never reach one that comes by bytes, so theirs also come by the events' times. Returns where the step must
 /// end.
 std::size_t CatchUp::space_checkpoints_in_time(ReplayGroup& replay_group, std::size_t end) {
-  constexpr Duration kLeastSpacing = 500ms;
-  constexpr int kPartsOfAge = 16;
   const ReplayGroup::Batch& batch = replay_group.batch;
   if (replay_group.with_bookmarks.empty() || batch.next == end) return end;
   const auto time_of = [&](std::size_t at) { return wire::Source(batch.events[at].publication.publisher).time(); };
@@ -158,8 +164,7 @@ std::size_t CatchUp::space_checkpoints_in_time(ReplayGroup& replay_group, std::s
   if (const wire::EventTime time = time_of(batch.next); time >= checkpoint_at) {
     for (const SessionRef& member : replay_group.with_bookmarks)
       if (replay_group.has(member)) checkpoints_.send_if_it_has_moved_on(*member);
-    const Duration age = flows_.context.read_time_of_day() - time * 1ns;
-    checkpoint_at = time + std::max(kLeastSpacing, age / kPartsOfAge) / 1ns;
+    checkpoint_at = end_of_period(time, flows_.context);
   }
   for (std::size_t at = batch.next + 1; at < end; ++at)
     if (time_of(at) >= checkpoint_at && batch.events[at].offset != batch.events[at - 1].offset) return at;
@@ -222,16 +227,22 @@ void CatchUp::resume_batch(ReplayGroup& replay_group) {
   if (!replay_group.is_paused) deliver_slice(replay_group);
 }
 
+bool CatchUp::reads_oldest_first(const ReplayGroup& replay_group) const {
+  return !replay_group.with_bookmarks.empty() && !is_failing_over(replay_group);
+}
+
 bool CatchUp::read_batch(ReplayGroup& replay_group, flow::Stream stream, std::ptrdiff_t& budget) {
   ReplayFeed& feed = *replay_group.feed;
-  if ((!feed.replays()[stream] && replay_group.waits_on(stream)) || !feed.poll(stream)) return false;
+  if (!replay_group.poll(stream)) return false;
   if (budget <= 0) {
     flows_.context.clock.wake_at(flows_.context.clock.now);
     return false;
   }
   replay_group.batch.events.clear();
   const Offset stop = replay_group.barrier ? (*replay_group.barrier)[stream] : std::numeric_limits<Offset>::max();
-  const ReplayFeed::Range range = feed.read(stream, stop, replay_group.batch.events);
+  std::optional<wire::EventTime> saved_before;
+  if (reads_oldest_first(replay_group)) saved_before = end_of_period(feed.next_time(stream), flows_.context);
+  const ReplayFeed::Range range = feed.read(stream, stop, saved_before, replay_group.batch.events);
   budget -= range.bytes + 1;
   deliver(replay_group, stream, range);
   return true;
@@ -247,6 +258,14 @@ void CatchUp::read_streams(ReplayGroup& replay_group) {
   const std::size_t chunks = is_failing_over(replay_group) ? 4 : 2 * workers - 1;
   const std::size_t to_gain = is_failing_over(replay_group) ? newly_buffered_bytes_ * 3 / 2 : newly_buffered_bytes_ * 4;
   std::ptrdiff_t budget = chunks * context.settings[setting::chunk_bytes] + to_gain;
+  if (reads_oldest_first(replay_group))
+    read_oldest_first(replay_group, budget);
+  else
+    read_most_urgent_first(replay_group, budget);
+  if (replay_group.is_lone() && budget <= 0) replay_group.next_read = context.clock.now + 1us;
+}
+
+void CatchUp::read_most_urgent_first(ReplayGroup& replay_group, std::ptrdiff_t& budget) {
   const auto urgency = [&](flow::Stream stream) { return replay_group.urgency_of(stream, offsets_.cursor(stream)); };
   std::priority_queue<std::pair<double, flow::Stream>> streams;
   for (flow::Stream stream = 0; stream < replay_group.cursor.size(); ++stream) streams.emplace(urgency(stream), stream);
@@ -255,7 +274,34 @@ void CatchUp::read_streams(ReplayGroup& replay_group) {
     streams.pop();
     if (read_batch(replay_group, stream, budget)) streams.emplace(urgency(stream), stream);
   }
-  if (replay_group.is_lone() && budget <= 0) replay_group.next_read = context.clock.now + 1us;
+}
+
+/// Each process of a session with a bookmark may take only the start of its replay. A stream that always came later
+/// would never be sent, and the session would expire. So the streams are merged by their events' times, and a log that
+/// has yet to answer is waited for. A silent or slow one holds up the others only for a while.
+void CatchUp::read_oldest_first(ReplayGroup& replay_group, std::ptrdiff_t& budget) {
+  constexpr int kTimeoutsOfWaiting = 4;
+  const Context& context = flows_.context;
+  const Duration timeout = context.settings[setting::heartbeat_timeout];
+  const bool may_wait = context.clock.now - replay_group.began < kTimeoutsOfWaiting * timeout;
+  ReplayFeed& feed = *replay_group.feed;
+  using Next = std::pair<wire::EventTime, flow::Stream>;
+  std::priority_queue<Next, std::vector<Next>, std::greater<>> streams;
+  bool is_waiting = false;
+  const auto look_at = [&](flow::Stream stream) {
+    if (replay_group.poll(stream))
+      streams.emplace(feed.next_time(stream), stream);
+    else if (const auto& replay = feed.replays()[stream]; replay && may_wait)
+      is_waiting |= !replay->has_waited_since(context.clock.now - timeout);
+  };
+  for (flow::Stream stream = 0; stream < replay_group.cursor.size(); ++stream) look_at(stream);
+  while (!streams.empty() && !replay_group.is_within_batch) {
+    const auto [time, stream] = streams.top();
+    streams.pop();
+    if (is_waiting && time != 0) return;
+    if (!read_batch(replay_group, stream, budget)) return;
+    if (!replay_group.is_within_batch) look_at(stream);
+  }
 }
 
 void CatchUp::skip_ahead(ReplayGroup& replay_group) {

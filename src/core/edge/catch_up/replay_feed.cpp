@@ -80,15 +80,36 @@ bool ReplayFeed::poll(flow::Stream stream) {
   return replay ? replay->poll() : services_.buffer.after(stream, cursor).has_value();
 }
 
-ReplayFeed::Range ReplayFeed::read(flow::Stream stream, Offset stop, flow::EventList& events) {
+wire::EventTime ReplayFeed::next_time(flow::Stream stream) const {
+  const std::unique_ptr<Replay>& replay = replays_[stream];
+  const flow::Batch batch = replay ? replay->peek() : *services_.buffer.after(stream, group_.cursor[stream]);
+  const std::optional<flow::Cut> cut = flow::cut_at(batch, std::numeric_limits<wire::EventTime>::min());
+  return cut ? cut->next_time : 0;
+}
+
+ReplayFeed::Range ReplayFeed::read(flow::Stream stream, Offset stop, std::optional<wire::EventTime> saved_before,
+                                   flow::EventList& events) {
   // The workers must be woken and waited for once for each range, so they get more at a time.
   const Context& context = services_.flows.context;
   const std::size_t enough =
       context.settings[setting::chunk_bytes] * (context.workers.count() > 1 && !group_.is_lone() ? 5 : 1) / 2;
   Range range{group_.cursor[stream], group_.cursor[stream], false, 0};
+  const auto read_if_cut = [&](const flow::Batch& batch) {
+    const std::optional<flow::Cut> cut = saved_before ? flow::cut_at(batch, *saved_before) : std::nullopt;
+    if (!cut) return false;
+    const std::size_t bytes = events.bytes();
+    events.add(batch, 0, cut->events_before);
+    range.to = cut->to;
+    range.bytes += events.bytes() - bytes;
+    return true;
+  };
   if (std::unique_ptr<Replay>& replay = replays_[stream]) {
     range.from = replay->peek().from;
     do {
+      if (read_if_cut(replay->peek())) {
+        replay->skip_to(range.to);
+        break;
+      }
       const flow::OwnedBatch owned = *replay->take();
       const flow::Batch batch = owned.get();
       events.add(batch);
@@ -101,7 +122,7 @@ ReplayFeed::Range ReplayFeed::read(flow::Stream stream, Offset stop, flow::Event
   }
   while (range.bytes < enough && range.to < stop) {
     const std::optional<flow::Batch> piece = services_.buffer.after(stream, range.to);
-    if (!piece) break;
+    if (!piece || read_if_cut(*piece)) break;
     events.add(*piece);
     range.to = piece->to;
     range.bytes += piece->events.size();

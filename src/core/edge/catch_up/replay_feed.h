@@ -41,8 +41,10 @@ class ReplayFeed {
   /// be read. Call it in every turn for each stream that is wanted.
   bool poll(flow::Stream stream);
   /// Adds about a chunk of events to the list. poll() must have returned true. It begins nothing new at or beyond
-  /// `stop`.
-  Range read(flow::Stream stream, Offset stop, flow::EventList& events);
+  /// `stop`, and ends before an entry that was saved at or after `saved_before`. That must be later than next_time().
+  Range read(flow::Stream stream, Offset stop, std::optional<wire::EventTime> saved_before, flow::EventList& events);
+  /// When the stream's next event was saved, or zero if the next range has none. poll() must have returned true.
+  wire::EventTime next_time(flow::Stream stream) const;
 
   /// Returns whether the members' fence has passed on some stream since the last call.
   bool note_fenced_streams();

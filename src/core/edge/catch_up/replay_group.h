@@ -42,6 +42,8 @@ struct ReplayGroup : ReplayMembers {
   bool is_within_batch = false;
 
   bool waits_on(flow::Stream stream) const { return barrier && cursor[stream] >= (*barrier)[stream]; }
+  /// Returns whether the stream can be read now. See ReplayFeed::poll().
+  bool poll(flow::Stream stream) { return (feed->replays()[stream] || !waits_on(stream)) && feed->poll(stream); }
   /// The most urgent stream is read first, so that the oldest events of all come before the newest of any. That is the
   /// one with the largest share of its range left, except that events are older than they seem in one that has failed
   /// over.
