@@ -7,8 +7,7 @@
 **Fix.** For such a client the edge drops what the bookmark covers, where it drops unwanted leaves.
 At first a conflating session ignored such an event altogether. A queued value of an older series, which it had replaced, would then have been sent. So it still makes that obsolete.
 
-**What is left.** It reads only the last 64 KiB, which have the latest 2,000 publishers or so. The whole may have 150,000 lines, which a tenant could have it read at every Open, while other tenants wait.
-Reading it in slices would need a further state in a session's opening, only for the sake of those clients. `DiversionTest.StillSendsWhat...` is expected to fail.
+A [long bookmark](long-bookmark-is-read-only-in-part.md) is read in slices.
 
 **Test.** `test_a_released_client_gets_nothing_again_that_a_new_one_has_confirmed` and `DiversionTest.SkipsExactlyWhatABookmarkCovers`.
 

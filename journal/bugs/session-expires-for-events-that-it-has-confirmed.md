@@ -7,7 +7,7 @@ So did one long process that confirmed each event 7 s late.
 A live session had no routine checkpoint while one was unconfirmed, so its offsets were up to twice as old as its delay.
 
 **Fix.** If the session has a bookmark, its replay also has a checkpoint whenever the events' times have moved on by half a second, or by a sixteenth of their age if that is more.
-No checkpoint passes a conflation queue, so the edge keeps what the bookmark covers out of that. It reads [the last 64 KiB](released-client-repeats-what-a-new-one-confirmed.md), which has the latest publishers.
+No checkpoint passes a conflation queue, so the edge keeps what the bookmark covers out of that.
 A client that is late to confirm gets further ones, at every second round or a sixteenth of its delay.
 
 Taking a new bookmark for progress was rejected, since a client could then keep events for ever. So was doing this for every session: after a restart, thousands of connections would each get some for every stream.

@@ -76,6 +76,34 @@ TEST(BriefProcesses, ThatConflateAreSentCheckpointsBeyondWhatTheirBookmarkCovers
   EXPECT_EQ(std::ranges::count_if(third.connection->frames(), is_delivery), 1);
 }
 
+TEST(BriefProcesses, OfAReleasedClientAreSentNothingThatALongBookmarkCovers) {
+  SecureCluster secure;
+  secure.add_tenant("acme");
+  RawChannel feed = secure.open("acme", secure.connect("acme"), wire::Role::publisher, "feed");
+  RawChannel first = secure.open("acme", secure.connect("acme"), wire::Role::subscriber, "desk");
+  first.subscribe("age <> ''");
+  secure.until([&] { return first.is_answered(); }, "the filter to be in force");
+  const wire::Opened name = feed.connection->received<wire::Opened>().back();
+  std::string bookmark = fmt::format("{}:{}\n", name.id_name, name.id_base + 1);
+  for (int number = 0; number < 40'000; ++number) bookmark += fmt::format("publisher-{:06}:1\n", number);
+  first.connection->send(wire::Close{.channel = first.number, .graceful = true, .bookmark = bookmark});
+  secure.world().run_for(1s);
+  for (const std::string_view age : {"handled", "newest"}) {
+    Event event;
+    event.set("age", age);
+    feed.publish({event});
+  }
+  secure.world().run_for(1s);
+
+  const RawChannel next =
+      secure.open("acme", secure.connect("acme"), {.role = wire::Role::subscriber, .name = "desk", .instance = 2});
+  secure.world().run_for(2s);
+  std::string sent;
+  for (const std::string& frame : next.connection->frames()) sent += frame;
+  EXPECT_NE(sent.find("newest"), std::string::npos);
+  EXPECT_EQ(sent.find("handled"), std::string::npos);
+}
+
 /// Otherwise processes that each stop early might never reach the stream that comes last.
 TEST(BriefProcesses, AreSentTheOldestEventsOfAllStreamsFirst) {
   SecureCluster secure({}, /*streams=*/3);

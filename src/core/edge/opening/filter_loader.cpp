@@ -12,6 +12,7 @@ using State = Session::State;
 constexpr std::ptrdiff_t kMostBorrowedInATurn = 131'072;
 /// Loading pauses while the index has this much work waiting, so that changes never wait long behind it.
 constexpr Work kMostBacklogOfIndex = 2'000'000;
+constexpr Work kLeastWorkOfABookmarkSlice = 100'000;
 
 /// The session's record is left as it is, so that a broker that does accept the filter can resume it with nothing lost.
 Error reason_for_bad_filter(wire::SubscriptionId id, const Error& error) {
@@ -29,6 +30,10 @@ bool has_outgrown_its_room(const Session& session, std::size_t filters, std::uin
   const bool lacks_room = (memory_limit && held > memory_limit / 4) || (quota && held > quota / 2);
   const std::uint64_t admitted = session.logged_cost().bytes / filters * (session.changes().versions.size() + 1);
   return lacks_room && session.loaded().bytes > admitted;
+}
+
+bool has_bookmark_to_read(const Session& session) {
+  return session.is_diverted() && session.diversion()->has_bookmark_to_read();
 }
 
 }  // namespace
@@ -99,7 +104,7 @@ void FilterLoader::try_to_borrow() {
   for (std::ptrdiff_t budget = kMostBorrowedInATurn; !started_.empty() && budget > 0; started_.pop_front()) {
     Session& session = *started_.front();
     if (session.state != State::joining) continue;
-    const std::size_t borrowed = borrowed_.lend_to(session);
+    const std::size_t borrowed = has_bookmark_to_read(session) ? 0 : borrowed_.lend_to(session);
     budget -= borrowed + 1;
     if (borrowed == 0) {
       to_load_.push_back(&session);
@@ -134,6 +139,13 @@ bool FilterLoader::advance(Session& session, int& budget) {
 
 FilterLoader::Outcome FilterLoader::load(Session& session, int& budget) {
   if (load_pacer_.must_wait(session, context_.clock.now)) return Outcome::paced;
+  while (has_bookmark_to_read(session)) {
+    if (budget <= 0) return Outcome::out_of_budget;
+    if (load_pacer_.must_wait(session, context_.clock.now)) return Outcome::paced;
+    Stopwatch stopwatch(context_.work_clock);
+    session.diversion()->read_slice_of_bookmark();
+    budget -= quotas_.charge_for_loading(session, {}, std::max(stopwatch.lap(), kLeastWorkOfABookmarkSlice));
+  }
   const Selectors& selectors = session.record().selectors;
   const std::size_t already_loaded = session.changes().versions.size();
   WEIR_CHECK(session.changes().admitted == 0 && already_loaded <= selectors.size());

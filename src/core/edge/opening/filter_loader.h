@@ -10,6 +10,7 @@ namespace weir {
 /// turn, waits for a fence so that every parent covers them, and then hands the session to CatchUp. The Edge owns it.
 ///
 /// A session that can borrow its filters (see BorrowedFilters) joins first, and is loaded while it is being served.
+/// One whose Diversion has a long bookmark does not borrow, since that is read first, also in slices.
 ///
 /// The session's changes are admitted only after its stored filters are loaded, so its record does not change
 /// meanwhile.

@@ -34,12 +34,19 @@ void Diversion::set_leaves(wire::SubscriptionId id, bool are_wanted) {
 }
 
 void Diversion::skip_what_was_handled(Bytes bookmark) {
-  constexpr std::size_t kMostBytesRead = 64 << 10, kBytesOfAPosition = 96;  // The whole is read in one turn.
+  unread_bookmark_ = bookmark;
+  bookmark_bytes_ = bookmark.size();
+  read_slice_of_bookmark();
+}
+
+/// The slices are taken from the end, so that the rest need not be moved.
+void Diversion::read_slice_of_bookmark() {
+  constexpr std::size_t kSliceBytes = 16 << 10, kBytesOfAPosition = 96;
   constexpr Bytes kLeaveSuffix = " left";
-  if (bookmark.size() > kMostBytesRead)
-    bookmark.remove_prefix(bookmark.find('\n', bookmark.size() - kMostBytesRead) + 1);
-  if (bookmark.size() > kMostBytesRead) return;
-  const std::size_t bytes = bookmark.size();
+  const std::size_t size = unread_bookmark_.size();
+  const std::size_t end_of_rest = size > kSliceBytes ? unread_bookmark_.rfind('\n', size - kSliceBytes) : Bytes::npos;
+  const std::size_t rest = end_of_rest == Bytes::npos ? 0 : end_of_rest + 1;
+  Bytes bookmark = Bytes(unread_bookmark_).substr(rest);
   for (std::size_t end = 0; (end = bookmark.find('\n')) != Bytes::npos; bookmark.remove_prefix(end + 1)) {
     const std::size_t colon = bookmark.substr(0, end).rfind(':');
     std::uint64_t number = 0;
@@ -51,7 +58,9 @@ void Diversion::skip_what_was_handled(Bytes bookmark) {
     auto& last = handled_[{std::string(publisher), wire::series_of(number)}];
     last = std::max(last, std::pair(number, is_leave));
   }
-  handled_reservation_ = MemoryReservation(tenants_bytes_, bytes + handled_.size() * kBytesOfAPosition);
+  unread_bookmark_.resize(rest);
+  if (rest == 0) unread_bookmark_.shrink_to_fit();
+  handled_reservation_ = MemoryReservation(tenants_bytes_, bookmark_bytes_ + handled_.size() * kBytesOfAPosition);
 }
 
 bool Diversion::was_handled(wire::Source source, std::uint64_t number) const {

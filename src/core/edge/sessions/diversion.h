@@ -43,9 +43,14 @@ class Diversion {
       : channel_(channel), conflate_(conflate), tenants_bytes_(tenants_bytes) {}
 
   void set_leaves(wire::SubscriptionId id, bool are_wanted);
-  /// Drops the events and leaves that the bookmark covers. Only its last lines are read.
+  /// Drops the events and leaves that the bookmark covers. Only one slice of it is read here. The session must be sent
+  /// nothing until read_slice_of_bookmark() has read the rest.
   void skip_what_was_handled(Bytes bookmark);
-  bool is_needed() const { return conflate_ > 0s || !wanting_leaves_.empty() || !handled_.empty(); }
+  bool has_bookmark_to_read() const { return !unread_bookmark_.empty(); }
+  void read_slice_of_bookmark();
+  bool is_needed() const {
+    return conflate_ > 0s || !wanting_leaves_.empty() || !handled_.empty() || has_bookmark_to_read();
+  }
 
   /// Takes frames of deliveries, each with one event for this session alone. Writes what need not be queued.
   /// `stream` is that of the events, and matters only while it is waiting.
@@ -119,6 +124,8 @@ class Diversion {
   ConflationQueue queue_;
   MemoryReservation reservation_;
   Positions last_queued_, handled_;
+  std::string unread_bookmark_;
+  std::size_t bookmark_bytes_ = 0;
   MemoryReservation handled_reservation_;
   Instant next_flush_;
   OffsetVector flushed_, sent_through_, looking_from_;

@@ -4,7 +4,6 @@
 #include <gtest/gtest.h>
 
 #include "protocol/client_messages.h"
-#include "tests/support/known_issue.h"
 
 namespace weir {
 namespace {
@@ -63,13 +62,15 @@ TEST_F(DiversionTest, AValueThatWasHandledStillReplacesOneOfAnOlderSeries) {
   }
 }
 
-TEST_F(DiversionTest, StillSendsWhatOnlyTheStartOfALongBookmarkCovers) {
+TEST_F(DiversionTest, ReadsALongBookmarkInSlices) {
   std::string bookmark;
   for (int number = 0; number < 5000; ++number) bookmark += fmt::format("publisher-{:06}:1\n", number);
   diversion.skip_what_was_handled(bookmark);
   EXPECT_FALSE(sends("publisher-004999", 1));
   EXPECT_TRUE(sends("publisher-004999", 2));
-  EXPECTED_TO_FAIL(EXPECT_FALSE(sends("publisher-000000", 1)));
+  EXPECT_TRUE(diversion.has_bookmark_to_read());
+  while (diversion.has_bookmark_to_read()) diversion.read_slice_of_bookmark();
+  for (int number = 0; number < 5000; ++number) EXPECT_FALSE(sends(fmt::format("publisher-{:06}", number), 1));
 }
 
 }  // namespace
