@@ -112,6 +112,32 @@ TEST_F(Checkers, ExcuseARefusalForMemoryOnlyDuringAShortage) {
   EXPECT_THAT(broken(), IsEmpty());
 }
 
+TEST_F(Checkers, ExcuseARefusedReplayOnlyWhileADiskIsFull) {
+  history.full_disks.push_back({0, 0});
+  history.sessions[0].replays_from = 0;
+  send(ChangeOp::subscribe, topic_is("red"));
+  subscriber().ending = Code::data_lost;
+  subscriber().left = history.now();
+  EXPECT_THAT(broken(), ElementsAre("answers"));
+  history.full_disks.back() = {history.now(), history.now()};
+  EXPECT_THAT(broken(), ElementsAre("answers"));
+  history.full_disks.back().first = subscriber().started;
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
+TEST_F(Checkers, ExcuseTheEndOfAReplayForMemoryOnlyIfItsFirstFilterWasRightlyRefused) {
+  history.sessions[0].replays_from = 0;
+  Change& first = send(ChangeOp::subscribe, topic_is("red"));
+  history.memory_shortages.push_back({history.now(), kNotYet});
+  subscriber().ending = Code::quota_exceeded;
+  subscriber().left = history.now();
+  EXPECT_THAT(broken(), ElementsAre("answers"));
+  answer(first, Code::quota_exceeded);
+  EXPECT_THAT(broken(), IsEmpty());
+  history.memory_shortages.clear();
+  EXPECT_THAT(broken(), ElementsAre("exact"));
+}
+
 TEST_F(Checkers, AcceptAFaithfulDelivery) {
   publish("red");
   subscribe("red");

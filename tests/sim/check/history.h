@@ -120,6 +120,8 @@ struct History {
   bool clock_was_wrong = false;
   LogicalTime kept_since = 0;             ///< Disks were filled until then, so `keep` does not hold for earlier events.
   std::set<std::string> lost_publishers;  ///< The test has destroyed their stream, so they may end with `data_lost`.
+  /// For each time that another program filled a disk: when that began and ended.
+  std::vector<std::pair<LogicalTime, LogicalTime>> full_disks;
   /// For each time that a broker was short of memory: when that began, and when the broker had seen it end.
   std::vector<std::pair<LogicalTime, LogicalTime>> memory_shortages;
   Duration least_fault_for_expiry{};  ///< No session with less `time_at_fault` may expire.

@@ -435,11 +435,16 @@ Nemesis::Undo Nemesis::all_disks_stall() {
 
 Nemesis::Undo Nemesis::full_disk() {
   Drive& drive = victim().drive();
-  cluster_.history().disk_was_full = true;
+  History& history = cluster_.history();
+  history.disk_was_full = true;
+  history.full_disks.emplace_back(history.latest, kNotYet);
   drive.set_full(true);
   // Half of the time no byte is left, and flushes wait.
   if (random("full_disk").percent(50)) drive.set_free(0);
-  return [&drive] { drive.set_full(false); };
+  return [&drive, &history, index = history.full_disks.size() - 1] {
+    drive.set_full(false);
+    history.full_disks[index].second = history.latest;
+  };
 }
 
 /// Near the limit a broker refuses what is new, and beyond it also disconnects its sessions.

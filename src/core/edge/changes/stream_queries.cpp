@@ -19,8 +19,9 @@ constexpr Duration kPatienceWithAReader = 5s;
 /// It allows for a failover, and for making a link.
 constexpr Duration kPatienceWithAStream = 2s;
 
-const Error kStartIsGone{Code::data_lost,
-                         "the start of the replay is no longer kept (see the setting `keep`), or is in the future"};
+const Error kStartIsGone{
+    Code::data_lost,
+    "the start of the replay is no longer kept (see the setting `keep`), is on a full disk, or is in the future"};
 
 bool wants_a_snapshot(const Change& change) { return change.wants_snapshot && change.needs_compiling(); }
 
