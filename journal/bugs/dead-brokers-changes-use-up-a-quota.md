@@ -13,6 +13,5 @@
 `UnsettledCounts.KeepWhatWasUsed...` now asks what may be reserved, where it asked whether a request is refused.
 
 **Cost.** Just after a failover, a request at the quota may wait eight heartbeat timeouts where it was refused at once, or 16 s across a restart.
-An independent test found that the wait lasts for as long as a broker keeps restarting, and that the tenant's new names at that broker wait behind it. **That is open** (`UnsettledCounts.StillNeverFall...`).
-The remembered count should age, and a reservation should grant the resources that are not short. The fix is kept, since the same test had 1,507 wrong refusals without it.
+At first [the wait had no end while failures went on](requests-near-a-quota-wait-while-faults-go-on.md). The fix was kept, since an independent test had 1,507 wrong refusals without it.
 A modify that does not grow its filter needs no reservation. So for that time the old versions of a client that never confirms can also take the silent broker's share of `--max-filter-bytes`.

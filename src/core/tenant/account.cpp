@@ -7,6 +7,8 @@ namespace {
 
 /// This is time enough for a failover, and for the new primary to report what it has taken over.
 constexpr int kTimeoutsToSettle = 8;
+/// A second failure may delay that failover.
+constexpr int kMostTimeoutsToRemember = 2 * kTimeoutsToSettle;
 
 }  // namespace
 
@@ -73,32 +75,40 @@ Error Account::reason_for_quarantine() const {
 }
 
 void Account::note_moved_usage(const Usage& before) {
-  for (const Resource& resource : kResources) {
-    const std::uint64_t total = least_elsewhere.*resource.amount + before.*resource.amount;
-    least_elsewhere.*resource.amount = total - std::min(total, usage_here().*resource.amount);
+  for (EarlierCount& count : earlier_elsewhere) {
+    for (const Resource& resource : kResources) {
+      const std::uint64_t total = count.usage.*resource.amount + before.*resource.amount;
+      count.usage.*resource.amount = total - std::min(total, usage_here().*resource.amount);
+    }
   }
 }
 
 void Accounts::unsettle(Instant now, Duration heartbeat_timeout) {
+  const Instant forgotten_at = now + kMostTimeoutsToRemember * heartbeat_timeout;
   for (auto& [name, account] : *this) {
+    auto& counts = account.earlier_elsewhere;
+    std::erase_if(counts, [&](const auto& count) { return now >= std::min(unsettled_until, count.forgotten_at); });
+    // Counts that are close in time share an entry, so that there are few.
+    if (counts.empty() || counts.back().forgotten_at + heartbeat_timeout <= forgotten_at)
+      counts.push_back({{}, forgotten_at});
+    Usage& latest = counts.back().usage;
     for (const Resource& resource : kResources)
-      account.least_elsewhere.*resource.amount = believed_elsewhere(account, resource, now);
-    account.least_elsewhere.connections = 0;  // Those of a dead broker must be made again. Any excess is closed later.
+      latest.*resource.amount = std::max(latest.*resource.amount, reported_elsewhere(account, resource, now));
+    latest.connections = 0;  // Those of a dead broker must be made again.
     // The others may have lost sight of it, or its usage may be moving to them.
     has_unreported_usage |= account.reservation.release();
   }
   unsettled_until = now + kTimeoutsToSettle * heartbeat_timeout;
 }
 
-std::uint64_t Accounts::believed_elsewhere(const Account& account, const Resource& resource, Instant now) const {
-  return std::max(now < double_counted_until ? 0 : account.elsewhere.*resource.amount,
-                  now < unsettled_until ? account.least_elsewhere.*resource.amount : 0);
+std::uint64_t Accounts::reported_elsewhere(const Account& account, const Resource& resource, Instant now) const {
+  return now < double_counted_until ? 0 : account.elsewhere.*resource.amount;
 }
 
 bool Accounts::has_room(const Account& account, const Resource& resource, std::uint64_t more, Instant now) const {
   const std::uint64_t most = account.tenant.quotas.most.*resource.amount;
   // What is only remembered of a silent broker may have died with it. It makes a request wait, in available_here().
-  const std::uint64_t elsewhere = now < double_counted_until ? 0 : account.elsewhere.*resource.amount;
+  const std::uint64_t elsewhere = reported_elsewhere(account, resource, now);
   return most == 0 || account.usage_here().*resource.amount + elsewhere + more <= most;
 }
 
@@ -118,9 +128,10 @@ Usage Accounts::available_here(const Account& account, Instant now) const {
   Usage available = account.tenant.quotas.most;
   for (const Resource& resource : kResources) {
     // What may be counted twice is no reason to refuse a request, but is one to make it wait.
-    const std::uint64_t taken =
-        std::max(believed_elsewhere(account, resource, now), account.elsewhere.*resource.amount) +
-        account.tally_elsewhere.reserved.*resource.amount;
+    std::uint64_t taken = account.elsewhere.*resource.amount;
+    for (const Account::EarlierCount& count : account.earlier_elsewhere)
+      if (now < std::min(unsettled_until, count.forgotten_at)) taken = std::max(taken, count.usage.*resource.amount);
+    taken += account.tally_elsewhere.reserved.*resource.amount;
     available.*resource.amount -= std::min(available.*resource.amount, taken);
   }
   return available;

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "core/tenant/memory_reservation.h"
 #include "core/tenant/quota_reservation.h"
@@ -25,8 +26,12 @@ struct Account {
 
   Usage here;       ///< As last counted, and raised for all that has been allowed since.
   Usage elsewhere;  ///< At all other brokers, a moment ago.
-  /// While the counts are unsettled: what was elsewhere before, allowing for the logs that have come and gone here.
-  Usage least_elsewhere;
+  /// What was elsewhere when the counts were unsettled, allowing for the logs that have since come and gone here.
+  struct EarlierCount {
+    Usage usage;
+    Instant forgotten_at;  ///< Even if failures go on. Otherwise requests would wait for as long as they do.
+  };
+  std::vector<EarlierCount> earlier_elsewhere;  ///< The oldest is first.
   QuotaReservation reservation;
   Tally tally_elsewhere;
   FatalSessions fatal_sessions;            ///< Of the groups that this broker leads.
@@ -123,7 +128,7 @@ struct Accounts : std::map<std::string, Account, std::less<>> {
   }
 
   bool has_room(const Account& account, const Resource& resource, std::uint64_t more, Instant now) const;
-  std::uint64_t believed_elsewhere(const Account& account, const Resource& resource, Instant now) const;
+  std::uint64_t reported_elsewhere(const Account& account, const Resource& resource, Instant now) const;
   /// Whether the room is reserved for this broker, so that no other can be taking it too.
   bool is_reserved(const Account& account, const Resource& resource, std::uint64_t more) const;
   /// The same, but if it is not, it is asked for. The request must then wait while the reservation is pending.
@@ -147,7 +152,7 @@ struct Accounts : std::map<std::string, Account, std::less<>> {
   }
 
   /// When a log moves to this broker, its former primary may go on counting its sessions and publishers until this
-  /// time. Meanwhile only Account::least_elsewhere is believed.
+  /// time. Meanwhile only Account::earlier_elsewhere is believed.
   Instant double_counted_until;
   /// Until then, usage elsewhere may seem to have fallen only because a link has broken or a log has moved.
   Instant unsettled_until;

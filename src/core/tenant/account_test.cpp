@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "tests/support/known_issue.h"
-
 namespace weir {
 namespace {
 
@@ -21,8 +19,7 @@ TEST(UnsettledCounts, KeepWhatWasUsedBetweenTwoFailures) {
   EXPECT_TRUE(accounts.has_room(acme, kSubscriptions, 1, start + 12s));
 }
 
-/// This shows a known issue.
-TEST(UnsettledCounts, StillNeverFallWhileABrokerKeepsRestarting) {
+TEST(UnsettledCounts, FallEvenWhileABrokerKeepsRestarting) {
   Accounts accounts;
   Account& acme = accounts["acme"];
   acme.tenant.quotas.most.subscriptions = acme.elsewhere.subscriptions = 10;
@@ -30,7 +27,18 @@ TEST(UnsettledCounts, StillNeverFallWhileABrokerKeepsRestarting) {
   accounts.unsettle(now, 1s);
   acme.elsewhere.subscriptions = 0;
   for (int restart = 0; restart < 20; ++restart) accounts.unsettle(now += 4s, 1s);
-  EXPECTED_TO_FAIL(EXPECT_EQ(accounts.available_here(acme, now).subscriptions, 10u));
+  EXPECT_EQ(accounts.available_here(acme, now).subscriptions, 10u);
+}
+
+TEST(UnsettledCounts, AreKeptThroughASecondFailureThatDelaysTheFailover) {
+  Accounts accounts;
+  Account& acme = accounts["acme"];
+  acme.tenant.quotas.most.subscriptions = acme.elsewhere.subscriptions = 10;
+  const Instant start = Instant{} + 1h;
+  accounts.unsettle(start, 1s);
+  acme.elsewhere.subscriptions = 0;
+  accounts.unsettle(start + 7s, 1s);
+  EXPECT_EQ(accounts.available_here(acme, start + 14s).subscriptions, 0u);
 }
 
 TEST(AnAccount, IsNotInQuarantineForOneFatalSessionThatTwoBrokersCount) {

@@ -29,9 +29,14 @@ bool QuotaReservation::ask(const Usage& usage, const Usage& available, std::size
 
 void QuotaReservation::on_answer(const Usage& available, Instant now, Duration heartbeat, std::mt19937_64& random) {
   if (state_ != State::asking) return;
-  const Usage asked = std::exchange(asked_, {}), wanted = std::exchange(wanted_, {});
+  const Usage asked = std::exchange(asked_, {}), wanted = std::exchange(wanted_, {}), before = granted_;
+  for (const Resource& resource : kResources) {
+    const auto amount = resource.amount;
+    granted_.*amount = std::max(granted_.*amount, std::min(asked.*amount, available.*amount));
+  }
   is_short_ = std::ranges::any_of(
       kResources, [&](const Resource& resource) { return wanted.*resource.amount > available.*resource.amount; });
+  if (!is_short_ || granted_ != before) ++round_;
   if (is_short_) {
     // Two brokers that ask at the same moment may each see the other, so they must not ask again in step.
     state_ = State::paused;
@@ -41,15 +46,12 @@ void QuotaReservation::on_answer(const Usage& available, Instant now, Duration h
   }
   state_ = State::idle;
   backoff_.reset();
-  for (const Resource& resource : kResources) {
-    const auto amount = resource.amount;
-    granted_.*amount = std::max(granted_.*amount, std::min(asked.*amount, available.*amount));
-  }
 }
 
 bool QuotaReservation::expire(Instant now, Duration heartbeat) {
   if (state_ == State::paused && now >= paused_until_) {
     state_ = State::idle;
+    ++round_;
     return true;
   }
   // The requests that waited have not come back, so they have been refused or given up.

@@ -11,7 +11,7 @@ namespace weir {
 /// The part of a tenant's quotas that this broker may use without asking the others. The Account owns it, and the
 /// UsageAggregator drives it.
 ///
-/// A request that needs more calls want(), and waits while is_pending(). The broker announces a higher ceiling, and
+/// A request that needs more calls want(), and waits until round() changes. The broker announces a higher ceiling, and
 /// then asks the root of the usage tree a question, whose answer follows every ceiling that reached the root before.
 /// Of two brokers that ask for the same room, at least one therefore sees the other's ceiling, and does not get it.
 ///
@@ -21,6 +21,8 @@ class QuotaReservation {
   bool covers(const Resource& resource, std::uint64_t usage) const { return usage <= granted_.*resource.amount; }
   void want(const Resource& resource, std::uint64_t usage);
   bool is_pending() const { return wanted_ != Usage{} || state_ == State::paused; }
+  /// It changes whenever a waiting request could get further. One that lacks room thus holds up none that has room.
+  std::uint64_t round() const { return round_; }
 
   /// What the other brokers must take this one to be using.
   Usage ceiling() const;
@@ -42,6 +44,7 @@ class QuotaReservation {
 
   State state_ = State::idle;
   Usage granted_, wanted_, asked_;
+  std::uint64_t round_ = 0;
   bool is_short_ = false;
   Instant paused_until_;
   Backoff<5> backoff_;

@@ -75,6 +75,25 @@ TEST_F(TenantTerms, ChangesThatDiedWithTheirBrokerCauseNoRefusal) {
   EXPECT_TRUE(asker.is_answered());
 }
 
+TEST_F(TenantTerms, ARequestThatWaitsForOneQuotaDoesNotHoldUpThoseForAnother) {
+  secure.add_tenant("acme", R"(,"subscriptions":11)");
+  RawChannel doomed = open("acme", Role::subscriber, "doomed", "a2");
+  RawChannel asker = open("acme", Role::subscriber, "asker", "a1");
+  RawChannel other = secure.open("acme", *asker.connection, Role::subscriber, "other");
+  other.subscribe("n = 1");
+  world.run_for(15s);
+  cluster.cut({&cluster.machine("a2").host()}, {&cluster.machine("a3").host()});  // No fence can pass.
+  for (int n = 0; n < 10; ++n) doomed.subscribe("n = 1");
+  world.run_for(300ms);
+  cluster.machine("a2").crash();
+  world.run_for(2s);
+  asker.subscribe("n = 2");
+  other.connection->send(wire::Change{other.number, ++other.requests, 0, wire::Op::modify, 1, "n = 1 OR s = 'a'"});
+  secure.until([&] { return other.is_answered(); }, "the modify, which needs only bytes");
+  world.run_for(500ms);
+  EXPECT_FALSE(asker.is_answered()) << "The modify has waited for as long as the subscription.";
+}
+
 TEST_F(TenantTerms, AnOrderThatWaitsDoesNotActOnceItsSenderIsRevoked) {
   secure.add_tenant("acme", R"(,"entitlement":"n = 1")");
   secure.add_tenant("deputy");

@@ -168,10 +168,13 @@ bool NameResolver::awaits_reservation(ChannelKey key, const wire::Open& open, st
     return false;
   // A reservation is never pending for long, so this queue needs no time limit.
   std::deque<HeldOpen>& queue = awaiting_reservation_[account->name];
-  if (!hold({key, open, std::string(open.name), std::string(open.advertisement)}, queue, 0))
+  if (!hold({key, open, std::string(open.name), std::string(open.advertisement)}, queue, 0)) {
     redirect(key, kNoLog);
-  else if (open.role == wire::Role::publisher)  // A session's binding is deleted if it is not used at once.
-    queue.back().written = written;
+    return true;
+  }
+  queue.back().round = account->reservation.round();
+  // A session's binding is deleted if it is not used at once.
+  if (open.role == wire::Role::publisher) queue.back().written = written;
   return true;
 }
 
@@ -183,7 +186,7 @@ void NameResolver::withdraw_invitations() {
 
 void NameResolver::release_those_awaiting_reservation() {
   for (auto& [tenant, queue] : awaiting_reservation_) {
-    if (context_.tenants.accounts.at(tenant).reservation.is_pending()) continue;
+    if (queue.empty() || queue.front().round == context_.tenants.accounts.at(tenant).reservation.round()) continue;
     for (auto held = std::exchange(queue, {}); !held.empty(); held.pop_front()) {
       const Request& request = held.front().request;
       const std::optional<Written>& written = held.front().written;

@@ -124,6 +124,7 @@ class NameResolver {
     Instant until;
     MemoryReservation reservation;
     std::optional<Written> written = {};  ///< With it, the Open goes on without the directory.
+    std::uint64_t round = 0;              ///< Of its tenant's QuotaReservation, if it waits for that.
   };
 
   using Then = std::function<void(const Request&, const Directory::Answer&)>;

@@ -30,8 +30,9 @@ ChangeAdmitter::ChangeAdmitter(Context& context, Upstream& upstream, FilterTable
 /// The end of a job, or of an update to the index, brings the turn in which the queues move on.
 void ChangeAdmitter::work(int& budget) {
   for (const auto& [session, work] : filters_.take_overruns()) quotas_.charge_for_loading(*session, {}, work);
-  std::erase_if(awaiting_reservation_, [this](const SessionRef& session) {
-    if (session->account->reservation.is_pending()) return false;
+  std::erase_if(awaiting_reservation_, [this](const auto& waiting) {
+    const auto& [session, round] = waiting;
+    if (session->account->reservation.round() == round) return false;
     to_admit_.push_back(session);
     return true;
   });
@@ -199,7 +200,7 @@ bool ChangeAdmitter::admit(Session& session, Change& change, Compiled& compiled)
     }
     Error error = quotas_.charge(session, change, compiled, current);
     if (error.code == Code::unavailable) {
-      awaiting_reservation_.push_back(&session);
+      awaiting_reservation_.emplace_back(&session, session.account->reservation.round());
       return false;
     }
     if (error.code != Code::ok) {

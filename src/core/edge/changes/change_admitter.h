@@ -62,7 +62,8 @@ class ChangeAdmitter : ChangeStep {
   // The queues, in the order in which a change passes through them.
   std::deque<SessionRef> to_admit_, with_long_selectors_;
   CompileJobs compile_jobs_{context_.workers, filters_};
-  std::vector<SessionRef> awaiting_allowance_, awaiting_room_, awaiting_reservation_;
+  std::vector<SessionRef> awaiting_allowance_, awaiting_room_;
+  std::vector<std::pair<SessionRef, std::uint64_t>> awaiting_reservation_;  ///< Each with QuotaReservation::round().
   std::deque<Admitted> admitted_;
   flow::FenceNumber last_fence_ = 0;  ///< The latest that an admitted change waits for.
 };
