@@ -11,7 +11,7 @@ Stopping the tenant at its first fatal session would stop its sound ones for a s
 
 **Test.** `test_after_two_fatal_sessions_no_more_of_their_tenants_are_served_until_one_is_deleted`, and `RetentionTest.ASessionIsNotBlamedWhileItsTenantIsInQuarantine`.
 
-**Cost.** A tenant with two fatal sessions gets no deliveries until one is deleted. Its time limits stand still for ten minutes of that.
+**Cost.** A tenant with two fatal sessions gets no deliveries until one is deleted. Its time limits [stand still meanwhile](sound-sessions-expire-in-their-tenants-quarantine.md).
 
 **Wrong guess.** A plain count seemed enough. But two brokers count a group's sessions while it moves, so one fatal session would have disconnected the others each time. `FatalSessions` tells them apart,
 and `AnAccount.IsNotInQuarantineForOneFatalSession...` fails with a plain count.

@@ -350,10 +350,10 @@ bool Retention::is_kept_out(const SessionTable::Session& record, SessionState& s
   if (is_suspect) session_state.suspect_for += round_length;
 
   const Account* const account = context_.tenants.accounts.owner_of(record.name);
+  if (account && account->is_in_quarantine()) return true;
   const LoadShedder::Shed* shed = context_.tenants.shedder.find(tenant_of(account));
-  const bool is_tenant_kept_out =
-      (shed && shed->cause == LoadShedder::Cause::memory) || (account && account->is_in_quarantine());
-  const bool is_shed = is_tenant_kept_out && session_state.shed_for < kLongestExcuseForShedding;
+  const bool is_shed =
+      shed && shed->cause == LoadShedder::Cause::memory && session_state.shed_for < kLongestExcuseForShedding;
   if (is_shed) session_state.shed_for += round_length;
   return is_suspect || is_shed || quarantine_.holds(record.name, context_.clock.now);
 }

@@ -263,6 +263,16 @@ TEST_F(RetentionTest, ASessionIsNotBlamedWhileItsTenantIsInQuarantine) {
   EXPECT_EQ(fate_of("acme/sound"), Code::session_expired);
 }
 
+TEST_F(RetentionTest, ASoundSessionOutlastsItsTenantsQuarantineHoweverLongThatIs) {
+  context.settings[setting::session_limit] = 10s;
+  Account& account = context.tenants.accounts["acme"];
+  account.name = "acme";
+  account.quarantine_ends = kNever;
+  add_absent_session("acme/sound");
+  run_for(15min);
+  EXPECT_EQ(fate_of("acme/sound"), Code::ok);
+}
+
 TEST_F(RetentionTest, ASessionIsNotBlamedWhileItsConfirmationMayBeWaitingToBeRead) {
   context.settings[setting::session_limit] = 10s;
   const SessionRef session = add_session("present");
