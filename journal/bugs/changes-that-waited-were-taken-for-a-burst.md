@@ -13,7 +13,9 @@ no longer touches the limiter, since that used up the time of the wait.
 
 **Cost.** After a wait, the changes that came during it are admitted together.
 
-**What is left.** Changes of the same tenant that do not wait still move the limiter on (`...AreStillTakenForABurstIfOthersOvertakeThem`). To mend that, a change must pay when it is received,
-and be refunded if it is refused for another reason. That has not been tried.
+**A second fix.** Changes of the same tenant that did not wait still moved the limiter on, so 17 of 240 were refused. Now a change that must wait pays at once, and so does each that is behind it in its session or arrives there.
+`...AreNotTakenForABurstIfOthersOvertakeThem` was seen failing without that. Such a change has paid even if it is later refused for another reason, because other brokers have been told of the charge.
+
+The first version paid on receipt whenever the tenant had a reservation pending. Later changes of a session could then take the rate from earlier ones that had not paid yet.
 
 **Found by** an independent test of the reservations.

@@ -14,4 +14,3 @@
 
 **Cost.** Just after a failover, a request at the quota may wait eight heartbeat timeouts where it was refused at once, or 16 s across a restart.
 At first [the wait had no end while failures went on](requests-near-a-quota-wait-while-faults-go-on.md). The fix was kept, since an independent test had 1,507 wrong refusals without it.
-A modify that does not grow its filter needs no reservation. So for that time the old versions of a client that never confirms can also take the silent broker's share of `--max-filter-bytes`.

@@ -200,6 +200,9 @@ bool ChangeAdmitter::admit(Session& session, Change& change, Compiled& compiled)
     }
     Error error = quotas_.charge(session, change, compiled, current);
     if (error.code == Code::unavailable) {
+      if (!change.is_held_up)
+        for (const ChangePtr& held : first_pending(session, changes.pending.size()).subspan(changes.admitted))
+          quotas_.note_held_up(session, *held);
       awaiting_reservation_.emplace_back(&session, session.account->reservation.round());
       return false;
     }

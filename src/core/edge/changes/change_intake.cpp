@@ -89,6 +89,8 @@ void ChangeIntake::take(Session& session, const Request& request, Bytes selector
   change->selector = selector;
   if (Error error = quotas_.reserve(session, *change); error.code != Code::ok)
     return sessions_.end(session, std::move(error));
+  if (changes.admitted < changes.pending.size() && changes.pending[changes.pending.size() - 1]->is_held_up)
+    quotas_.note_held_up(session, *change);
   changes.may_need_queries |= request.wants_snapshot || request.wants_leaves;
   changes.pending.push_back(std::move(change));
   admitter_.queue(session);

@@ -170,9 +170,12 @@ Error QuotaKeeper::check_bytes(Account& account, Change& change, const CompiledF
   const std::int64_t in_summaries = filters_.growth_of_summaries(&account, compiled, replaces);
   const std::uint64_t growth = bytes + std::max<std::int64_t>(in_summaries, 0);
   Error no_room = check_room(account, kFilterBytes, growth);
-  if (takes_more_bytes(&account, compiled, replaces)) to_reserve = growth;
-  if (no_room.code == Code::ok || to_reserve > 0) return no_room;
-  if (replaces == kNoVersion || filters_.phase(replaces) == FilterTable::Phase::steady) return {};
+  const bool piles_up = replaces != kNoVersion && filters_.phase(replaces) != FilterTable::Phase::steady;
+  if (takes_more_bytes(&account, compiled, replaces) || (piles_up && no_room.code == Code::ok)) {
+    to_reserve = growth;
+    return no_room;
+  }
+  if (!piles_up) return {};
   if (account.pending_bytes + bytes > context_.most_pending_bytes()) return no_room;
   change.reservation = MemoryReservation(account.pending_bytes, sizeof(Change) + bytes);
   return {};
@@ -216,8 +219,7 @@ Error QuotaKeeper::charge(const Session& session, Change& change, const Compiled
                        filters_.phase(replaces) == FilterTable::Phase::steady &&
                        Selectors::Iterator(session.record().selectors.run_from(change.id, 1).records)->selector ==
                            Bytes(change.selector);
-  // Changes that came steadily and have waited are no burst, so each is paid for as of its arrival if it can be.
-  if (!is_owed && !account.spend_change(change.arrived) && !account.spend_change(context_.clock.now)) {
+  if (!is_owed && !pay_for(account, change)) {
     const std::string most = std::to_string(account.tenant.quotas.changes_per_second);
     return {Code::quota_exceeded, account.name + " may make at most " + most + " changes a second"};
   }
@@ -225,6 +227,20 @@ Error QuotaKeeper::charge(const Session& session, Change& change, const Compiled
   stored_.add(&account, record_growth);
   account.here += {.subscriptions = is_one_more, .filter_bytes = cost.bytes, .filter_work = cost.work};
   return {};
+}
+
+/// Changes that came steadily and have waited are no burst, so each is paid for as of its arrival if it can be.
+bool QuotaKeeper::pay_for(Account& account, Change& change) {
+  context_.tenants.accounts.has_unreported_usage = true;
+  change.is_paid_for =
+      change.is_paid_for || account.spend_change(change.arrived) || account.spend_change(context_.clock.now);
+  return change.is_paid_for;
+}
+
+/// A renewal may turn out to be free.
+void QuotaKeeper::note_held_up(const Session& session, Change& change) {
+  change.is_held_up = true;
+  if (change.needs_compiling() && !change.is_renewal) pay_for(*session.account, change);
 }
 
 bool QuotaKeeper::charge_for_bookmark(const Session& session, std::size_t bytes) {

@@ -35,6 +35,9 @@ class QuotaKeeper {
   /// Charges for a change's compiled filter, or returns why it is refused. A new subscription replaces kNoVersion.
   /// `unavailable` is no refusal: the change must wait for its tenant's QuotaReservation.
   Error charge(const Session& session, Change& change, const CompiledFilter& compiled, Version replaces);
+  /// The change waits for a reservation, or behind one that does. It pays its tenant's rate now if it can, because
+  /// changes that overtake it would use up the time in which it came.
+  void note_held_up(const Session& session, Change& change);
   /// Returns false if a bookmark of that size would make the record larger, and its tenant has no room in the pool.
   bool charge_for_bookmark(const Session& session, std::size_t bytes);
   void refund_subscription(const Session& session);
@@ -50,6 +53,7 @@ class QuotaKeeper {
   void on_loaded(const Session& session);
 
  private:
+  bool pay_for(Account& account, Change& change);
   bool has_room_to_store(const Account* account);
   bool takes_more_bytes(const Account* account, const CompiledFilter& compiled, Version replaces) const;
   /// Sets `to_reserve` to the bytes that must be reserved before the change may go on.

@@ -35,6 +35,35 @@ TEST_F(QuotaKeeperTest, ATenantBeyondItsQuotaMayStillModifyAFilterToACheaperOne)
   EXPECT_EQ(charge("x IN (1, 3)", version).code, Code::ok);
 }
 
+TEST_F(QuotaKeeperTest, UnconfirmedVersionsPileUpOnlyInRoomThatIsReserved) {
+  const Version steady = add_filter(*session, 7, "x = 1"), unconfirmed = add_filter(*session, 8, "x = 1");
+  dispatcher.filters().set_phase(unconfirmed, FilterTable::Phase::entering);
+  account.tenant.quotas.most.filter_bytes = 1'000'000;
+  context.tenants.accounts.needs_reservations = true;
+  EXPECT_EQ(charge("x = 1", steady).code, Code::ok);
+  EXPECT_EQ(charge("x = 1", unconfirmed).code, Code::unavailable);
+
+  const Usage available = account.tenant.quotas.most;
+  ASSERT_TRUE(account.reservation.ask(account.usage_here(), available, /*shares=*/0));
+  account.reservation.on_answer(available, context.clock.now, 1s, context.random);
+  EXPECT_EQ(charge("x = 1", unconfirmed).code, Code::ok);
+}
+
+TEST_F(QuotaKeeperTest, AChangeThatIsHeldUpIsPaidForOnce) {
+  account.tenant.quotas.changes_per_second = 2;
+  context.clock.now += 1h;
+  std::array<Change, 3> changes;
+  for (Change& change : changes) {
+    change.op = wire::Op::subscribe;
+    change.arrived = context.clock.now;
+    quotas.note_held_up(*session, change);
+  }
+  std::vector<Code> codes;
+  for (Change& change : changes)
+    codes.push_back(quotas.charge(*session, change, compiled_for(&account, "x = 1"), kNoVersion).code);
+  EXPECT_THAT(codes, testing::ElementsAre(Code::ok, Code::ok, Code::quota_exceeded));
+}
+
 TEST_F(QuotaKeeperTest, ASessionThatIsAwayStillCounts) {
   account.tenant.quotas.most.sessions = 1;
   sessions.remove(*session);

@@ -20,6 +20,8 @@ struct alignas(64) Change {
   bool is_renewal : 1 = false;              ///< See wire::Op::renew.
   bool is_fit_for_a_full_disk : 1 = false;  ///< It was admitted though room was lacking.
   bool has_found_id : 1 = false;            ///< The client is to be told that its `ensure` has become a `modify`.
+  bool is_held_up : 1 = false;              ///< See QuotaKeeper::note_held_up().
+  bool is_paid_for : 1 = false;             ///< It has been taken from its tenant's rate of changes.
   std::uint32_t record_growth = 0;          ///< How many bytes it will add to its session's record.
   wire::SubscriptionId id = 0;
   Instant arrived;
