@@ -24,7 +24,7 @@ A change that waits is compiled twice. If the first stream is down, a broker wai
 **Found on the way.** An `ensure` that had waited for room on a disk was admitted again as a `modify`, and its answer then did not say that the subscription had existed.
 Waiting for a reservation would have done the same, which `TenantTerms.AnEnsureThatWaits...` checks.
 
-**What is left.** Connections are not reserved, because every client of a failed broker would then wait for the first stream's primary, which may be that broker. `TenantTerms.AQuotaOfConnectionsCanStill...` is expected to fail.
+**What is left.** Connections are not reserved, because every client of a failed broker would then wait for the first stream's primary, which may be that broker. An excess of them [is closed afterwards](connections-beyond-a-quota-are-kept.md).
 If the root is silent for two heartbeat timeouts, a broker goes by the counts that it has. It cannot both take new names while it is cut off and keep an exact quota.
 `ASilentFirstStream.StillLets...` is expected to fail.
 

@@ -174,12 +174,22 @@ TEST_F(TenantTerms, AQuotaIsUsedUpExactlyWheneverEachBrokerBegins) {
   }
 }
 
-TEST_F(TenantTerms, AQuotaOfConnectionsCanStillBeTakenOnceAtEachBroker) {
+TEST_F(TenantTerms, ConnectionsThatTookTheSameRoomAtTwoBrokersAreNotKept) {
   secure.add_tenant("acme", R"(,"connections":2)");
   world.run_for(1s);
   for (const char* broker : {"a1", "a1", "a2", "a2"}) secure.connect("acme", broker);
   world.run_for(5s);
-  EXPECTED_TO_FAIL(EXPECT_LE(listed_terms().at("used").at("connections").as_int64(), 2));
+  EXPECT_LE(listed_terms().at("used").at("connections").as_int64(), 2);
+}
+
+TEST_F(TenantTerms, ANewConnectionIsKeptThoughItsQuotaIsLowered) {
+  secure.add_tenant("acme", R"(,"connections":3)");
+  world.run_for(1s);
+  for (const char* broker : {"a1", "a1", "a2"}) secure.connect("acme", broker);
+  world.run_for(100ms);
+  secure.set_terms("acme", R"(,"connections":1)");
+  world.run_for(5s);
+  EXPECT_EQ(listed_terms().at("used").at("connections"), 3);
 }
 
 TEST_F(TenantTerms, RoomThatIdleBrokersHaveReservedCanBeUsedAtAnother) {
@@ -260,7 +270,7 @@ struct ChangesThatWaitForAReservation : ASilentFirstStream {
   /// Subscribes 95 times a second, with a quota of 100, while the first stream's primary is out of reach.
   std::size_t count_refusals(bool is_another_session_changing) {
     RawChannel other = secure.open("acme", *desks[1].connection, Role::subscriber, "other");
-    other.subscribe("n = 1");
+    for (int n = 0; n < 8; ++n) other.subscribe("n = 1");
     world.run_for(15s);
     secure.set_terms("acme", R"(,"changes_per_second":100,"subscriptions":100000)");
     cluster.cut({&cluster.machine("a2").host(), &cluster.machine("a3").host()},
@@ -268,7 +278,7 @@ struct ChangesThatWaitForAReservation : ASilentFirstStream {
     for (int n = 0; n < 240; ++n) {
       desks[1].subscribe("n = 1");
       if (is_another_session_changing && n % 32 == 16)  // This takes no more room, so it does not wait.
-        other.connection->send(wire::Change{other.number, ++other.requests, 0, wire::Op::modify, 1, "n = 1"});
+        other.connection->send(wire::Change{other.number, ++other.requests, 0, wire::Op::modify, 1u + n / 32, "n = 1"});
       world.run_for(10500us);
     }
     cluster.heal({&cluster.machine("a2").host(), &cluster.machine("a3").host()},
@@ -281,9 +291,8 @@ struct ChangesThatWaitForAReservation : ASilentFirstStream {
 
 TEST_F(ChangesThatWaitForAReservation, AreNotTakenForABurst) { EXPECT_EQ(count_refusals(false), 0u); }
 
-TEST_F(ChangesThatWaitForAReservation, AreStillTakenForABurstIfOthersOvertakeThem) {
-  const std::size_t refusals = count_refusals(true);
-  EXPECTED_TO_FAIL(EXPECT_EQ(refusals, 0u));
+TEST_F(ChangesThatWaitForAReservation, AreNotTakenForABurstIfOthersOvertakeThem) {
+  EXPECT_EQ(count_refusals(true), 0u);
 }
 
 /// Says what a broker says as it crashes in one of a session's filters.

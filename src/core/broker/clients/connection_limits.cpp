@@ -7,6 +7,7 @@ namespace weir {
 void ConnectionLimits::enforce() {
   close_largest_buffers();
   close_dead_connections();
+  connections_.close_those_beyond_quota();
 }
 
 /// Each connection's buffers have a limit, but a tenant may have many connections, so their total needs one too.

@@ -53,9 +53,14 @@ void ConnectionTable::note_publishing(ConnectionId connection) {
 }
 
 void ConnectionTable::welcome(ConnectionId connection, Identity identity) {
-  const Client& client = admit(connection, std::move(identity));
+  Client& client = admit(connection, std::move(identity));
   if (Account* account = client.identity.account) {
     ++account->here.connections;
+    client.quota_at_admission = account->tenant.quotas.most.connections;
+    // The times differ, so that of two brokers the second usually sees what the first has closed, and keeps its own.
+    const Duration wait = 2 * context_.settings[setting::heartbeat_timeout];
+    if (client.quota_at_admission != 0)
+      client.quota_check_at = context_.clock.now + wait + Duration(context_.random() % wait.count());
     context_.tenants.accounts.has_unreported_usage = true;
   }
   send_welcome(connection);
@@ -114,6 +119,22 @@ void ConnectionTable::reject(ConnectionId connection, const Error& why) {
 void ConnectionTable::close_for_protocol_error(ConnectionId connection, std::string_view why) {
   context_.telemetry.notice("client_dropped", why);
   close(connection, {Code::protocol_error, std::string(why)});
+}
+
+/// A connection that was within the quota when it came is kept, even if the quota has been lowered since.
+void ConnectionTable::close_those_beyond_quota() {
+  std::vector<ConnectionId> due;
+  for (const auto& [connection, client] : clients_)
+    if (context_.clock.now >= client.quota_check_at) due.push_back(connection);
+  for (const ConnectionId connection : due) {
+    Client& client = clients_.at(connection);
+    client.quota_check_at = kNever;
+    const Account& account = *client.identity.account;
+    const std::uint64_t most = account.tenant.quotas.most.connections;
+    const std::uint64_t in_use = account.here.connections + account.elsewhere.connections;
+    if (most != 0 && account.elsewhere.connections > 0 && in_use > std::max(most, client.quota_at_admission))
+      reject(connection, {Code::unavailable, account.refusal(kConnections).message});
+  }
 }
 
 void ConnectionTable::announce_new_neighbours() {

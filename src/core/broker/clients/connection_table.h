@@ -28,6 +28,9 @@ class ConnectionTable {
     bool skips_heartbeat = false;                         ///< At the next call of send_heartbeats().
     wire::VersionRange versions = wire::kClientVersions;  ///< Those that its Hello offered.
     std::uint32_t wanted_padding = 0;                     ///< For its first Welcome.
+    /// Other brokers may have given away the same room in the quota at the same time. By then they will have said so.
+    Instant quota_check_at = kNever;
+    std::uint64_t quota_at_admission = 0;
   };
   using Table = boost::unordered_flat_map<ConnectionId, Client>;
   /// Called when a connection that was not proxied has closed, whichever side closed it. Its client `will_return` if
@@ -59,6 +62,9 @@ class ConnectionTable {
   void reject(ConnectionId connection, const Error& why);
   /// The same, with a notice for operators, for a client that has broken the protocol.
   void close_for_protocol_error(ConnectionId connection, std::string_view why);
+
+  /// Closes new connections that have turned out to exceed their tenant's quota. Call it at each housekeeping.
+  void close_those_beyond_quota();
 
   /// Sends Welcome again if this broker's neighbours have changed. A long-lived connection could otherwise outlast
   /// every broker that its client knows of.
