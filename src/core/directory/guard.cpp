@@ -34,9 +34,7 @@ Guard::Guard(Context& context, Store& store, Peers& peers, Journal& journal, std
       replacer_(context, peers),
       confirmer_(context, store, peers, *this, {local_, watches_, etcd_, founding_, replacer_}) {}
 
-bool Guard::can_leave_confirming_to_others() const {
-  return etcd_.state() == State::in_use && !replacer_.witnesses().includes(context_.cluster.self);
-}
+bool Guard::can_leave_confirming_to_others() const { return etcd_.state() == State::in_use && !is_witness(); }
 
 void Guard::on_entered(State state) {
   confirmer_.on_entered(state);

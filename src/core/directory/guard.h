@@ -64,6 +64,7 @@ class Guard final : public Directory {
   void work();
   Watches& watches() { return watches_; }
   BrokerLifetime& lifetime() { return lifetime_; }
+  bool is_witness() const { return replacer_.witnesses().includes(context_.cluster.self); }
 
   // ---- For operators ----
 

@@ -16,8 +16,12 @@ HolderRecord::HolderRecord(Context& context, Guard& directory, MembershipWatcher
   const auto note = [this](const std::string& key, const Directory::Value& value) {
     const auto holder = key == key_ ? decode_directory_value<Holder>(value.bytes) : std::nullopt;
     if (!holder) return;
-    Directory::Revision& highest = holder->incarnation == incarnation_ ? own_revision_ : others_revision_;
-    highest = std::max(highest, value.revision);
+    if (holder->incarnation == incarnation_) {
+      own_revision_ = std::max(own_revision_, value.revision);
+    } else if (value.revision > others_revision_) {
+      others_revision_ = value.revision;
+      others_tenure_ = holder->tenure;
+    }
   };
   directory.watch(key_, note);
   // A process that has been replaced may reach too few witnesses for a check, and stepping aside is always safe.
@@ -30,10 +34,15 @@ Holder HolderRecord::own() const {
 }
 
 void HolderRecord::work() {
+  // The directory remembers whatever is watched.
+  if (!watches_all_records_ && directory_.is_witness()) {
+    watches_all_records_ = true;
+    directory_.watch(std::string(kHolderKeys), [](const std::string&, const Directory::Value&) {});
+  }
   if (own_revision_ != 0) {
     lifetime_.note_recorded_as_holder();
     local_.set_recorded_folder(lifetime_.folder());
-    if (others_revision_ > own_revision_) lifetime_.step_aside();
+    if (others_revision_ > own_revision_) give_way();
     return;
   }
   if (local_.header().folder == 0) {
@@ -46,6 +55,12 @@ void HolderRecord::work() {
     is_writing_ = answer.reached;
     if (answer.reached) replace(answer.value);
   });
+}
+
+/// A later tenure cannot be challenged, and a process that started again might never hear of it a second time.
+void HolderRecord::give_way() {
+  if (others_tenure_ > own().tenure) return lifetime_.stop_as_replaced("one at another address");
+  lifetime_.step_aside();
 }
 
 /// Two processes can have neither one folder nor one listener. A machine at another address is listed already.

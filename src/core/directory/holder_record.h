@@ -20,6 +20,8 @@ struct Holder {
 /// A process that finds its record overwritten steps aside. One that overwrites the record of another folder and
 /// another listener cannot know that its predecessor has stopped, and first has the membership say so. The membership
 /// then names the folder too, so that the predecessor cannot take the name back merely by starting again.
+///
+/// The witnesses keep every broker's record, so that a rebuild puts back that of a machine which takes no part in it.
 class HolderRecord {
  public:
   HolderRecord(Context& context, Guard& directory, MembershipWatcher& membership, std::uint64_t incarnation);
@@ -28,21 +30,24 @@ class HolderRecord {
   void work();
 
  private:
+  void give_way();
   bool may_predecessor_be_running(const Directory::Value& present) const;
   void replace(const Directory::Value& present);
   void write(Directory::Revision expected);
   Holder own() const;
 
   Context& context_;
-  Directory& directory_;
+  Guard& directory_;
   LocalCopy& local_;
   BrokerLifetime& lifetime_;
   MembershipWatcher& membership_;
   const std::uint64_t incarnation_;
   const std::string key_;
   bool is_writing_ = false;
+  bool watches_all_records_ = false;
   /// The highest revisions at which the record has named this process, and another.
   Directory::Revision own_revision_ = 0, others_revision_ = 0;
+  std::uint32_t others_tenure_ = 0;  ///< In the record at `others_revision_`.
 };
 
 }  // namespace weir::directory

@@ -114,17 +114,16 @@ TEST_F(Identity, AMachineWhoseWholeDeviceIsClonedIsNotYetListed) {
   until([&] { return !old.up(); }, "the old one to exit");
 }
 
-/// This shows a known issue.
-TEST_F(Identity, AMachineThatIsReplacedWhileEtcdIsEmptyIsNotYetListed) {
+TEST_F(Identity, AMachineThatIsReplacedWhileEtcdIsEmptyIsListed) {
   begin();
   pass(1s);
   Machine& old = primary();
   old.process().pause();
   cluster->etcd().lose_data();
   Machine& successor = replace_primary(/*keeps_address=*/true);
-  const bool is_listed = lists_a_former_machine(successor);
-  EXPECTED_TO_FAIL(EXPECT_TRUE(is_listed));
-  old.crash();
+  EXPECT_TRUE(lists_a_former_machine(successor));
+  old.process().resume();
+  until([&] { return !old.up(); }, "the old one to exit");
 }
 
 TEST_F(Identity, ABrokerThatMissedARebuildOfEtcdIsNotTakenForItsOwnReplacement) {
@@ -569,11 +568,12 @@ TEST_F(Identity, ExpectedToFailAMachineWhoseAddressHasPassedOnExitsThoughItHasTh
   EXPECT_TRUE(successor.up());
 }
 
+/// One of the two is a witness. With two, the replacement could not use etcd, which is the known issue above.
 TEST_F(Identity, AMachineWhoseAddressHasPassedOnExitsThoughItIsCutOffWithTwoOthers) {
   begin();
   keep_busy(publisher(), subscriber());
   Machine& old = primary();
-  const std::vector<Host*> unaware{&old.host(), &backup().host(), &replacement().host()};
+  const std::vector<Host*> unaware{&old.host(), &backup().host(), &broker("a4").host()};
   std::vector<Host*> aware;
   Machine& successor = cluster->replace(old, /*keeps_address=*/true);
   for (Machine* machine : cluster->machines())
@@ -754,6 +754,21 @@ TEST_F(Identity, AReplacedBrokerThatWakesExitsEvenIfItCannotReachEtcd) {
   old.process().pause();
   replace_primary();
   cluster->cut({&old.host()}, {&cluster->etcd().host()});
+  old.process().resume();
+  expect_to_exit_unnoticed(old);
+}
+
+TEST_F(Identity, AReplacedBrokerThatWakesExitsIfAllThatItHearsOfIsItsSuccessorsRecord) {
+  begin();
+  pass(1s);
+  Machine& old = primary();
+  old.process().pause();
+  std::vector<Host*> peers;
+  for (Machine* machine : cluster->machines())
+    if (machine != &old) peers.push_back(&machine->host());
+  cluster->cut({&old.host()}, peers);
+  replace_primary();
+  cluster->cut({&old.host()}, {&cluster->etcd().host(), &primary().host()});
   old.process().resume();
   expect_to_exit_unnoticed(old);
 }

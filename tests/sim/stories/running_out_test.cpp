@@ -812,7 +812,9 @@ TEST_F(BackupWithoutHistory, LeavesTheOperatorToRecoverTheLogOnATransfereeThatLa
   for (Publisher* open : {first_pub, pub}) open->app().kill();
   kill_for_good(primary());
   std::vector<StoredRecord> events = records_on(backup().drive());
-  std::erase_if(events, [](const StoredRecord& record) { return !record.is_entry() || record.location.length < 1000; });
+  std::erase_if(events, [](const StoredRecord& record) {
+    return record.log != LogId{0} || !record.is_entry() || record.location.length < 1000;
+  });
   spoil(backup().drive(), events.at(events.size() / 2), world.random());
   backup().start();
   pass(20s);
