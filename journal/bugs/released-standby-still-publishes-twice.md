@@ -13,6 +13,7 @@ Two other ways were weighed. Remembering the instances that stood by misses one 
 **Cost.** A new field in the tenant's record, and one more round trip when such a standby starts.
 
 **What is left.** A standby that was paused from before the upgrade until after the change has had no claim. Its Open is that of a new process, so only refusing both would stop it.
+That client keeps the last number that StandingBy gave it, but sends it in no frame, so no question can tell the two apart either.
 `test_one_that_slept_through_the_upgrade_is_not_yet_ended` is expected to fail.
 Nor can the name's last number be carried over to its other spelling. A public name is shared, so that number may be another tenant's, and this one's events would then be dropped as duplicates.
 

@@ -17,6 +17,12 @@ And moving each connection's publisher to a shared client, with its name, was re
 **What remains.** SENDs cannot move to another name if a broker has seen any of their connection's, since they could be saved twice or out of order. Nor can those of a `client-id`. No fix can be complete:
 memory is bounded, so a long enough outage must refuse new work, which loses nothing.
 
+Two ways to end a connection with a `client-id` sooner were weighed and not built, since each trades this refusal for a broken promise:
+
+- It could pass its SENDs to the earlier connection of that `client-id` at its gateway. But a connection at another broker may have a rank between theirs, and would then be overtaken.
+- One connection could keep the SENDs of many names, and open those in turn. But a stream [waits only briefly](stomp-earlier-sends-are-overtaken.md) for a lower rank that it has not heard from. So when the outage ended, clients that had moved to
+  another broker would fence the SENDs that were still waiting for their turn. To open all names at once is what the connections do now.
+
 **Test.** `Stomp.OneClosedConnectionPublishesTheSendsOfMany...` and the two after it. `Stomp.AConnectionWithUnsavedSendsStill...` has a `client-id`, and is expected to fail.
 
 **Cost.** SENDs that were passed on wait for the other connection's stream too.
