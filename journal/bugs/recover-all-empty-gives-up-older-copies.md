@@ -1,15 +1,18 @@
-# `weir recover --all --empty` gives up copies that `--all` would keep
+# `weir recover --all --empty` gave up copies that `--all` would keep
 
-**Found by** an independent test of the fixes to restores. **The documents are mended, and the behaviour is not changed.**
+**Found by** an independent test of the fixes to restores. **Fixed for streams. A session group's older copy is still given up.**
 
-**How it showed.** Both holders of a group came from a backup, and the operator ran only `--all --empty`. The backup's sessions were gone, and were told `data_lost`.
+**How it showed.** Both holders of a log came from a backup, and the operator ran only `--all --empty`. The backup's last values and sessions were gone, and clients were told `data_lost`.
 The runbook said that this command starts afresh only the logs that `--all` cannot recover.
 
-**Cause.** `--empty` does what it did in 0.2.0: it starts afresh whatever has no current copy. `--all` has since learnt to [go on from an older copy](holders-restored-alone-could-only-be-started-afresh.md), and the runbook was not changed with it.
+**Cause.** `--empty` did what it did in 0.2.0: it started afresh whatever had no current copy. `--all` had since learnt to [go on from an older copy](holders-restored-alone-could-only-be-started-afresh.md).
 
-**Why it stays.** Trying the older copy first was built and undone. A session that accepts the gap then gets events by filters that it had replaced, and the reproduction of that bug gives just this command.
-Both are mended only if such a session keeps its backlog but gets nothing until it has set its filters again. Released clients could not do that, and it has not been tried.
+**Fix.** The command gives a stream the order of `--all` first, and starts it afresh only if its broker says that the copy will not do. `weir recover LOG --on BROKER --empty` still starts any log afresh.
 
-**What changed.** The runbook and the help say what the option gives up, and to run `--all` first. The known issue about old filters names it.
+**Why groups stay.** Trying a group's older copy first was built and undone. A session that accepts the gap then gets events by [filters that it had replaced](accepting-a-gap-covers-a-later-restore.md), and the reproduction of that
+bug gives just this command. The two reproductions leave the same bytes, but for a filter that changed in what is lost. One demands the backlog under the copy's filters, and the other forbids it. So the operator must
+choose: `--all` keeps the sessions, and `--all --empty` makes sure that none has old filters. The runbook and the help say so.
 
-**Cost.** None.
+**Test.** `test_all_empty_keeps_the_last_values_of_a_streams_older_copy`.
+
+**Cost.** One more order for a stream that must be started afresh all the same.

@@ -7,7 +7,7 @@ import signal
 import subprocess
 import unittest
 
-from harness import PATIENCE, WEIR, stop, wait_until, weir
+from harness import PATIENCE, WEIR, Subscriber, stop, wait_until, weir
 from secure_harness import SecureTest
 
 
@@ -65,6 +65,39 @@ class Recover(SecureTest):
             events.append(line["attributes"])
         self.assertEqual(line["code"], "data_lost")
         self.assertEqual(events or self.resume("a1", "desk", "--accept-gap").events(1), [{"n": 1}])
+
+    def test_all_empty_keeps_the_last_values_of_a_streams_older_copy(self) -> None:
+        shape = ("--brokers", 3, "--sites", 1)
+
+        def quote(key: str) -> None:
+            line = json.dumps({"k": key}) + "\n"
+            self.assertEqual(weir("pub", "--name", "feed", "--key", "k", "--server", self.brokers["a1"]["client"], stdin=line).returncode, 0)
+
+        self.up(*shape)
+        self.await_health()
+        quote("kept")
+        self.assertEqual(stop(self.process), 0)
+        shutil.copytree(self.folder / "cluster", self.folder / "backup")
+        self.up(*shape)
+        self.await_health()
+        quote("lost")
+        self.assertEqual(stop(self.process), 0)
+
+        for name, broker in self.brokers.items():
+            shutil.rmtree(broker["data"])
+            shutil.copytree(self.folder / "backup" / name, broker["data"])
+        for name in self.launcher.nodes:
+            self.launcher.start(name)
+        server = ("--server", self.brokers["a1"]["client"])
+        wait_until(lambda: sum(broker["up"] for broker in brokers_in_status(*server)) == 3, "every broker")
+        wait_until(lambda: weir("recover", "--all", "--empty", *server).returncode == 0, "the recovery")
+        self.await_health()
+        screen = Subscriber(self.spawn(WEIR, "sub", "--snapshot", "--json", *server, "k IS NOT NULL", stdout=subprocess.PIPE))
+        rows = []
+        while (line := screen.next())["type"] not in ("snapshot_end", "error", "ended"):
+            if line["type"] == "snapshot":
+                rows.append(line["attributes"])
+        self.assertEqual(rows, [{"k": "kept"}])
 
     def test_site_names_the_way_past_secure_brokers_that_admit_nobody(self) -> None:
         self.up_secure(4, 2)

@@ -42,15 +42,21 @@ std::vector<PlannedRecovery> plan_recoveries(const Health& health) {
       return copy.recoverable && copy.head >= saved ? copy.head : 0;
     };
     // After a restore, the log can go on from such a copy though a mark shows that it had gone further.
-    const auto older_to = [saved](const LogCopy& copy) {
-      return copy.holds_role() && copy.head >= saved ? copy.head : 0;
+    // It is a holder's, unless another broker had copied more than the holders' backups have.
+    const bool has_older_holder = std::ranges::any_of(candidates, [](const Candidate& one) {
+      return one.copy.holds_role() && one.copy.head != 0 && one.copy.head >= one.copy.saved;
+    });
+    const auto older_to = [&](const LogCopy& copy) {
+      return (copy.holds_role() || has_older_holder) && copy.head >= saved ? copy.head : 0;
     };
     const Candidate best = std::ranges::max(candidates, {}, [&](const Candidate& one) {
-      return std::tuple(whole_to(one.copy), !one.broker->draining, older_to(one.copy), one.copy.history_bytes,
-                        one.copy.holds_role(), !one.copy.log.empty(), -given[one.broker]);
+      const std::pair older(older_to(one.copy), older_to(one.copy) != 0 && one.copy.holds_role());
+      return std::tuple(whole_to(one.copy), !one.broker->draining, older, one.copy.history_bytes, one.copy.holds_role(),
+                        !one.copy.log.empty(), -given[one.broker]);
     });
     ++given[best.broker];
-    plan.push_back({log, best.broker->name, whole_to(best.copy) == 0, best.copy.holds_role()});
+    plan.push_back(
+        {log, best.broker->name, whole_to(best.copy) == 0, best.copy.holds_role() || older_to(best.copy) != 0});
   }
   return plan;
 }

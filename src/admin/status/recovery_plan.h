@@ -7,8 +7,9 @@ namespace weir::admin {
 /// One order of `weir recover --all`.
 struct PlannedRecovery {
   std::string log, broker;
-  bool empty = false;      ///< No copy in reach has all that was saved.
-  bool is_holder = false;  ///< The broker has a role in the log, so its copy may lack only some damaged entries.
+  bool empty = false;  ///< No copy in reach has all that was saved.
+  /// The broker may accept an order without `empty` all the same, if its copy is older or lacks only damaged entries.
+  bool may_do = false;
 
   friend bool operator==(const PlannedRecovery&, const PlannedRecovery&) = default;
 };

@@ -33,6 +33,12 @@ TEST(RecoveryPlan, TriesTheLaterOfTwoHoldersThatHaveGoneBack) {
   EXPECT_EQ(plan_recoveries(health).at(0).broker, "a2");
 }
 
+TEST(RecoveryPlan, TriesAThirdBrokersCopyThatHasMoreThanAHolderThatHasGoneBack) {
+  const Health health = cluster_of({{.log = "one", .role = "primary", .head = 5, .saved = 5, .history_bytes = 100}},
+                                   {{.log = "one", .role = "spare", .head = 7, .saved = 7}});
+  EXPECT_EQ(plan_recoveries(health).at(0), (PlannedRecovery{"one", "a2", true, true}));
+}
+
 TEST(RecoveryPlan, SpreadsTheLogsOfWhichNothingIsLeft) {
   EXPECT_THAT(plan_recoveries(cluster_of({}, {})),
               ElementsAre(PlannedRecovery{"one", "a1", true}, PlannedRecovery{"two", "a2", true}));

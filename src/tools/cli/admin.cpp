@@ -186,6 +186,14 @@ Result<std::string> recover(const RecoverFlags& flags) {
   return fmt::format("{} is taking over {}. weir status will tell when it has two copies.", flags.broker, flags.log);
 }
 
+Result<std::string> recover_or_start_afresh(const RecoverFlags& flags) {
+  RecoverFlags from_copy = flags;
+  from_copy.empty = false;
+  Result<std::string> outcome = recover(from_copy);
+  // Only this refusal says that the copy will not do.
+  return outcome || outcome.error().code != Code::data_lost ? outcome : recover(flags);
+}
+
 /// Whether --all or --site covers this log, which waits.
 Result<bool> is_named_by(const RecoverFlags& flags, const admin::Health& health, std::string_view log) {
   if (flags.site.empty()) return true;
@@ -212,20 +220,23 @@ Result<std::string> recover_all(const RecoverFlags& flags) {
     if (outcome) return recovered.push_back(log);
     if (std::ranges::count(lost, log) == 0) failures.emplace_back(log, outcome.error());
   };
-  for (const auto& [log, broker, empty, is_holder] : admin::plan_recoveries(health)) {
+  for (const auto& [log, broker, empty, may_do] : admin::plan_recoveries(health)) {
     const Result<bool> is_meant = is_named_by(flags, health, log);
     if (!is_meant) failures.emplace_back(log, is_meant.error());
     if (!is_meant || !*is_meant) continue;
     if (empty && !flags.empty) {
       lost.push_back(log);
-      if (!is_holder) continue;  // A holder knows whether it can go on without what it lacks, and refuses otherwise.
+      if (!may_do) continue;  // The broker knows whether it can go on without what it lacks, and refuses otherwise.
     }
     if (under_way.size() == kMostAtOnce) finish_one();
     RecoverFlags one = flags;
     one.log = log;
     one.broker = broker;
     one.empty = empty && flags.empty;
-    under_way.emplace_back(log, std::async(std::launch::async, recover, one));
+    // A session group's older copy has filters that their owners may have replaced, which --empty is to give up.
+    const bool tries_copy_first = one.empty && may_do && log.starts_with("stream-");
+    under_way.emplace_back(log,
+                           std::async(std::launch::async, tries_copy_first ? recover_or_start_afresh : recover, one));
   }
   while (!under_way.empty()) finish_one();
   if (!failures.empty() || !lost.empty()) {
@@ -275,7 +286,8 @@ const Registration recover_command("recover", "Restart a log whose other copy is
   command.option("--on", flags.broker, "The broker that is to lead it, from its own copy").value_name("BROKER");
   command.flag("--all", flags.all, "Recover every log that waits, each from its best copy");
   command.flag("--empty", flags.empty,
-               "Start afresh, giving up any older copy. Sessions that lose something are told so");
+               "Start afresh, giving up any older copy, unless --all can use a stream's. Sessions that lose something "
+               "are told so");
   command
       .option("--site", flags.site,
               "Give this site up for good: retire its brokers, and start afresh the logs that only it had")

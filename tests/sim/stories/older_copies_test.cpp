@@ -2,7 +2,6 @@
 // from what is left.
 
 #include "tests/sim/stories/restore_story.h"
-#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -28,6 +27,34 @@ class OlderCopies : public Restore, public testing::WithParamInterface<bool> {
     pass(10s);
     EXPECT_TRUE(std::ranges::none_of(cluster->report().logs.at(log), &ClusterReport::Copy::in_sync));
     command(*holders[0], fmt::format(R"({{"op":"recover","log":"{}"}})", log));
+  }
+  /// The holders die one after the other, while etcd is down. Without a `delay`, the second dies as soon as a third
+  /// broker has the log's state, and before that has the history.
+  void restore_after_a_copy_has_begun(const std::string& log, std::optional<Duration> delay) {
+    pass(6s);
+    cluster->etcd().set_down(true);
+    holder(log, "backup").crash();
+    if (delay) pass(*delay);
+    until([&] { return third_holder(log) != nullptr; }, "a third copy");
+    for (Machine* machine : holders) machine->crash();
+    cluster->etcd().set_down(false);
+    for (Machine* machine : holders) machine->drive().damage(Damage::rolled_back);
+    for (Machine* machine : holders) machine->start();
+    pass(10s);
+  }
+  Machine* third_holder(const std::string& log) {
+    const ClusterReport report = cluster->report();
+    for (const ClusterReport::Copy& copy : report.logs.at(log))
+      if (copy.head != 0 && std::ranges::count(holders, &broker(copy.broker)) == 0) return &broker(copy.broker);
+    return nullptr;
+  }
+  void recover_on_the_third(const std::string& log) {
+    const std::string order = fmt::format(R"({{"op":"recover","log":"{}"}})", log);
+    for (Machine* machine : holders) EXPECT_THAT(cluster->ask(*machine, order), testing::HasSubstr("data_lost"));
+    ASSERT_EQ(cluster->ask(*third_holder(log), order), "{}");
+    pass(5s);
+    const ClusterReport report = cluster->report();
+    EXPECT_TRUE(std::ranges::any_of(report.logs.at(log), &ClusterReport::Copy::in_sync));
   }
 
   std::array<Machine*, 2> holders{};
@@ -106,25 +133,51 @@ TEST_P(OlderCopies, OfAStreamKeepItsEventsAndItsReadersAreTold) {
   until_received(fresh, later);
 }
 
-TEST_P(OlderCopies, OfAStreamCannotYetBeUsedIfAThirdBrokerHadBegunToCopyIt) {
+TEST_P(OlderCopies, OfAStreamGiveWayToTheCopyThatAThirdBrokerHadBegun) {
   begin();
-  publish_once();
+  Subscriber& absent = absent_reader();
+  const Publication& early = quote("red", 6);
   back_up(kStream);
-  publish_once();
-  pass(6s);
-  cluster->etcd().set_down(true);
-  holder(kStream, "backup").crash();
-  pass(2s);
-  for (Machine* machine : holders) machine->crash();
-  cluster->etcd().set_down(false);
-  for (Machine* machine : holders) machine->drive().damage(Damage::rolled_back);
-  for (Machine* machine : holders) machine->start();
-  pass(10s);
-  std::vector<std::string> answers;
-  for (const char* name : {"a1", "a2", "a3"})
-    answers.push_back(cluster->ask(broker(name), fmt::format(R"({{"op":"recover","log":"{}"}})", kStream)));
-  EXPECTED_TO_FAIL(EXPECT_THAT(answers, testing::Contains("{}")));
-  recover_stuck_logs(/*empty=*/true);
+  const Publication& late = quote("green", 7);
+  restore_after_a_copy_has_begun(kStream, 2s);
+  recover_on_the_third(kStream);
+  Subscriber& back = successor(absent);
+  EXPECT_EQ(ending_of(back), Code::data_lost);
+  EXPECT_THAT(back.received(), ElementsAre(early.serial, late.serial));
+  EXPECT_THAT(incomplete_snapshot(), ElementsAre(early.serial, late.serial));
+  const Publication& later = quote("blue", 8);
+  EXPECT_GT(later.number, late.number);
+  until_received(accept_gap(absent), later);
+}
+
+/// The third broker has the newest entries, and the older copies have the oldest. Nobody has those in between.
+TEST_P(OlderCopies, OfAStreamSupplyTheHistoryThatAThirdBrokersCopyLacks) {
+  begin();
+  Subscriber& absent = absent_reader();
+  const Publication& early = quote("red", 6);
+  back_up(kStream);
+  const Publication& late = quote("green", 7);
+  Publisher& pub = feed();
+  publish_bulk(pub, "bulk", 200);
+  pub.app().kill();
+  restore_after_a_copy_has_begun(kStream, std::nullopt);
+  recover_on_the_third(kStream);
+  Subscriber& back = successor(absent);
+  EXPECT_EQ(ending_of(back), Code::data_lost);
+  EXPECT_THAT(back.received(), ElementsAre(early.serial));
+  EXPECT_THAT(incomplete_snapshot(), ElementsAre(early.serial, late.serial));
+}
+
+TEST_P(OlderCopies, OfAGroupGiveWayToTheCopyThatAThirdBrokerHadBegun) {
+  begin();
+  Subscriber& sub = reader("desk", topic_is("red"));
+  back_up(kGroup);
+  acknowledged(sub.modify(1, topic_is("blue")));
+  sub.app().kill();
+  restore_after_a_copy_has_begun(kGroup, 2s);
+  recover_on_the_third(kGroup);
+  EXPECT_EQ(ending_of(successor(sub)), Code::data_lost);
+  until_received(accept_gap(sub), publish_once({"blue"}));
 }
 
 }  // namespace

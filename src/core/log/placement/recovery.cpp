@@ -104,7 +104,8 @@ Error Recovery::objection_to(UnrecordedOrder& waiting) {
   };
   if (waiting.order.is_of_a_restore)
     return is_all_that_is_left() ? Error{} : Error{Code::conflict, "another broker may have more of this log"};
-  const bool has_gone_back = placement_.names(context_.cluster.self) && local_log_.head() < copy_.last_needed();
+  const bool has_gone_back = placement_.names(context_.cluster.self) ? local_log_.head() < copy_.last_needed()
+                                                                     : supersedes_older_copy(waiting.copies, salvage);
   if (!empty && !waiting.record && has_gone_back && is_all_that_is_left()) {
     waiting.order.is_of_a_restore = true;
     return check_lease_has_ended(storage_, placement_, all_copies(waiting.copies));
@@ -147,6 +148,16 @@ Error Recovery::objection_to(UnrecordedOrder& waiting) {
 bool Recovery::is_stranded_learner() const {
   return state_.follower() && !placement_.names(context_.cluster.self) && !local_log_.is_complete() &&
          backfill_.has_asked_everyone();
+}
+
+/// Whether we hold no role, but have more than a holder that has gone back to a backup. A learner does if the holders
+/// died one after the other. Going on from the holder's copy would then destroy entries, so ours takes its place.
+bool Recovery::supersedes_older_copy(const CopyInquiry& inquiry, const Salvage& salvage) const {
+  if (!local_log_.is_complete() && !salvage.is_possible()) return false;
+  return std::ranges::any_of(inquiry.copies_elsewhere(), [this](const auto& entry) {
+    const auto& [broker, copy] = entry;
+    return placement_.names(broker) && copy.head >= std::max(copy.saved, kFirstEntry) && copy.head < local_log_.head();
+  });
 }
 
 /// Whether this is a holder's copy that reaches as far as the log did, even if damage has left holes in it.

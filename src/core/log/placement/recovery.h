@@ -48,6 +48,7 @@ class Recovery {
   std::map<BrokerId, replication::CopyState> all_copies(const CopyInquiry& inquiry) const;
   Error objection_to(UnrecordedOrder& waiting);
   bool is_stranded_learner() const;
+  bool supersedes_older_copy(const CopyInquiry& inquiry, const Salvage& salvage) const;
   bool has_only_holes(const Salvage& salvage) const;
   RecoveryRecord record_of(const UnrecordedOrder& waiting) const;
   Error carry_out(UnrecordedOrder& waiting);
