@@ -65,7 +65,7 @@ has no name under which to be resumed. Headers of our own could carry all that, 
 |---|---|---|
 | A lost site takes both copies | 1 | `SharedHosts.ALogStillHasNoCopyOutsideItsSite` |
 | [A flipped bit is found only when it is read](bugs/status-trusts-a-ruined-copy.md) | 1 | `DamagedDisk.StatusLearnsOfAFlippedBitOnlyWhenItIsNextRead` |
-| [A lost entry ends a stream's open publishers](bugs/recover-gives-up-intact-events.md) | 1 | `NewerThanTheSnapshot.AnOpenPublisher...` |
+| [A lost entry ends a stream's open publishers](bugs/recover-gives-up-intact-events.md) | 1 | `OpenPublishers.AreStillAllTold...`, [now narrower](bugs/recovery-ends-publishers-that-lost-nothing.md) |
 | A lost entry stops all of a group's sessions | 1 | `NewerThanTheSnapshot.ASessionGroup...` |
 | [Events are given up if every record of an epoch's end is lost](bugs/recover-takes-an-abandoned-branch.md), since nothing tells them from an abandoned branch | 1 | |
 | [Damage on both copies passes for a torn write](bugs/last-entry-taken-for-a-torn-write.md) | 2 | `TheLastEntry.PassesForATornWrite...` |

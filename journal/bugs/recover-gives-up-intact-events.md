@@ -26,7 +26,7 @@ Take two runs with sessions A and B, whose processes have ended. In one the lost
 mention that change, and a client keeps no copy of its filters, so all that is left is alike in both runs. To keep either session is thus wrong in one of them: it
 would go on without an acknowledged filter, and miss events in silence. Only a third copy of each change would tell the runs apart.
 
-*The stream's open publishers end with `data_lost`* (`NewerThanTheSnapshot.AnOpenPublisherDoesNotYet...`). Again two runs leave the same entries. In one the lost
+*The stream's open publishers end with `data_lost`* (since [narrowed](recovery-ends-publishers-that-lost-nothing.md)). Again two runs leave the same entries. In one the lost
 entry belonged to another name. In the other it says that a second process took the publisher's name while the first was cut off. The first must go on in one run, and
 must not in the other (`.APublisherThatTheLostEntryFenced...`). The entry may also have held the publisher's own acknowledged events, which only this ending tells it.
 A new process can open the name at once.

@@ -643,21 +643,106 @@ TEST_P(RoomRunsOutDuringARecovery, AndNothingIsGivenUpForThat) {
   expect_a_loss_after(35);
 }
 
-/// This shows a known issue.
-TEST_F(NewerThanTheSnapshot, AnOpenPublisherDoesNotYetOutliveTheRecovery) {
-  plan.settings[setting::segment_bytes] = 1 << 20;
-  begin();
-  feed = &publisher();
+/// An entry of `feed` is lost, while other publishers are open.
+class OpenPublishers : public NewerThanTheSnapshot {
+ protected:
+  void SetUp() override {
+    plan.settings[setting::segment_bytes] = 1 << 20;
+    begin();
+    feed = &publisher();
+  }
+  void give_up_sixth_event() {
+    spoil_on_both_holders({5});
+    command(primary(), R"({"op":"recover","log":"stream-0"})");
+    until_replicated();
+    pass(5s);
+  }
+  Publisher& sequenced(std::string name) {
+    return app_near("a3").publisher(std::move(name), {}, Sequencing::sequenced);
+  }
+};
+
+TEST_F(OpenPublishers, ThatHaveLostNothingOutliveTheRecovery) {
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("green")));
+  Publisher &idle = publisher("idle"), &active = sequenced("active");
+  acknowledged(idle.publish({"green"}));
+  acknowledged(active.publish({.topic = "green", .sequence = 1}));
   publish_bulk(*feed, "red", 10);
-  spoil_on_both_holders({5});
-  command(primary(), R"({"op":"recover","log":"stream-0"})");
-  until_replicated();
-  pass(5s);
-  EXPECTED_TO_FAIL(EXPECT_FALSE(feed->ending()));
+  until_received(sub, acknowledged(active.publish({.topic = "green", .sequence = 2})));
+  give_up_sixth_event();
+  ASSERT_FALSE(idle.ending());
+  ASSERT_FALSE(active.ending());
+  until_received(sub, acknowledged(idle.publish({"green"})));
+  until_received(sub, acknowledged(active.publish({.topic = "green", .sequence = 3})));
+  EXPECT_EQ(ending_of(*feed), Code::data_lost);
   excuse_data_lost_of_publishers();
 }
 
-/// This is why open publishers end. No entry that is left says that the name has passed to another process.
+TEST_F(OpenPublishers, AreToldIfTheLostEntryHadTheirLastEvent) {
+  Publisher& other = publisher("other");
+  acknowledged(other.publish({"green"}));
+  publish_bulk(*feed, "red", 6);
+  acknowledged(other.publish({"green"}));
+  give_up_sixth_event();
+  EXPECT_FALSE(other.ending());
+  EXPECT_EQ(ending_of(*feed), Code::data_lost);
+  excuse_data_lost_of_publishers();
+}
+
+/// This shows a known issue.
+TEST_F(OpenPublishers, AreStillAllToldIfNoEventFollowsTheLostEntry) {
+  Publisher& other = publisher("other");
+  acknowledged(other.publish({"green"}));
+  publish_bulk(*feed, "red", 6);
+  pass(2s);
+  cluster->history().lost_publishers.insert("other");
+  give_up_sixth_event();
+  EXPECTED_TO_FAIL(EXPECT_FALSE(other.ending()));
+  excuse_data_lost_of_publishers();
+}
+
+TEST_F(OpenPublishers, ThatHaveDiedCannotVouchForTheirSequenceNumbers) {
+  Publisher& dead = sequenced("dead");
+  acknowledged(dead.publish({.topic = "green", .sequence = 1}));
+  dead.app().kill();
+  publish_bulk(*feed, "red", 10);
+  give_up_sixth_event();
+  cluster->history().lost_publishers.insert("dead");
+  EXPECT_EQ(ending_of(sequenced("dead")), Code::data_lost);
+  excuse_data_lost_of_publishers();
+}
+
+/// The later entries show that some name was opened in the lost one, but not which.
+TEST_F(OpenPublishers, DoNotGoOnIfTheLostEntryMayHaveFencedThem) {
+  Publisher& other = publisher("other");
+  acknowledged(other.publish({"green"}));
+  acknowledged(feed->publish({"red"}));
+  cluster->cut({&feed->app().host()}, cluster->hosts_other_than(feed->app().host()));
+  pass(5s);
+  publisher().app().kill();
+  pass(1s);
+  const auto entries_on = [](Machine& holder) {
+    std::vector<StoredRecord> records = records_on(holder.drive());
+    std::erase_if(records, [](const StoredRecord& record) { return record.log != LogId{0} || !record.is_entry(); });
+    return records;
+  };
+  const std::array openings{entries_on(primary()).back(), entries_on(backup()).back()};
+  for (int count = 0; count < 3; ++count) acknowledged(other.publish({"green"}));
+  other.app().kill();
+  for (Machine* holder : {&primary(), &backup()}) holder->crash(Crash::power_cut);
+  spoil(primary().drive(), openings[0], world.random());
+  spoil(backup().drive(), openings[1], world.random());
+  for (Machine* holder : {&primary(), &backup()}) holder->start();
+  pass(5s);
+  command(primary(), R"({"op":"recover","log":"stream-0"})");
+  until_replicated();
+  release_all();
+  EXPECT_EQ(ending_of(*feed), Code::data_lost);
+  excuse_data_lost_of_publishers();
+}
+
+/// No entry that is left says that the name has passed to another process.
 TEST_F(NewerThanTheSnapshot, APublisherThatTheLostEntryFencedDoesNotGoOn) {
   plan.settings[setting::segment_bytes] = 1 << 20;
   begin();

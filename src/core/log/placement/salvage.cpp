@@ -105,6 +105,7 @@ void Salvage::begin(Epoch epoch, bool is_end_lost) {
   const bool keeps_state = !has_abandoned_entries();
   applied_ = keeps_state && !is_interrupted ? ours : 0;
   const StateMachine& machine = storage_.state_machine();
+  if (applied_ != 0 && !is_end_lost) survivors_ = machine.find_survivors(ours);
   const std::string state = keeps_state ? machine.snapshot_after_loss() : machine.make_empty()->snapshot_after_loss();
   local_log.note_saved(head);
   local_log.write_aside(newest(), head, is_end_lost ? storage_.state_machine().placeholder() : Bytes());
@@ -122,12 +123,16 @@ bool Salvage::rebuild_state() {
       return false;
     }
     if (!local_log.fetch(*next)) return false;
-    if (const std::optional<Bytes> body = local_log.try_body(*next))
-      storage_.state_machine().apply(next->offset, *body);
+    const std::optional<Bytes> body = local_log.try_body(*next);
+    if (body) storage_.state_machine().apply(next->offset, *body);
+    if (!body || next->previous != *applied_) survivors_.reset();
+    if (survivors_) survivors_->follow(next->offset, *body);
     applied_ = next->offset;
     bytes += next->location.length;
   }
-  storage_.replace_state(local_log.head(), storage_.state_machine().snapshot_after_loss());
+  const StateMachine& machine = storage_.state_machine();
+  storage_.replace_state(local_log.head(),
+                         survivors_ ? survivors_->snapshot_of(machine) : machine.snapshot_after_loss());
   return true;
 }
 

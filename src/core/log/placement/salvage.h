@@ -60,7 +60,8 @@ class Salvage {
   BrokerId largest_holder_ = kNoBroker;
   std::uint64_t largest_bytes_ = 0;
   bool is_possible_ = false;
-  std::optional<Offset> applied_;   ///< How far the state has been rebuilt, if it has to be.
+  std::optional<Offset> applied_;  ///< How far the state has been rebuilt, if it has to be.
+  std::unique_ptr<StateMachine::Survivors> survivors_;
   bool is_placement_last_ = false;  ///< No copy shows that the log has had a later one.
 };
 

@@ -26,6 +26,16 @@ class StateMachine {
     std::optional<std::int64_t> item;
   };
 
+  /// Works out which parts of a state the lost entries cannot have changed.
+  class Survivors {
+   public:
+    virtual ~Survivors() = default;
+    /// Takes each later entry in order, with a placeholder() for those that are lost.
+    virtual void follow(Offset offset, Bytes entry) = 0;
+    /// The snapshot_after_loss() of a machine that has applied the same entries, but with those parts kept.
+    virtual std::string snapshot_of(const StateMachine& machine) const = 0;
+  };
+
   virtual ~StateMachine() = default;
   /// Returns a state machine of the same kind, in the state of a new log.
   virtual std::unique_ptr<StateMachine> make_empty() const = 0;
@@ -52,6 +62,8 @@ class StateMachine {
     for (Cursor cursor; !write_snapshot_part(snapshot, cursor);) continue;
     return std::string(snapshot.view());
   }
+  /// Call it while the state is whole, as of `head`. It may return null.
+  virtual std::unique_ptr<Survivors> find_survivors(Offset /*head*/) const { return nullptr; }
 
   /// The most that the bulk of its snapshot would take, if it keeps count of that. Room is reserved for so much.
   virtual std::uint64_t bulk_bytes() const { return 0; }

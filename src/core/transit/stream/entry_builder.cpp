@@ -52,8 +52,9 @@ void EntryBuilder::append(std::function<void()> saved) {
   WEIR_CHECK(!notes_.empty() || (events_.empty() && answers_.empty()));
   if (notes_.empty() && !saved) return append_queue_.work();
   if (!events_.empty())
-    wire::write(notes_,
-                PublisherTable::Stamp{time_, std::exchange(has_keys_, false), std::exchange(previous_time_, time_)});
+    wire::write(notes_, PublisherTable::Stamp{time_, std::exchange(has_keys_, false),
+                                              std::exchange(previous_time_, time_), entries_since_opening_});
+  entries_since_opening_ = std::exchange(has_opening_, false) ? 0 : entries_since_opening_ + 1;
   entry_.clear();
   StreamEntry::write(entry_, notes_.view(), events_);
   const std::uint64_t events = events_.count();

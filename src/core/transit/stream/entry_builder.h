@@ -16,6 +16,10 @@ class EntryBuilder {
   EntryBuilder(Context& context, Replica& replica, PublisherChannels& channels);
 
   Buffer& notes() { return notes_; }
+  void add_opening(const PublisherTable::PublisherOpened& note) {
+    wire::write(notes_, note);
+    has_opening_ = true;
+  }
   void add_event(const wire::Publication& publication) {
     if (events_.empty()) first_event_at_ = context_.clock.now;
     events_.add({0, publication, dictionary_.of(publication)});
@@ -48,7 +52,8 @@ class EntryBuilder {
   AppendQueue append_queue_{replica_};
   const PublisherTable& table_ = static_cast<const PublisherTable&>(replica_.state_machine());
   KeyWriter keys_{context_, table_};
-  bool has_keys_ = false;
+  bool has_keys_ = false, has_opening_ = false;
+  std::uint64_t entries_since_opening_ = 0;
   wire::EventTime time_ = time_of_last_event(replica_);
   /// That of the last event in earlier entries. If there is none it is 1, since version 0.2.0 wrote zero for "unknown".
   wire::EventTime previous_time_ = std::max<wire::EventTime>(time_, 1);

@@ -86,9 +86,9 @@ void PublisherOpener::open(ChannelKey key, const wire::Open& open, Account* acco
   // hands, then the log has lost them.
   if (verdict != NameHolder::Verdict::obey || (open.resuming && (!known || open.answered > known->outcomes.taken))) {
     const bool has_gone_back = position && publisher_table_.history().start_that_lacks(*position);
-    const bool is_lost = !known || has_gone_back || verdict == NameHolder::Verdict::other_life ||
-                         present.has_forgotten(open) ||
-                         (verdict == NameHolder::Verdict::obey && present.is_unbroken_for(open));
+    const bool is_lost =
+        !known || has_gone_back || verdict == NameHolder::Verdict::other_life || present.has_forgotten(open) ||
+        (verdict == NameHolder::Verdict::obey && (present.is_unbroken_for(open) || was_recovered_since(*known)));
     const Error why = is_lost ? Error{Code::data_lost, "the stream that held this publisher was lost"}
                               : Error{Code::fenced, "another process is publishing under this name"};
     return refuse_once_saved(key, why);
@@ -139,13 +139,16 @@ bool PublisherOpener::is_sequence_lost(const wire::Open& open) const {
     return replica_.record_resets() > 0 || history.has_break_after(0) ||
            context_.cluster.membership.has_lost_publishers;
   const PublisherTable::Publisher& known = *publisher_table_.find(open.name);
-  // A recovery reserves an epoch far ahead, and starts the log beyond that. Moves alone do neither.
-  const Placement& placement = replica_.placement();
-  const bool was_recovered =
-      std::min(placement.recovery.epoch, placement.recovered_in) >= known.claimed_in + kEpochsSkippedByForce ||
-      history.has_break_after(offset_at(known.claimed_in + 1, 0));
   return known.is_sequence_lost || is_before_a_break(known.sequence_given_in) ||
-         may_lose_sequence_in(context_.cluster.membership.last_restore, open) || (was_recovered && !open.resuming);
+         may_lose_sequence_in(context_.cluster.membership.last_restore, open) ||
+         (was_recovered_since(known) && !open.resuming);
+}
+
+/// A recovery reserves an epoch far ahead, and starts the log beyond that. Moves alone do neither.
+bool PublisherOpener::was_recovered_since(const PublisherTable::Publisher& known) const {
+  const Placement& placement = replica_.placement();
+  return std::min(placement.recovery.epoch, placement.recovered_in) >= known.claimed_in + kEpochsSkippedByForce ||
+         publisher_table_.history().has_break_after(offset_at(known.claimed_in + 1, 0));
 }
 
 bool PublisherOpener::may_lose_sequence_in(const WholeRestore& restore, const wire::Open& open) const {
@@ -195,12 +198,10 @@ void PublisherOpener::note_holder(const wire::Open& open, const NameHolder& hold
       wire::write(entry_.notes(),
                   PublisherTable::RequestsTaken{name, least_id - known->id_base, least_id - known->id_base});
   }
-  wire::write(entry_.notes(),
-              PublisherTable::PublisherOpened{name, holder.instance, least_id, account ? Bytes(account->name) : Bytes(),
-                                              holder.stored_claim, holder.rank,
-                                              /*edition=*/1 + replica_.record_resets(), is_sequence_lost(open),
-                                              open.resume_after.is_known, open.resume_after.number, open.key,
-                                              account ? account->tenant.deletions : 0});
+  entry_.add_opening({name, holder.instance, least_id, account ? Bytes(account->name) : Bytes(), holder.stored_claim,
+                      holder.rank,
+                      /*edition=*/1 + replica_.record_resets(), is_sequence_lost(open), open.resume_after.is_known,
+                      open.resume_after.number, open.key, account ? account->tenant.deletions : 0});
 }
 
 /// Until when the process that has the name open counts as still publishing.

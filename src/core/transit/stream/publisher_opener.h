@@ -35,6 +35,8 @@ class PublisherOpener {
     return knows(name) && !publisher_table_.find(name)->is_lost ? publisher_table_.find(name) : nullptr;
   }
   bool is_sequence_lost(const wire::Open& open) const;
+  /// Whether that has happened since the name was last opened.
+  bool was_recovered_since(const PublisherTable::Publisher& known) const;
   bool may_lose_sequence_in(const WholeRestore& restore, const wire::Open& open) const;
   std::pair<std::uint64_t, std::uint64_t> known_restores() const {
     return {context_.cluster.membership.last_restore.start, context_.cluster.membership.suspected_restore.start};
