@@ -36,6 +36,7 @@ StreamWriter::~StreamWriter() { channels_.redirect_all(); }
 
 void StreamWriter::open(ChannelKey key, const wire::Open& open, Account* account) {
   WEIR_CHECK(is_accepting());
+  if (!replica_.is_disk_exhausted()) last_admitted_ = key;
   opener_.open(key, open, account);
 }
 
@@ -200,7 +201,10 @@ void StreamWriter::take_frame(ChannelKey key, const wire::Publish& publish) {
   // A refusal is logged like any other answer, so it needs room too.
   // A later event would take a name's sequence beyond one that was refused, so those wait too.
   const bool must_not_refuse = !channel.sequence.empty() && !publish.events.empty();
-  if (is_full && (must_not_refuse || replica_.is_disk_exhausted())) return channels_.await_room(channel, channel.name);
+  const bool is_exempt = last_admitted_ == key;
+  if (is_exempt) last_admitted_.reset();
+  if (is_full && (must_not_refuse || (replica_.is_disk_exhausted() && !is_exempt)))
+    return channels_.await_room(channel, channel.name);
   const Error stopped = take(channel, publish.events, is_full);
   wire::write(entry_.notes(), PublisherTable::RequestsTaken{channel.name, channel.taken, publish.answered,
                                                             channel.last_taken.is_known, channel.last_taken.number});

@@ -68,6 +68,9 @@ class StreamWriter {
   EntryBuilder entry_{context_, replica_, channels_};
   StandbyService standby_service_{context_, replica_.id(), publisher_table_, channels_};
   PublisherOpener opener_{context_, replica_, publisher_table_, channels_, entry_, standby_service_};
+  /// Its Open may have taken the last room, and it would then wait where a later publisher is refused at once. So its
+  /// first frame is answered all the same, which takes one small entry.
+  std::optional<ChannelKey> last_admitted_;
   Instant lacks_room_for_keys_until_;
   std::uint64_t disk_capacity_ = 0;  ///< As of the frame that is being taken.
   std::string source_;
