@@ -447,6 +447,24 @@ TEST_F(Restore, AForgottenProcessLeavesItsSessionWhatTheBackupHeld) {
   until_received(accept_gap(earlier), kept);
 }
 
+TEST_F(Restore, ASessionThatHasLostAChangeKeepsItsEventsAndCanBeGivenItsFilterAgain) {
+  begin();
+  Subscriber& sub = reader("desk", topic_is("red"));
+  acknowledged(sub.subscribe(2, topic_is("green")));
+  back_up_all();
+  acknowledged(sub.modify(1, topic_is("blue")));
+  restore_all();
+  EXPECT_EQ(ending_of(sub), Code::data_lost);
+  sub.life().incarnations.front().changes.pop_back();  // The restore has undone it.
+  const Publication& owed = publish_once({"green"});
+  Subscriber& next = accept_gap(sub);
+  acknowledged(next.modify(1, topic_is("blue")));
+  publish_once({"red"});
+  const Publication& later = publish_once({"blue"});
+  until_received(next, later);
+  EXPECT_THAT(next.received(), testing::ElementsAre(owed.serial, later.serial));
+}
+
 TEST_F(Restore, AForgottenProcessThatDeletesItsSessionIsToldOfTheLoss) {
   begin();
   Subscriber& earlier = absent_reader();
