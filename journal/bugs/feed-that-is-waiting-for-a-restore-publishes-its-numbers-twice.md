@@ -13,10 +13,11 @@ unaided, however long a subscriber stays away ([rule 2](../fault-model.md)).
 `suspected_restore`, and sequenced names wait meanwhile. The first idea was to leave the verdict to the broken log's primary, as before. But that hears from other streams only if it has sessions, so the wait might never end.
 Each stream's primary now speaks for itself.
 
-**Still open.** Other logs hear of a break only through etcd, so numbers are also repeated while that is down. Brokers could pass it to each other as well. That has not been built.
+Other logs still heard of a break only through etcd, so numbers were repeated while that was down. Heartbeats now carry a saved break from broker to broker until the membership has the verdict, and sequenced names wait for that too.
+Any stream's primary reports it, since the broken log may be lost before etcd is back. A stream that no heartbeat has reached is in the first case above.
 
-**Test.** `Restore.ASequencedPublisherThatOpenedBefore...`, `LateNotice.NoNumberIsPublishedAgain...` and `tests/model/notice.pml`. `RestoreFaults.ANumberIsStill...` shows the repeats that remain, and is expected to fail.
+**Test.** `Restore.ASequencedPublisherThatOpenedBefore...`, `LateNotice.NoNumberIsPublishedAgain...`, `.NorIfTheEvidenceComes...` and `tests/model/notice.pml`. `RestoreFaults.ANumberIsStill...` shows the repeats that remain, and is expected to fail.
 
-**Cost.** One more number for each name. If some log has a break, a stream is down and all other streams have restarted, a new sequenced process waits for that stream, unless it says where to go on.
+**Cost.** One more number for each name. If some log has a break, a stream is down and all other streams have restarted, a new sequenced process waits for that stream, unless it says where to go on. So it waits for etcd, if that is down when a break is found and its own stream has restarted. Heartbeats have one more field.
 
 **Found by** an independent check of clients' records across restores.

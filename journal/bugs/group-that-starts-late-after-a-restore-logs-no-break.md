@@ -7,8 +7,7 @@ The opposite happened too: a group that was newer than the restore told its sess
 
 **Fix.** Every group logs `RestoreNoted` when it first hears of the restore, with a break if it has started since the backup. A [suspected restore](feed-that-is-waiting-for-a-restore-publishes-its-numbers-twice.md) waits for the last stream, however long.
 
-**Still open.** If the late log is the only one that shows the restore, the others' starts may be nearer in time to its start before the backup, or over a day away. They then seem to have kept running. Counting every start since its own
-earlier one would make one log's loss a restore of everything whenever the other sites had been restarted in between. No log records when its backup was taken, which would tell the two apart. `RestoreFaults.AGroupThatStartsLong...` is expected to fail.
+**Later.** If the late log was the only one that showed the restore, [the others were still not told](only-log-that-shows-a-restore-starts-late.md).
 
 **Test.** `LateNotice.AGroupThat...`, `LateNotice.SoDoesOne...`, `LateNotice.AStreamThatStartsDaysLater...` and `tests/model/notice.pml`.
 

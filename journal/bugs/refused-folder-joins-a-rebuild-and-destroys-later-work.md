@@ -11,11 +11,16 @@ Its placements had higher revisions than the real ones, so logs waited, and `wei
 also passes its own to its peers, and its membership and names have no start to compare. So brokers now show each other the streams' starts, in etcd's key `latest-starts`, before they write anything or link to a peer.
 One that has just started, and finds etcd empty, waits for five brokers or most of its cluster to do so.
 
-**Still open.** That wait ends after ten seconds, so a folder that is alone with an empty etcd for longer is accepted. It then looks like the one disk that is left of a cluster, whose other brokers have empty disks
-and cannot say anything until a rebuild has begun. An operator's order to go on without them also needs a broker that has joined.
+That wait at first ended after ten seconds, since the folder might be the one disk that is left, and nobody could say so before a rebuild had begun. A folder that was alone for longer was accepted. Now a broker with an empty disk
+puts its name into `latest-starts`, and `weir rebuild-etcd --plan` puts in those that it leaves out. After the ten seconds a broker goes on only with half of its cluster, or when every other member is named there.
 
-**Test.** `PartialRestore.KeepsAFolderThatItHasRefused...`, `PartialRestore.AcceptsAFolderThatItHasRefused...` and `RestoreAndAnEmptiedEtcd.*`. `RestoreFaults.AFolderThatMissedIt...` is expected to fail.
+**Still open.** Five folders that all missed the restore, or half of the cluster's, still vouch for each other. They look just like the survivors of a cluster that has lost the rest. They could wait for every member, but the
+survivors of a lost site could then neither answer `weir status` nor take an order, except through etcd.
+
+**Test.** `PartialRestore.KeepsAFolderThatItHasRefused...`, `.AcceptsAFolderThatItHasRefused...`, `.RefusesAFolderThatMissedItThough...`, `.OfOneDiskAlone...`, `RestoreAndAnEmptiedEtcd.*` and `test_a_broker_that_is_alone_with_an_empty_etcd...`.
+`RestoreFaults.FoldersThatMissedIt...` is expected to fail.
 
 **Cost.** One more field in the broker's copy of the directory, and one more read of etcd for each broker in a rebuild. If etcd is empty and most brokers are down or have empty disks, the rebuild begins ten seconds later.
+If most are down it does not begin, and the order to go on without them needs `--plan`.
 
 **Found by** an independent test of the operator's tools.

@@ -1,14 +1,18 @@
-# A restart just after one site's recovery counts as a restore of everything
-
-**Open. Found by** an independent test of the fixes to restores. It is a regression of 0222e3bba, which is kept because the bug that it fixed was a silent loss.
+# A restart just after one site's recovery counted as a restore of everything
 
 **How it showed.** One site went back to a backup, and was recovered. `weir status` exited 0, and all brokers were restarted within one to three seconds. The other sites' sessions and sequenced names were then told `data_lost`, though they had lost nothing.
+It was a regression of 0222e3bba.
 
-**Cause.** A break counts as one log's own only once the membership lists it so. Each broken log's start passes through the one slot `suspected_restore` in turn, at two writes each, and status does not wait for that.
-After the restart no stream is left that ran through the break.
+**Cause.** A break counted as one log's own only once the membership listed it so. Each broken log's start passed through the one slot `suspected_restore` in turn, at two writes each, and status did not wait for that.
+After the restart no stream was left that had run through the break.
 
-**To try.** Let one verdict record the running stream's start, and cover all earlier breaks.
+**Fix.** The start itself records the verdict, as `LogStart::is_lone`. Heartbeats say since which start the sender's streams have run, and a log that starts beside [a stream that has run since the log last did](only-log-that-shows-a-restore-starts-late.md) is in no restore of everything.
+That is known before the break is, so it also holds if the loss comes to light only after everything has restarted. `weir recover` asks every broker, so its starts have the links for it. A holder that is linked to no such stream leaves the verdict to the membership, as before.
 
-**Test.** `RestoreFaults.OneSitesRecoveryStillCountsAsARestoreOfEverythingIfAllRestartAtOnce` is expected to fail. The issue does not show if the restart comes 15 s later.
+**Rejected.** One verdict in the membership for all earlier breaks would save writes, but the last log to be recovered would still race with the restart.
 
-**Cost.** None, since nothing is fixed.
+**Test.** `PartialRestore.OfOneSiteIsNoRestoreOfEverything...`.
+
+**Cost.** A few bytes in each heartbeat of a stream's primary, and one more field in each start.
+
+**Found by** an independent test of the fixes to restores.

@@ -10,7 +10,6 @@
 
 **Cost.** One log's loss is told to everybody if it comes to light only after every stream has restarted.
 
-**Still open.** If two holders go back to a cold backup within a day, the other streams' restart after that backup counts as a start since, and everybody is told. Their log has lost that restart of its own.
-Its placement has not, but cannot tell it from a start after the restore that failed before its first entry, and taking that for the earlier one would hide a restore. `RestoreFaults.TwoHoldersThatGoBack...` is expected to fail.
+**Later.** This raised false alarms after [a recent cold backup](only-log-that-shows-a-restore-starts-late.md) and after [a quick restart](restart-just-after-a-recovery-counts-as-a-restore.md). The second fix also removed most of the cost above.
 
 **Found by** an independent test of the fixes for late notices.

@@ -254,6 +254,20 @@ class EtcdLossWithSecurity(EtcdDisks, SecureTest):
         self.assert_fatal(self.session(revoked, "s"), "unauthenticated")
         self.assertEqual(self.session(newcomer, "away").events(1), [{"n": 1}])
 
+    def test_a_broker_that_is_alone_with_an_empty_etcd_waits_until_all_others_are_given_up(self):
+        self.up_secure(brokers=3)
+        self.await_health()
+        self.stop_etcd()
+        for name in self.brokers:
+            self.kill(name)
+        self.wipe_etcd()
+        self.start(self.etcd + [self.brokers["a1"]])
+        wait_until(lambda: "awaiting_brokers" in (self.folder / "processes.log").read_text(), "the wait to be logged")
+        order = ["rebuild-etcd", "--plan", self.plan, "--without", "a2"]
+        self.assert_refused(weir(*order, "--timeout", 1), "only a1 reached etcd")
+        self.assertIn("at generation 1", weir(*order, "--without", "a3").stdout)
+        self.assertIn("operator", self.tenant("list"))
+
     def test_an_order_in_etcd_begins_a_rebuild_only_without_every_broker_that_is_down(self):
         self.up_secure(brokers=3)
         self.await_health()

@@ -5,7 +5,7 @@
  * The stale folder never joins, and all others do.
  *
  * Shortcut:
- *   JOIN_AT_ONCE  A broker compares, but waits for nobody. So does one whose wait runs out, which is a known issue.
+ *   JOIN_AT_ONCE  A broker compares, but waits for nobody.
  */
 
 #define BROKERS 4

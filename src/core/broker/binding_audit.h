@@ -31,6 +31,7 @@ class BindingAudit {
                Edge& edge)
       : context_(services.context),
         placements_(services.placements),
+        gossip_(services.peers.gossip()),
         directory_(directory),
         membership_watcher_(membership_watcher),
         logs_(logs),
@@ -54,6 +55,8 @@ class BindingAudit {
     Instant resume_at;
   };
 
+  /// Sets what heartbeats say of this broker's streams and breaks.
+  void tell_peers();
   void report(LogId log, WholeRestore restore, BreakExtent extent);
   BreakExtent extent_of(const WholeRestore& restore);
   void judge_suspected_restore(LogId led_stream);
@@ -71,6 +74,7 @@ class BindingAudit {
 
   Context& context_;
   Placements& placements_;
+  PeerGossip& gossip_;
   directory::Guard& directory_;
   MembershipWatcher& membership_watcher_;
   Logs& logs_;

@@ -30,7 +30,15 @@ struct Context {
   /// its logs. It is zero until etcd is first rebuilt. Only the Guard and its Rebuild set it.
   std::uint64_t names_listed_in = 0;
   NameListing listing = {};
+  UnjudgedBreak heard_break = {};  ///< The latest, which the membership may have judged since.
 
+  UnjudgedBreak unjudged_break() const {
+    return cluster.membership.has_judged(heard_break.restore) ? UnjudgedBreak{} : heard_break;
+  }
+  void hear_of(const UnjudgedBreak& other) {
+    if (other.restore.start > unjudged_break().restore.start && !cluster.membership.has_judged(other.restore))
+      heard_break = other;
+  }
   /// Without security all clients count as one tenant, so that tenant is allowed more.
   std::uint64_t most_pending_bytes() const { return settings[setting::pending_bytes] * (tenants.is_secure() ? 1 : 8); }
 };

@@ -212,11 +212,12 @@ void FailureDetector::send_heartbeat(PeerPath path, bool is_answer) {
                          is_alone_in_site_ || state.is_alone_in_site;
   const bool is_padded = is_tested && context_.clock.now >= state.next_padding_at;
   if (is_padded) state.next_padding_at = context_.clock.now + kBetweenPaddedHeartbeats;
-  wire::write(
-      gossip_.output(state),
-      Heartbeat{stamps, context_.clock.now - state.wanted_at < LinkTable::kIdleTimeout / 2, is_answer,
-                gossip_.spare_bytes(context_.cluster.self), gossip_.disk_of(context_.cluster.self),
-                is_padded ? kPadding : Bytes{}, is_alone_in_site_, links_.state_of(context_.cluster.self).load});
+  const PathState& own = links_.state_of(context_.cluster.self);
+  wire::write(gossip_.output(state),
+              Heartbeat{stamps, context_.clock.now - state.wanted_at < LinkTable::kIdleTimeout / 2, is_answer,
+                        gossip_.spare_bytes(context_.cluster.self), gossip_.disk_of(context_.cluster.self),
+                        is_padded ? kPadding : Bytes{}, is_alone_in_site_, own.load, own.oldest_run,
+                        context_.unjudged_break()});
 }
 
 void FailureDetector::on_heartbeat(PeerPath path, const Heartbeat& heartbeat) {
@@ -225,6 +226,8 @@ void FailureDetector::on_heartbeat(PeerPath path, const Heartbeat& heartbeat) {
   gossip_.note_spare_bytes(state, heartbeat.spare_bytes);
   state.disk = heartbeat.disk;
   state.load = heartbeat.load;
+  state.oldest_run = heartbeat.oldest_run;
+  context_.hear_of(heartbeat.unjudged);
   state.accepted_us_at = std::min(state.accepted_us_at, context_.clock.now);
   state.is_alone_in_site = heartbeat.is_alone_in_site;
   state.is_wanted_by_peer = heartbeat.wanted;

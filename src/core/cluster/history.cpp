@@ -14,7 +14,7 @@ std::uint64_t LogStart::id_above(std::uint64_t least, std::uint32_t relocations)
   return (least | kRelocationBits) + 1 + std::min<std::uint64_t>(relocations, kRelocationBits);
 }
 
-bool WholeRestore::may_precede(std::uint64_t id) const {
+bool WholeRestore::is_near(std::uint64_t id) const {
   return start != 0 && id > std::midpoint(start_before, start) && id + kMostApartNs > start;
 }
 
@@ -65,16 +65,24 @@ bool LogHistory::has_break_after(Offset offset) const {
 WholeRestore LogHistory::possible_restore() const {
   const LogStart* const latest = latest_break();
   if (!latest || !latest->must_be_reported()) return {};
-  return {latest->id, latest == starts_.data() ? 0 : std::prev(latest)->id};
+  return {latest->id, latest == starts_.data() ? 0 : std::prev(latest)->id, latest->last_seen};
 }
 
 const LogStart* LogHistory::after(const WholeRestore& restore) const {
-  const auto first =
-      std::ranges::find_if(starts_, [&](const LogStart& start) { return restore.may_precede(start.id); });
+  if (restore.start == 0 || starts_.empty()) return nullptr;
+  if (const auto known = std::ranges::find(starts_, restore.start, &LogStart::follows); known != starts_.end())
+    return &*known;
+  const auto first = std::ranges::find_if(starts_, [&](const LogStart& start) { return restore.is_near(start.id); });
+  if (first == starts_.end()) return restore.may_precede(starts_.back()) ? &starts_.back() : nullptr;
   const auto distance = [&](const LogStart& start) {
     return std::max(start.id, restore.start) - std::min(start.id, restore.start);
   };
-  return first == starts_.end() ? nullptr : &*std::ranges::min_element(first, starts_.end(), {}, distance);
+  auto start = std::ranges::min_element(first, starts_.end(), {}, distance);
+  // The nearest may be from just before the backup, if this log is the one that started late.
+  while (start->id < restore.start && std::next(start) != starts_.end() &&
+         std::next(start)->last_seen <= restore.last_seen)
+    ++start;
+  return &*start;
 }
 
 const LogStart* LogHistory::latest_break() const {

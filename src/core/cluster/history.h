@@ -8,6 +8,7 @@
 #include <compare>
 #include <vector>
 
+#include "base/ids.h"
 #include "base/offset.h"
 
 namespace weir {
@@ -30,7 +31,7 @@ struct LogStart {
     holes,         ///< A session group has gone on without some entries before `previous`.
   };
 
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11};
   /// About the time of day, which no restore takes back. It rises from one start to the next. It is zero for a break at
   /// a start that an earlier release made. Its lowest byte is Membership::relocations.
   std::uint64_t id = 0;
@@ -39,6 +40,13 @@ struct LogStart {
   Offset previous = 0, first = 0;  ///< The entries just before and after it.
   Offset found_at = 0;             ///< The entry that recorded the loss, if that is not `first`.
   bool is_inferred = false;        ///< Only a WholeRestore says that there may be a loss.
+  /// One more than that of the latest start of any stream. These numbers order starts without a clock.
+  std::uint64_t number = 0;
+  /// The highest number of a stream's start after which the log is known to have run, before this start. Everything may
+  /// have been restored in between only if all streams have started since.
+  std::uint64_t last_seen = 0;
+  bool is_lone = false;       ///< Some stream had run from then until this start, and was running still.
+  std::uint64_t follows = 0;  ///< The WholeRestore::start that it has been taken to follow, if that is recorded.
 
   /// Returns an id that is a little above `least`.
   static std::uint64_t id_above(std::uint64_t least, std::uint32_t relocations);
@@ -50,12 +58,23 @@ struct LogStart {
 /// A break at which every stream started from disks too. All disks may then have gone back, though only one log shows
 /// it.
 struct WholeRestore {
-  static constexpr int kFieldNumbers[] = {1, 2};
+  static constexpr int kFieldNumbers[] = {1, 2, 3};
   /// The ids of that log's broken start and of the one before it. Zero means that there is none.
   std::uint64_t start = 0, start_before = 0;
+  std::uint64_t last_seen = 0;  ///< That of the broken start.
 
-  /// Whether another log's start with that id is too late to be one from before the backup.
-  bool may_precede(std::uint64_t id) const;
+  /// Whether the broken log may have been down ever since another log made that start.
+  bool may_precede(const LogStart& other) const { return start != 0 && other.number > last_seen; }
+  /// Whether a start with that id is near the broken one in time, or later.
+  bool is_near(std::uint64_t id) const;
+};
+
+/// A break that may show a WholeRestore. Brokers pass it to each other until etcd has the verdict, since etcd may be
+/// down.
+struct UnjudgedBreak {
+  static constexpr int kFieldNumbers[] = {1, 2};
+  LogId log{};
+  WholeRestore restore = {};
 };
 
 /// The starts that lead to a log's present state. Its state machine owns it, so it goes back with the disks. Whoever
@@ -81,7 +100,8 @@ class LogHistory {
   bool has_break_after(Offset offset) const;
   /// The restore that the latest break shows, unless some stream kept running. It is empty if there is none to report.
   WholeRestore possible_restore() const;
-  /// The start that followed it, however late, or null.
+  /// The start that followed it, however early or late, or null. If none is near it, that is the latest, until
+  /// LogStart::follows says which.
   const LogStart* after(const WholeRestore& restore) const;
   /// The last one that has an id, or null.
   const LogStart* latest_break() const;

@@ -62,6 +62,7 @@ struct PathState {
   Backoff<6> filling_backoff;
   DiskHealth disk;
   BrokerLoad load;
+  std::uint64_t oldest_run = 0;  ///< As its last heartbeat said.
   std::size_t partial_bytes = 0;
   int failures = 0;
   std::uint64_t known_write_told = 0;     ///< The value of known_write_changes_ when the peer was last told.

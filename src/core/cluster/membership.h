@@ -107,6 +107,9 @@ struct Membership {
   /// A break that will become `last_restore` if all streams start from their disks, or else join `lone_breaks`.
   WholeRestore suspected_restore = {};
 
+  bool has_judged(const WholeRestore& restore) const {
+    return restore.start <= last_restore.start || std::ranges::count(lone_breaks, restore.start) > 0;
+  }
   bool has_lost_names() const { return names_lost_in != 0 || names_lost_at != 0; }
   bool has_lost_names_since(std::uint64_t known_break) const {
     return names_lost_at != 0 && known_break < last_reported_break;

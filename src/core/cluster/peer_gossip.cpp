@@ -1,5 +1,7 @@
 #include "core/cluster/peer_gossip.h"
 
+#include <algorithm>
+
 #include "core/cluster/settings.h"
 #include "protocol/frame.h"
 
@@ -25,6 +27,15 @@ std::map<BrokerId, BrokerLoad> PeerGossip::loads_in_site() const {
     loads[peer].takes_sessions &= !is_full(peer);
   }
   return loads;
+}
+
+bool PeerGossip::has_a_stream_run_since(std::uint64_t number) const {
+  const auto has_run = [number](const PathState& state) {
+    return state.oldest_run != 0 && state.oldest_run <= number + 1;
+  };
+  return has_run(links_.state_of(context_.cluster.self)) || std::ranges::any_of(links_.met, [&](BrokerId peer) {
+           return raw(links_.direct[raw(peer)].established) && has_run(links_.direct[raw(peer)]);
+         });
 }
 
 void PeerGossip::note_spare_bytes(PathState& state, std::uint64_t bytes) {

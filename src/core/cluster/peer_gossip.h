@@ -38,6 +38,11 @@ class PeerGossip {
   /// As the other brokers of our site last told us, if they are linked.
   std::map<BrokerId, BrokerLoad> loads_in_site() const;
 
+  /// See Heartbeat::oldest_run.
+  void set_oldest_run(std::uint64_t run) { links_.state_of(context_.cluster.self).oldest_run = run; }
+  /// Whether a linked broker leads a stream that has not started since the start of that number.
+  bool has_a_stream_run_since(std::uint64_t number) const;
+
   /// Sets the newest write to etcd that this broker knows of. A peer is told of it before it is sent anything else, so
   /// no broker hears of what a write led to without hearing of the write.
   /// With it goes the newest write that is known to be confirmed (see directory::Guard).

@@ -49,10 +49,14 @@ std::uint64_t Placements::highest_id_floor() const { return highest_of_streams(&
 
 std::uint64_t Placements::highest_id_lead() const { return highest_of_streams(&Placement::id_lead); }
 
-std::uint64_t Placements::highest_of_streams(std::uint64_t Placement::*member) const {
+std::uint64_t Placements::highest_start_number() const {
+  return highest_of_streams([](const Placement& placement) { return placement.start.number; });
+}
+
+std::uint64_t Placements::highest_of_streams(const std::function<std::uint64_t(const Placement&)>& value) const {
   std::uint64_t highest = 0;
   for (auto log = known_.begin(); log != known_.end() && cluster_.membership.is_stream(log->first); ++log)
-    highest = std::max(highest, log->second.placement.*member);
+    highest = std::max(highest, value(log->second.placement));
   return highest;
 }
 

@@ -23,8 +23,8 @@ struct Restart {
 
 /// The directory's record of which brokers hold a log.
 struct Placement {
-  static constexpr int kFieldNumbers[] = {1,  2,  3,  4,  5,  6,  7,  8,  9,  10, 11, 12,
-                                          13, 14, 16, 17, 18, 19, 20, 30, 31, 32, 40, 45};
+  static constexpr int kFieldNumbers[] = {1,  2,  3,  4,  5,  6,  7,  8,  9,  10, 11, 12, 13,
+                                          14, 16, 17, 18, 19, 20, 30, 31, 32, 33, 40, 45};
   Directory::Revision revision = 0;  ///< Zero: the directory has no record of the log, as far as we know.
   Epoch epoch = 0;
   BrokerId primary = kNoBroker, backup = kNoBroker;
@@ -59,6 +59,7 @@ struct Placement {
   Directory::Revision deposed_revision = 0;
   /// The backup has handed the session group over, and had fenced all primaries before itself. See TakeoverFencing.
   bool is_fenced_handover = false;
+  std::uint64_t last_seen = 0;  ///< As in LogStart, for the log's next start. Its saved mark may have a later one.
   /// For a stream, the brokers whose word renews its lease (core/log/placement/site_lease.h).
   std::vector<BrokerId> grantors = {};
   /// Sums up which machines had the grantors' names, as far as the primary knew. It heeds no earlier ones.
@@ -91,6 +92,12 @@ class Placements {
   /// The highest of all streams' `id_floor`.
   std::uint64_t highest_id_floor() const;
   std::uint64_t highest_id_lead() const;
+  std::uint64_t highest_start_number() const;
+  /// That number, as LogStart::last_seen of a log that is running and is saved so far. It is zero until the log's own
+  /// start is saved, since the break would otherwise be put at a later start, which would seem to follow a run.
+  std::uint64_t last_seen_by(LogId log, Offset saved) {
+    return epoch_of(saved) >= of(log).recovered_in ? highest_start_number() : 0;
+  }
 
   /// Reads the placement again soon. Call it as often as you like: reads are spaced out while nothing changes.
   void refresh(LogId log);
@@ -122,7 +129,7 @@ class Placements {
     bool reading = false, swapping = false;
   };
 
-  std::uint64_t highest_of_streams(std::uint64_t Placement::*member) const;
+  std::uint64_t highest_of_streams(const std::function<std::uint64_t(const Placement&)>& value) const;
   std::string key_of(LogId log) const { return key_of(cluster_.membership, log); }
   void learn(LogId log, const Directory::Value& value);
 

@@ -1,5 +1,6 @@
 #include "core/directory/founding_wait.h"
 
+#include "core/directory/latest_starts.h"
 #include "protocol/directory_value.h"
 
 namespace weir::directory {
@@ -8,6 +9,7 @@ namespace weir::directory {
 /// lost the membership too, the broker must enrol afresh.
 void FoundingWait::record_empty_disk(std::uint64_t poll) {
   if (!std::exchange(has_reported_no_cluster_, true)) context_.telemetry.notice("awaiting_init", kNoCluster);
+  excuse_from_rebuild();
   if (!etcd_.is_enrolled() || etcd_.state() != EtcdState::State::checking || empty_disk_poll_ == poll) return;
   empty_disk_poll_ = poll;
   const auto finish = [this](const Store::Answer& answer) {
@@ -20,6 +22,22 @@ void FoundingWait::record_empty_disk(std::uint64_t poll) {
       return lifetime_.restart_broker("etcd lost its data before the cluster was founded");
     store_.swap(empty_disk_key(lifetime_.name()), 0, "empty", {answer.newest}, etcd_.validated(finish));
   }));
+}
+
+/// The cluster may not be new, and the few brokers that still have their disks then wait to hear from this one.
+void FoundingWait::excuse_from_rebuild() {
+  static constexpr Duration kInterval = 3s;
+  if (context_.clock.now < looked_for_rebuild_at_ + kInterval) return;
+  looked_for_rebuild_at_ = context_.clock.now;
+  store_.get(LatestStarts::kKey, {}, [this](const Store::Answer& answer) {
+    if (!answer.reached || answer.value.revision == 0 || !awaits_founding()) return;
+    auto latest = decode_directory_value<LatestStarts>(answer.value.bytes);
+    if (!latest || !latest->excuse(lifetime_.name())) return;
+    store_.swap(LatestStarts::kKey, answer.value.revision, encode_directory_value(*latest), {},
+                [this](const Store::Answer& swap) {
+                  if (swap.reached && !swap.swapped) looked_for_rebuild_at_ -= kInterval;
+                });
+  });
 }
 
 }  // namespace weir::directory

@@ -21,6 +21,8 @@ class FoundingWait {
   void record_empty_disk(std::uint64_t poll);
 
  private:
+  void excuse_from_rebuild();
+
   Context& context_;
   Store& store_;
   const LocalCopy& local_;
@@ -28,6 +30,7 @@ class FoundingWait {
   EtcdState& etcd_;
   bool is_founding_ = false, has_reported_no_cluster_ = false;
   std::uint64_t empty_disk_poll_ = 0;  ///< The poll during which the empty disk was last recorded in etcd, or is being.
+  Instant looked_for_rebuild_at_ = context_.clock.started;
 };
 
 }  // namespace weir::directory

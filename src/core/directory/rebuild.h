@@ -120,6 +120,7 @@ class Rebuild {
 
   // Step 0 (rebuild_histories.cpp). `stored` is etcd's LatestStarts.
   void compare_histories(const Store::Value& stored, const Store::Value& root);
+  void report_wait_for(const std::vector<std::string>& brokers);
 
   // Before step 3, at a new address (rebuild_moves.cpp).
   void move_with_others(Membership membership, const Store::Value& stored);
@@ -139,6 +140,7 @@ class Rebuild {
   std::set<std::string> given_up_;
   Instant next_root_read_;
   Instant waits_until_ = kNever;  ///< For other brokers to reach step 0.
+  bool has_reported_wait_ = false;
 };
 
 }  // namespace weir::directory

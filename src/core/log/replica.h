@@ -177,7 +177,7 @@ class Replica {
   MovePlanner planner_{storage_, placement_, selector_};
   MarkKeepers keepers_{storage_, placement_, selector_};
   OwnCopy copy_{storage_, state_, backfill_, keepers_};
-  PlacementChange change_{storage_, state_, selector_, planner_};
+  PlacementChange change_{storage_, state_, selector_, planner_, copy_};
   Primary primary_{storage_, state_, backfill_, selector_, change_};
   LogMover mover_{storage_, state_, selector_, planner_, change_, primary_};
   Recovery recovery_{storage_, state_, backfill_, copy_, change_};

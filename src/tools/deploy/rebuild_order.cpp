@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "core/directory/keys.h"
+#include "core/directory/latest_starts.h"
 #include "core/directory/listed.h"
 #include "protocol/directory_value.h"
 #include "tools/deploy/etcd_connection.h"
@@ -11,6 +12,7 @@
 namespace weir::deploy {
 namespace {
 
+using directory::LatestStarts;
 using directory::RebuildOrder;
 using directory::Root;
 
@@ -27,11 +29,27 @@ struct Cluster {
   Membership membership;
 };
 
-Result<Cluster> read_cluster(Store& store) {
+/// A few brokers that find etcd empty begin no rebuild until they have heard of all the others.
+Error excuse_from_rebuild(Store& store, const std::set<std::string>& without) {
+  const Store::Answer stored = get(store, LatestStarts::kKey).get();
+  if (!stored.reached) return kUnreachable;
+  auto latest = decode_directory_value<LatestStarts>(stored.value.bytes);
+  if (!latest) return {Code::unavailable, "no broker with data has reached etcd; a new cluster needs weir init"};
+  bool has_changed = false;
+  for (const std::string& name : without) has_changed |= latest->excuse(name);
+  const auto swap = [&](auto done) {
+    store.swap(LatestStarts::kKey, stored.value.revision, encode_directory_value(*latest), {}, done);
+  };
+  if (has_changed) future_of<Store::Answer>(swap).get();
+  return {Code::unavailable, "of the brokers with data, only " + directory::listed(latest->compared_by) +
+                                 " reached etcd; start the others, or leave them out"};
+}
+
+Result<Cluster> read_cluster(Store& store, const std::set<std::string>& without) {
   const Store::Answer stored_root = get(store, Root::kKey).get();
   if (!stored_root.reached) return kUnreachable;
   const auto root = decode_directory_value<Root>(stored_root.value.bytes);
-  if (!root) return Error{Code::unavailable, "no broker with data has reached etcd; a new cluster needs weir init"};
+  if (!root) return excuse_from_rebuild(store, without);
   const Store::Answer stored = get(store, directory::prefix_of(root->generation) + Membership::kKey).get();
   if (!stored.reached) return kUnreachable;
   auto membership = decode_directory_value<Membership>(directory::value_from(root->generation, stored.value).bytes);
@@ -88,7 +106,7 @@ std::string leave_order(Store& store, const Cluster& cluster, const RebuildOrder
 Result<std::uint64_t> rebuild_by_order(Store& store, const std::set<std::string>& without, Instant deadline,
                                        const std::function<void(const std::string&)>& on_waiting) {
   for (std::optional<RebuildOrder> order;; std::this_thread::sleep_for(kPollInterval)) {
-    const Result<Cluster> cluster = read_cluster(store);
+    const Result<Cluster> cluster = read_cluster(store, without);
     if (cluster) {
       const Root& root = cluster->root;
       if (order && root.is_complete && root.generation > order->replaces) return root.generation;

@@ -1,6 +1,9 @@
 // Two clusters that have the same names and addresses, and two processes that have the same name.
 
 #include "core/cluster/settings.h"
+#include "core/directory/keys.h"
+#include "core/directory/latest_starts.h"
+#include "protocol/directory_value.h"
 #include "tests/sim/stories/story.h"
 #include "tests/support/known_issue.h"
 
@@ -862,7 +865,12 @@ TEST_F(Identity, AReplacedBrokerCannotEndARebuildInItsSuccessorsPlace) {
   Machine& successor = replace_primary();
   successor.process().pause();
   for (Machine* machine : cluster->machines()) cluster->cut({&machine->host()}, {&old.host(), &cluster->etcd().host()});
+  // It would not begin a rebuild alone, unless an operator had said that the others are gone.
+  directory::LatestStarts latest{
+      decode_directory_value<directory::Root>(cluster->etcd().keys().at(directory::Root::kKey).bytes)->cluster};
+  for (const Machine* machine : cluster->machines()) latest.excuse(machine->name());
   cluster->etcd().lose_data();
+  cluster->etcd().plant(directory::LatestStarts::kKey, encode_directory_value(latest));
   old.start();
   until([&] { return cluster->etcd().keys().contains("generation-1/done/a1"); }, "the old one to do its part");
   release_all();

@@ -89,6 +89,29 @@ TEST_F(LateNotice, NoNumberIsPublishedAgainWhileAnotherStreamHasYetToStart) {
   EXPECT_EQ(ending_of(second), Code::data_lost);
 }
 
+TEST_F(LateNotice, NorIfTheEvidenceComesWhileEtcdIsDown) {
+  begin();
+  Publisher& first = feed(Sequencing::sequenced);
+  acknowledged(first.publish({.topic = "red", .sequence = 1}));
+  back_up_all();
+  Subscriber& running = subscriber("running");
+  running.life().may_end_with = Code::data_lost;
+  acknowledged(first.publish({.topic = "red", .sequence = 3}));
+  first.app().kill();
+  running.app().pause_reading(true);
+  restore_all();
+  Publisher& second = feed(Sequencing::sequenced);
+  until([&] { return second.opened(); }, "the name");
+  cluster->etcd().set_down(true);
+  running.app().pause_reading(false);
+  pass(10s);
+  const Publication& again = second.publish({.topic = "red", .sequence = 3});
+  pass(5s);
+  EXPECT_FALSE(again.acknowledged());
+  cluster->etcd().set_down(false);
+  EXPECT_EQ(ending_of(second), Code::data_lost);
+}
+
 TEST_F(LateNotice, ASessionIsToldIfItTookASnapshotBeforeTheEvidenceCame) {
   begin();
   Publisher& pub = feed(Sequencing::none, {.key = "topic"});
@@ -226,6 +249,68 @@ TEST_F(LateNotice, SoDoesOneThatStartsDaysLater) {
   EXPECT_EQ(ending_of(running), Code::data_lost);
   for (Machine* machine : late) machine->time_of_day_error = 48h;
   set_clocks_ahead(48h);
+  start(late);
+  expect_to_be_told(sub);
+}
+
+TEST_F(LateNotice, AGroupThatStartsLongAfterTheOthersShowsThemTheRestore) {
+  begin();
+  restart_all();
+  Subscriber& absent = absent_reader();
+  back_up_all();
+  Subscriber& running = subscriber("running", "a3");
+  running.life().may_end_with = Code::data_lost;
+  const std::array late{&broker("a3"), &broker("a4")};
+  restart_all([&] {
+    for (Machine* machine : cluster->machines()) machine->drive().damage(Damage::rolled_back);
+    cluster->etcd().restore();
+    for (Machine* machine : late) machine->gone = true;
+  });
+  pass(20s);
+  for (Machine* machine : late) machine->gone = false;
+  for (Machine* machine : late) machine->start();
+  EXPECT_EQ(ending_of(running), Code::data_lost);
+  Subscriber& back = successor(absent);
+  pass(10s);
+  EXPECT_EQ(back.ending(), Code::data_lost);
+}
+
+TEST_F(LateNotice, SoDoesOneThatStartsDaysAfterThemAndNobodyIsToldTwice) {
+  begin();
+  Publisher& first = feed(Sequencing::sequenced);
+  acknowledged(first.publish({.topic = "red", .sequence = 1}));
+  first.app().kill();
+  Subscriber &sub = change_a_filter_after_a_backup("b5"), &running = witness("a3");
+  const std::vector late{&broker("a3"), &broker("a4")};
+  restore_without(late);
+  set_clocks_ahead(48h);
+  for (Machine* machine : late) machine->time_of_day_error = 48h;
+  start(late);
+  EXPECT_EQ(ending_of(running), Code::data_lost);
+  expect_to_be_told(sub);
+  EXPECT_EQ(ending_of(feed(Sequencing::sequenced)), Code::data_lost);
+  Publisher& second = feed(Sequencing::sequenced, {.resume_after = 1});
+  acknowledged(second.publish({.topic = "red", .sequence = 2}));
+  second.app().kill();
+  restart_all();
+  acknowledged(feed(Sequencing::sequenced).publish({.topic = "red", .sequence = 3}));
+}
+
+TEST_F(LateNotice, ALateGroupThatHadRestartedJustBeforeTheBackupTellsItsSessions) {
+  begin();
+  const std::vector late{&broker("a3"), &broker("a4")};
+  for (Machine* machine : late) machine->crash();
+  start(late);
+  SessionLife& life = cluster->new_session("desk");
+  life.may_end_with = Code::data_lost;
+  Subscriber& sub = app_near("a3").subscriber(life, OpenMode::create);
+  acknowledged(sub.subscribe(1, topic_is("red")));
+  sub.app().kill();
+  back_up_all();
+  Subscriber& running = witness("b5");
+  restore_without(late);
+  EXPECT_EQ(ending_of(running), Code::data_lost);
+  pass(30s);
   start(late);
   expect_to_be_told(sub);
 }

@@ -139,7 +139,45 @@ class RestoreAndAnEmptiedEtcd : public Restore, public testing::WithParamInterfa
     until_received(successor(absent), later);
   }
 };
-INSTANTIATE_TEST_SUITE_P(, RestoreAndAnEmptiedEtcd, testing::Values(0, 5));
+INSTANTIATE_TEST_SUITE_P(, RestoreAndAnEmptiedEtcd, testing::Values(0, 5, 30));
+
+TEST_F(PartialRestore, RefusesAFolderThatMissedItThoughItIsLongAloneWithAnEmptyEtcd) {
+  begin();
+  back_up_all();
+  Machine& added = cluster->join(0);
+  pass(10s);
+  kill_for_good(added);
+  restore_all();
+  restart_all([&] {
+    cluster->etcd().lose_data();
+    added.gone = false;
+    added.start();
+    pass(15s);
+  });
+  pass(20s);
+  EXPECT_FALSE(added.up());
+}
+
+TEST_F(PartialRestore, OfOneDiskAloneGoesOnOnceAllOtherBrokersHaveComeWithEmptyOnes) {
+  begin();
+  Machine &kept = broker("a1"), &last = broker("b5");
+  bool has_joined = false;
+  cluster->on_notice = [&](Machine&, std::string_view what) { has_joined |= what == "etcd_rebuilding"; };
+  restart_all([&] {
+    cluster->etcd().lose_data();
+    for (Machine* machine : cluster->machines())
+      if (machine != &kept) machine->drive().damage(Damage::emptied);
+    last.gone = true;
+  });
+  pass(10s);
+  EXPECT_FALSE(has_joined);
+  last.gone = false;
+  last.start();
+  pass(15s);
+  cluster->on_notice = [](Machine&, std::string_view) {};
+  EXPECT_TRUE(has_joined);
+  recover_stuck_logs(/*empty=*/true);
+}
 
 TEST_P(RestoreAndAnEmptiedEtcd, KeepOutAFolderThatIsNewerThanTheBackup) {
   begin();
@@ -378,6 +416,56 @@ TEST_F(PartialRestore, OfOneStreamDoesNotBecomeAWholeOneWhenTheOtherSiteRestarts
   for (const char* name : {"b1", "b2", "b3", "b4", "b5"}) broker(name).start();
   pass(15s);
   EXPECT_FALSE(later.ending());
+}
+
+TEST_F(PartialRestore, OfTwoHoldersToARecentColdBackupIsNoRestoreOfEverything) {
+  begin();
+  cluster->history().lost_publishers.insert("far");
+  Publisher& far = app_near("b1").publisher("far", {}, Sequencing::sequenced);
+  acknowledged(far.publish({.topic = "red", .sequence = 1}));
+  far.app().kill();
+  back_up_all();
+  restart_all();
+  publish_once();
+  pass(6s);
+  for (Machine* machine : {&primary(), &backup()}) machine->crash();
+  for (Machine* machine : {&primary(), &backup()}) {
+    machine->drive().damage(Damage::rolled_back);
+    machine->start();
+  }
+  pass(10s);
+  recover_stuck_logs(/*empty=*/false);
+  pass(10s);
+  Publisher& again = app_near("b1").publisher("far", {}, Sequencing::sequenced);
+  Subscriber& added = app_near("b5").subscriber(cluster->new_session("new"), OpenMode::create);
+  pass(5s);
+  EXPECT_FALSE(again.ending());
+  EXPECT_FALSE(added.ending());
+}
+
+TEST_F(PartialRestore, OfOneSiteIsNoRestoreOfEverythingThoughAllRestartAtOnce) {
+  begin();
+  pass(1s);
+  const std::array site{&broker("a1"), &broker("a2"), &broker("a3"), &broker("a4")};
+  for (Machine* machine : site) machine->drive().back_up();
+  publish_once();
+  cluster->history().lost_publishers.insert("far");
+  Publisher& far = app_near("b1").publisher("far", {}, Sequencing::sequenced);
+  acknowledged(far.publish({.topic = "red", .sequence = 1}));
+  far.app().kill();
+  pass(6s);
+  for (Machine* machine : site) machine->crash();
+  for (Machine* machine : site) machine->drive().damage(Damage::rolled_back);
+  for (Machine* machine : site) machine->start();
+  pass(10s);
+  recover_stuck_logs(/*empty=*/false);
+  until_replicated();
+  for (Machine* machine : cluster->machines()) machine->crash();
+  for (Machine* machine : cluster->machines()) machine->start();
+  pass(10s);
+  Publisher& again = app_near("b1").publisher("far", {}, Sequencing::sequenced);
+  pass(5s);
+  EXPECT_FALSE(again.ending());
 }
 
 TEST_F(PartialRestore, TellsTheSessionsOfASiteThatStartsLate) {

@@ -34,22 +34,30 @@ TEST_F(RestoreFaults, SnapshotsDoNotYetStartUnaidedIfEtcdWasEmptiedBetweenThem) 
   EXPECTED_TO_FAIL(EXPECT_FALSE(waits));
 }
 
-TEST_F(RestoreFaults, AFolderThatMissedItIsNotYetRefusedIfItIsLongAloneWithAnEmptyEtcd) {
+TEST_F(RestoreFaults, FoldersThatMissedItAreStillAcceptedIfFiveFindEtcdEmptyFirst) {
   begin();
   back_up_all();
-  Machine& added = cluster->join(0);
-  pass(10s);
-  kill_for_good(added);
+  std::vector<Machine*> added;
+  for (int count = 0; count < 5; ++count) {
+    added.push_back(&cluster->join(0));
+    pass(3s);
+  }
+  for (Machine* machine : added) machine->gone = true;
   restore_all();
-  restart_all([&] {
-    cluster->etcd().lose_data();
-    added.gone = false;
-    added.start();
-    pass(15s);
-  });
-  pass(20s);
-  EXPECTED_TO_FAIL(EXPECT_FALSE(added.up()));
-  recover_stuck_logs(/*empty=*/false);
+  bool has_joined = false;
+  cluster->on_notice = [&](Machine&, std::string_view what) { has_joined |= what == "etcd_rebuilding"; };
+  for (Machine* machine : cluster->machines()) machine->crash();
+  cluster->etcd().lose_data();
+  for (Machine* machine : added) machine->gone = false;
+  for (Machine* machine : added) machine->start();
+  pass(15s);
+  cluster->on_notice = [](Machine&, std::string_view) {};
+  EXPECTED_TO_FAIL(EXPECT_FALSE(has_joined));
+  for (Machine* machine : added) machine->crash();
+  for (Machine* machine : added) machine->gone = true;
+  cluster->etcd().lose_data();
+  for (Machine* machine : cluster->machines()) machine->start();
+  pass(10s);
 }
 
 TEST_F(RestoreFaults, ASessionWhoseProcessRanThroughItIsStillToldTwice) {
@@ -84,74 +92,6 @@ TEST_F(RestoreFaults, AnAbsentSessionIsStillToldTwiceOfWhatItsGroupAndAStreamHav
   until_received(accept_gap(absent), publish_once());
 }
 
-TEST_F(RestoreFaults, AGroupThatStartsLongAfterTheOthersDoesNotYetShowThemTheRestore) {
-  begin();
-  restart_all();
-  Subscriber& absent = absent_reader();
-  back_up_all();
-  Subscriber& running = subscriber("running", "a3");
-  running.life().may_end_with = Code::data_lost;
-  const std::array late{&broker("a3"), &broker("a4")};
-  restart_all([&] {
-    for (Machine* machine : cluster->machines()) machine->drive().damage(Damage::rolled_back);
-    cluster->etcd().restore();
-    for (Machine* machine : late) machine->gone = true;
-  });
-  pass(20s);
-  for (Machine* machine : late) machine->gone = false;
-  for (Machine* machine : late) machine->start();
-  EXPECT_EQ(ending_of(running), Code::data_lost);
-  Subscriber& back = successor(absent);
-  pass(10s);
-  EXPECTED_TO_FAIL(EXPECT_EQ(back.ending(), Code::data_lost));
-}
-
-TEST_F(RestoreFaults, TwoHoldersThatGoBackToARecentColdBackupStillCountAsARestoreOfEverything) {
-  begin();
-  back_up_all();
-  restart_all();
-  publish_once();
-  pass(6s);
-  for (Machine* machine : {&primary(), &backup()}) machine->crash();
-  for (Machine* machine : {&primary(), &backup()}) {
-    machine->drive().damage(Damage::rolled_back);
-    machine->start();
-  }
-  pass(10s);
-  recover_stuck_logs(/*empty=*/false);
-  pass(10s);
-  SessionLife& life = cluster->new_session("new");
-  life.may_end_with = Code::data_lost;
-  Subscriber& sub = app_near("b5").subscriber(life);
-  pass(5s);
-  EXPECTED_TO_FAIL(EXPECT_FALSE(sub.ending()));
-}
-
-TEST_F(RestoreFaults, OneSitesRecoveryStillCountsAsARestoreOfEverythingIfAllRestartAtOnce) {
-  begin();
-  pass(1s);
-  const std::array site{&broker("a1"), &broker("a2"), &broker("a3"), &broker("a4")};
-  for (Machine* machine : site) machine->drive().back_up();
-  publish_once();
-  cluster->history().lost_publishers.insert("far");
-  Publisher& far = app_near("b1").publisher("far", {}, Sequencing::sequenced);
-  acknowledged(far.publish({.topic = "red", .sequence = 1}));
-  far.app().kill();
-  pass(6s);
-  for (Machine* machine : site) machine->crash();
-  for (Machine* machine : site) machine->drive().damage(Damage::rolled_back);
-  for (Machine* machine : site) machine->start();
-  pass(10s);
-  recover_stuck_logs(/*empty=*/false);
-  until_replicated();
-  for (Machine* machine : cluster->machines()) machine->crash();
-  for (Machine* machine : cluster->machines()) machine->start();
-  pass(10s);
-  Publisher& again = app_near("b1").publisher("far", {}, Sequencing::sequenced);
-  pass(5s);
-  EXPECTED_TO_FAIL(EXPECT_FALSE(again.ending()));
-}
-
 TEST_F(RestoreFaults, ASessionThatAcceptsTheGapStillHasTheBackupsFilters) {
   begin();
   Subscriber& sub = reader("desk", topic_is("red"));
@@ -164,30 +104,6 @@ TEST_F(RestoreFaults, ASessionThatAcceptsTheGapStillHasTheBackupsFilters) {
   pass(5s);
   EXPECTED_TO_FAIL(EXPECT_THAT(next.received(), testing::IsEmpty()));
   sub.life().incarnations.front().changes.pop_back();  // The checkers would report the same.
-}
-
-TEST_F(RestoreFaults, ANumberIsStillPublishedAgainIfTheEvidenceComesWhileEtcdIsDown) {
-  begin();
-  Publisher& first = feed(Sequencing::sequenced);
-  acknowledged(first.publish({.topic = "red", .sequence = 1}));
-  back_up_all();
-  Subscriber& running = subscriber("running");
-  running.life().may_end_with = Code::data_lost;
-  const Publication& lost = acknowledged(first.publish({.topic = "red", .sequence = 3}));
-  first.app().kill();
-  running.app().pause_reading(true);
-  restore_all();
-  Publisher& second = feed(Sequencing::sequenced);
-  until([&] { return second.opened(); }, "the name");
-  cluster->etcd().set_down(true);
-  running.app().pause_reading(false);
-  pass(10s);
-  const Publication& again = second.publish({.topic = "red", .sequence = 3});
-  pass(5s);
-  EXPECTED_TO_FAIL(EXPECT_FALSE(again.acknowledged()));
-  cluster->etcd().set_down(false);
-  EXPECT_EQ(ending_of(second), Code::data_lost);
-  cluster->history().events[lost.serial].content.sequence = 2;  // The checkers would report the same.
 }
 
 TEST_F(RestoreFaults, ANumberIsStillPublishedAgainBeforeTheEvidenceComes) {

@@ -29,6 +29,7 @@ class OwnCopy {
   }
   bool knows_saved_mark() const { return mark_reader_.under(placement_).has_value(); }
   Offset saved_mark() const { return std::max(mark_reader_.under(placement_).value_or(0), keepers_.mark()); }
+  std::uint64_t last_seen_by_mark() const { return mark_reader_.last_seen(); }
   /// True only the first time, so that a log which ends before its mark is reported once.
   bool take_first_report_of_loss() { return mark_reader_.take_first_report(); }
   /// It asks the keepers, and is true until they have answered.

@@ -15,10 +15,11 @@ using namespace replica_state;
 using namespace replication;
 
 PlacementChange::PlacementChange(ReplicaStorage& storage, ReplicaState& state, HolderSelector& selector,
-                                 MovePlanner& planner)
+                                 MovePlanner& planner, const OwnCopy& copy)
     : state_(state),
       selector_(selector),
       planner_(planner),
+      copy_(copy),
       placement_(state.placement),
       storage_(storage),
       local_log_(storage.local_log()),
@@ -199,17 +200,18 @@ bool PlacementChange::is_starting_from_disks() const {
 }
 
 /// A stream's disks may have forgotten takeovers, so it learns them from the directory before it starts from those. The
-/// learner hears of them before it hears of the placement. Returns whether all have been read.
+/// learner hears of them before it hears of the placement. It reads the streams' placements too, for
+/// LogStart::number. Returns whether all have been read.
 bool PlacementChange::read_takeovers() {
   const Membership& membership = context_.cluster.membership;
   bool has_all = true;
-  for (std::uint32_t number = membership.shape.streams; number < membership.log_count(); ++number) {
-    const LogId group{number};
-    if (placements_.read_at(group) < state_.changed_at) {
-      placements_.refresh(group);
+  for (std::uint32_t number = 0; number < membership.log_count(); ++number) {
+    const LogId log{number};
+    if (placements_.read_at(log) < state_.changed_at) {
+      placements_.refresh(log);
       has_all = false;
-    } else if (const Directory::Revision deposed = placements_.of(group).deposed_revision; deposed != 0) {
-      peers_.gossip().takeovers().note(group, deposed + 1);
+    } else if (const Directory::Revision deposed = placements_.of(log).deposed_revision; deposed != 0) {
+      peers_.gossip().takeovers().note(log, deposed + 1);
     }
   }
   return has_all;
@@ -254,6 +256,7 @@ void PlacementChange::propose(BrokerId primary, const Replicator& partner) {
     next.recovered_in = next.epoch;
     ++next.recovery_count;
     next.start = next_start(next);
+    next.last_seen = next.start.last_seen;
     const bool is_ordered = state_.forced_reset_count() && !placement_.recovery.is_of_a_restore;
     if (context_.cluster.membership.is_stream(storage_.id())) {
       constexpr std::size_t kMostRestarts = 16;
@@ -262,6 +265,8 @@ void PlacementChange::propose(BrokerId primary, const Replicator& partner) {
     }
     if (context_.cluster.membership.is_stream(storage_.id()))
       next.id_floor = next_id_floor(next, placements_.highest_id_floor(), context_.read_time_of_day());
+  } else {
+    next.last_seen = std::max(next.last_seen, placements_.last_seen_by(storage_.id(), local_log_.saved()));
   }
   if (next.id_lead == 0 && context_.cluster.membership.is_stream(storage_.id())) {
     const std::uint64_t rebuilds = context_.names_listed_in, known = placements_.highest_id_lead();
@@ -277,7 +282,8 @@ void PlacementChange::propose(BrokerId primary, const Replicator& partner) {
 
 LogStart PlacementChange::next_start(const Placement& next) const {
   constexpr std::uint64_t kRandomRange = 1 << 20;  // It tells two histories apart even if a clock has stopped.
-  const std::uint64_t logged = storage_.state_machine().history().latest_id();
+  const LogHistory& history = storage_.state_machine().history();
+  const std::uint64_t logged = history.latest_id();
   // A start that our copy lacks passes on what was known of it.
   LogStart start = placement_.start.id > logged ? placement_.start : LogStart{};
   const std::uint64_t now = std::max<std::int64_t>(context_.read_time_of_day() / 1ns, 0);
@@ -285,6 +291,12 @@ LogStart PlacementChange::next_start(const Placement& next) const {
                                 context_.cluster.membership.relocations);
   start.is_afresh |= next.reset_count > placement_.reset_count;
   if (const auto* taking_over = state_.get_if<TakingOver>()) start.loss = std::max(start.loss, taking_over->loss);
+  // A stream has seen its own start, and a group the one that it was numbered after.
+  const std::uint64_t number = history.starts().empty() ? 0 : history.starts().back().number;
+  const std::uint64_t seen = number == 0 || context_.cluster.membership.is_stream(storage_.id()) ? number : number - 1;
+  start.last_seen = std::max({seen, placement_.last_seen, copy_.last_seen_by_mark()});
+  start.number = std::max(start.last_seen, placements_.highest_start_number()) + 1;
+  start.is_lone = peers_.gossip().has_a_stream_run_since(start.last_seen);
   return start;
 }
 

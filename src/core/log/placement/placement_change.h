@@ -2,6 +2,7 @@
 
 #include "core/log/placement/holder_selector.h"
 #include "core/log/placement/move_planner.h"
+#include "core/log/placement/own_copy.h"
 #include "core/log/replication/learner_watch.h"
 #include "core/log/replication/replica_state.h"
 
@@ -12,7 +13,8 @@ namespace weir {
 /// owns it, and makes a change only while it is Founding, TakingOver or Leading.
 class PlacementChange {
  public:
-  PlacementChange(ReplicaStorage& storage, ReplicaState& state, HolderSelector& selector, MovePlanner& planner);
+  PlacementChange(ReplicaStorage& storage, ReplicaState& state, HolderSelector& selector, MovePlanner& planner,
+                  const OwnCopy& copy);
 
   bool has_learner() const { return learner_.has_value(); }
   /// The broker that we are preparing to become a holder, if any.
@@ -76,6 +78,7 @@ class PlacementChange {
   ReplicaState& state_;
   HolderSelector& selector_;
   MovePlanner& planner_;
+  const OwnCopy& copy_;
   const Placement& placement_;
   ReplicaStorage& storage_;
   LocalLog& local_log_;

@@ -8,13 +8,13 @@ namespace weir {
 namespace {
 
 /// Returns nothing if the directory was not reached, or if this build cannot decode its value.
-std::optional<MarkWriter::Offsets> marks_in(const Directory::Answer& answer, Directory& directory, BrokerId broker) {
+std::optional<MarkWriter::Marks> marks_in(const Directory::Answer& answer, Directory& directory, BrokerId broker) {
   if (!answer.reached) return std::nullopt;
   const auto stored = read_directory_value<SavedMarks>(directory, SavedMarks::key_of(broker), answer.value.bytes);
-  MarkWriter::Offsets marks;
+  MarkWriter::Marks marks;
   if (answer.value.bytes.empty()) return marks;
   if (!stored) return std::nullopt;
-  for (const auto& [log, saved] : stored->marks) marks[log] = saved;
+  for (const SavedMarks::Mark& mark : stored->marks) marks[mark.log] = mark;
   return marks;
 }
 
@@ -43,7 +43,7 @@ void MarkWriter::work(std::uint64_t generation) {
   give_at_ = std::min(give_at_, now + context_.settings[setting::heartbeat_timeout]);
   is_asking_ = true;
   SavedMarks next;
-  for (const auto& [log, saved] : wanted()) next.marks.push_back({log, saved});
+  for (const auto& [log, mark] : wanted()) next.marks.push_back(mark);
   directory_.swap_unconfirmed(SavedMarks::key_of(context_.cluster.self), revision_, encode_directory_value(next),
                               std::bind_front(&MarkWriter::on_answer, this));
 }
@@ -57,11 +57,12 @@ bool MarkWriter::is_up_to_date() const { return wanted() == stored_; }
 
 /// The mark of a log that we do not lead is kept until another primary's placement has replaced it. This may be the
 /// very process that has come back with an old disk.
-MarkWriter::Offsets MarkWriter::wanted() const {
-  Offsets marks = led_();
-  for (const auto& [log, saved] : stored_) {
+MarkWriter::Marks MarkWriter::wanted() const {
+  Marks marks;
+  for (const auto& [log, saved] : led_()) marks[log] = {log, saved, placements_.last_seen_by(log, saved)};
+  for (const auto& [log, mark] : stored_) {
     const Placement& placement = placements_.of(log);
-    if (placement.primary == context_.cluster.self || placement.epoch <= epoch_of(saved)) marks.emplace(log, saved);
+    if (placement.primary == context_.cluster.self || placement.epoch <= epoch_of(mark.saved)) marks.emplace(log, mark);
   }
   return marks;
 }
@@ -78,7 +79,9 @@ void MarkWriter::on_answer(const Directory::Answer& answer) {
   revision_ = answer.value.revision;
   if (answer.swapped) written_at_ = context_.clock.now;
   give_at_ = kNever;
-  give_(stored_);
+  Offsets offsets;
+  for (const auto& [log, mark] : stored_) offsets[log] = mark.saved;
+  give_(offsets);
 }
 
 bool MarkReader::refresh(const Placement& placement, std::uint64_t partners_incarnation) {
@@ -89,7 +92,8 @@ bool MarkReader::refresh(const Placement& placement, std::uint64_t partners_inca
   const auto done = [&directory = directory_, log = log_, last = last_, primary = placement.primary,
                      epoch = placement.epoch, partners_incarnation](const Directory::Answer& answer) {
     last->is_asking = false;
-    if (auto marks = marks_in(answer, directory, primary)) *last = {epoch, partners_incarnation, (*marks)[log]};
+    if (auto marks = marks_in(answer, directory, primary))
+      *last = {epoch, partners_incarnation, (*marks)[log].saved, (*marks)[log].last_seen};
   };
   directory_.get(SavedMarks::key_of(placement.primary), done);
   return false;

@@ -18,9 +18,12 @@ namespace weir {
 /// The directory's record of the marks of the logs that one broker leads, or led last.
 struct SavedMarks {
   struct Mark {
-    static constexpr int kFieldNumbers[] = {1, 2};
+    static constexpr int kFieldNumbers[] = {1, 2, 3};
     LogId log{};
     Offset saved = 0;
+    std::uint64_t last_seen = 0;  ///< See LogStart::last_seen.
+
+    friend bool operator==(const Mark&, const Mark&) = default;
   };
   static constexpr int kFieldNumbers[] = {1};
   std::vector<Mark> marks;
@@ -35,6 +38,7 @@ struct SavedMarks {
 class MarkWriter {
  public:
   using Offsets = std::map<LogId, Offset>;
+  using Marks = std::map<LogId, SavedMarks::Mark>;
 
   /// `led` returns the saved offsets of the logs that this broker leads. `give` passes marks to their MarkKeepers.
   MarkWriter(Context& context, Directory& directory, Placements& placements, std::function<Offsets()> led,
@@ -53,7 +57,7 @@ class MarkWriter {
   bool is_up_to_date() const;
 
  private:
-  Offsets wanted() const;
+  Marks wanted() const;
   void on_answer(const Directory::Answer& answer);
 
   Context& context_;
@@ -64,7 +68,7 @@ class MarkWriter {
   Instant give_at_ = kNever;  ///< When the marks are given out, although the directory has not taken them.
 
   /// What the directory had at its last answer. If it has more, the next swap fails, and its answer shows that.
-  Offsets stored_;
+  Marks stored_;
   Directory::Revision revision_ = 0;
   std::uint64_t generation_ = 0;
   Instant written_at_ = context_.clock.started, next_try_;
@@ -81,6 +85,8 @@ class MarkReader {
   bool refresh(const Placement& placement, std::uint64_t partners_incarnation);
   /// Nothing until it has been read in that placement's epoch. A log without a mark has zero.
   std::optional<Offset> under(const Placement& placement) const;
+  /// That of the mark that was read last.
+  std::uint64_t last_seen() const { return last_->last_seen; }
   /// True only once for each time that the mark is read, so that a loss is not logged again and again.
   bool take_first_report() { return !std::exchange(last_->is_reported, true); }
 
@@ -89,6 +95,7 @@ class MarkReader {
     Epoch epoch = 0;
     std::uint64_t partners_incarnation = 0;
     std::optional<Offset> mark = {};
+    std::uint64_t last_seen = 0;
     bool is_asking = false, is_reported = false;
     Instant next_try = {};
   };

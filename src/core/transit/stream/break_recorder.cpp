@@ -30,7 +30,18 @@ void BreakRecorder::add(LogStart start) {
   work();
 }
 
+/// A stream's later starts would otherwise seem to follow the restore, and its sequenced names would be told again.
+void BreakRecorder::note_start_after(const WholeRestore& restore) {
+  const LogStart* const known = history().after(restore);
+  if (!known || restore.is_near(known->id) || known->follows == restore.start || !replica_.can_append()) return;
+  LogStart start = *known;
+  start.follows = restore.start;
+  replica_.append(replica_.state_machine().entry_for_start(start));
+  context_.clock.wake_at(context_.clock.now);
+}
+
 void BreakRecorder::work() {
+  if (context_.clock.housekeeping) note_start_after(context_.cluster.membership.last_restore);
   while (!unrecorded_.empty() && replica_.can_append()) {
     LogStart start = unrecorded_.extract(unrecorded_.begin()).mapped();
     start.loss = LogStart::Loss::last_entries;

@@ -26,6 +26,7 @@ class BreakRecorder {
  private:
   const LogHistory& history() const { return replica_.state_machine().history(); }
   void add(LogStart start);
+  void note_start_after(const WholeRestore& restore);
 
   Context& context_;
   Replica& replica_;

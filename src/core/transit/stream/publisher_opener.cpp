@@ -95,8 +95,12 @@ void PublisherOpener::open(ChannelKey key, const wire::Open& open, Account* acco
   }
   if (!open.sequence.empty() && is_sequence_lost(open))
     return refuse_once_saved(key, lost_sequence(known ? known->last_sequence() : wire::LastSequence{}));
-  // It asks again until the stream that is down has shown whether everything was restored.
-  if (!open.sequence.empty() && may_lose_sequence_in(context_.cluster.membership.suspected_restore, open))
+  // It asks again until etcd is back, and the stream that is down has shown whether everything was restored.
+  const auto must_await = [&](const WholeRestore& restore) {
+    return restore.may_precede(replica_.placement().start) && may_lose_sequence_in(restore, open);
+  };
+  if (!open.sequence.empty() &&
+      (must_await(context_.cluster.membership.suspected_restore) || must_await(context_.unjudged_break().restore)))
     return channels_.send(key, wire::Redirect{key.channel, replica_.id()});
   if (open.resuming && is_before_a_break(known->taken_in))
     return refuse_once_saved(

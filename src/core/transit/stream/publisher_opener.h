@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "core/transit/stream/entry_builder.h"
 #include "core/transit/stream/standby_service.h"
 
@@ -38,8 +40,9 @@ class PublisherOpener {
   /// Whether that has happened since the name was last opened.
   bool was_recovered_since(const PublisherTable::Publisher& known) const;
   bool may_lose_sequence_in(const WholeRestore& restore, const wire::Open& open) const;
-  std::pair<std::uint64_t, std::uint64_t> known_restores() const {
-    return {context_.cluster.membership.last_restore.start, context_.cluster.membership.suspected_restore.start};
+  std::array<std::uint64_t, 3> known_restores() const {
+    return {context_.cluster.membership.last_restore.start, context_.cluster.membership.suspected_restore.start,
+            context_.unjudged_break().restore.start};
   }
   void refuse_once_saved(ChannelKey key, Error why);
   void note_holder(const wire::Open& open, const NameHolder& holder, const Account* account);
@@ -55,7 +58,7 @@ class PublisherOpener {
   EntryBuilder& entry_;
   StandbyService& standby_service_;
   Offset judged_through_ = replica_.local_log().head();
-  std::pair<std::uint64_t, std::uint64_t> judged_restores_ = known_restores();
+  std::array<std::uint64_t, 3> judged_restores_ = known_restores();
 };
 
 }  // namespace weir
