@@ -2,15 +2,14 @@
 
 **How it showed.** A process of 0.2.0 ran through a restore to before its session was made, and was told `session_deleted`.
 
-**Cause.** Only a receipt tells a lost session from a deleted one, and it has none.
+**Cause.** Only a receipt tells a lost session from a deleted one, and it has none. The group inferred a deletion from the absence of a record.
 
-**Fix.** It is told `data_lost` if the group's latest start is a break.
+**Fix.** A group that has ever started from its disks says `session_deleted` to such a client only if it remembers erasing that process's record. Otherwise it says `data_lost`. Both holders remember the last thousand erasures.
 
-**What remains.** Until another client reveals the restore, the group is just as it would be if the session had been made and deleted before a restart. It keeps no record of deleted sessions, and the count of starts that
-the client brings goes back with the disks. Saying `data_lost` after every restart would mislead more often.
+**What failed.** At first it was told `data_lost` only if the group's latest start was a break, which needed another client to reveal the restore. The count of starts that the client brings cannot help, since it goes back with the disks.
 
-**Test.** `test_a_session_that_is_newer_than_the_backup_is_not_called_deleted`. `test_it_still_is_until_somebody_reveals_the_restore` is expected to fail.
+**Test.** `test_a_session_that_is_newer_than_the_backup_is_not_called_deleted`, `test_nor_is_it_before_anybody_has_revealed_the_restore` and `test_one_that_is_deleted_after_a_restart_is_called_so`.
 
-**Cost.** From a break until the group's next start, such a client is also told `data_lost` if its session was deleted while it was out of touch.
+**Cost.** Up to 8 KB for each copy of a group. Snapshots do not keep the erasures. So a client of an earlier release that is out of touch from its session's deletion or expiry until the group has moved or restarted, or has erased a thousand more, may be told `data_lost` instead.
 
 **Found by** an independent test of upgrades.

@@ -449,10 +449,21 @@ class ReleasedClientThroughARestore(UpgradeTest):
     def test_a_session_that_is_newer_than_the_backup_is_not_called_deleted(self):
         self.assertEqual(self.ending_of_a_session_that_is_newer_than_the_backup(is_revealed=True), "data_lost")
 
-    def test_it_still_is_until_somebody_reveals_the_restore(self):
-        ending = self.ending_of_a_session_that_is_newer_than_the_backup(is_revealed=False)
-        with self.expected_to_fail("'session_deleted' != 'data_lost'"):
-            self.assertEqual(ending, "data_lost")
+    def test_nor_is_it_before_anybody_has_revealed_the_restore(self):
+        self.assertEqual(self.ending_of_a_session_that_is_newer_than_the_backup(is_revealed=False), "data_lost")
+
+    def test_one_that_is_deleted_after_a_restart_is_called_so(self):
+        self.start(False)
+        with self.released():
+            away = self.subscribe("a1", "away", "n > 0")
+        away.process.send_signal(signal.SIGSTOP)
+        self.addCleanup(away.process.send_signal, signal.SIGCONT)
+        stop(self.process)
+        self.start(False)
+        deletion = weir("session", "delete", "away", "--server", self.brokers["a1"]["client"])
+        self.assertEqual(deletion.returncode, 0, deletion.stderr)
+        away.process.send_signal(signal.SIGCONT)
+        self.assertEqual(away.next().get("code"), "session_deleted")
 
     def test_a_tenants_released_client_does_not_yet_reveal_it(self):
         told = self.told_to_an_absent_session(["pub", "--name", "running"], {"n": 0}, is_secure=True)

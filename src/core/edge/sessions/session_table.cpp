@@ -150,6 +150,9 @@ void SessionTable::apply(Session& session, const Ended& note) {
 }
 
 void SessionTable::apply(Session& session, const Erased&) {
+  constexpr std::size_t kMostErased = 1000;
+  if (erased_.size() == kMostErased) erased_.pop_front();
+  erased_.push_back(session.instance);
   ++turnover_;
   last_found_ = nullptr;
   by_number_.erase(session.number);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 #include <exception>
 #include <map>
 #include <set>
@@ -297,6 +298,8 @@ class SessionTable : public StateMachine {
   StoppedAtGap note_of_a_stop(Number session, bool lacks_changes = false) const {
     return {session, lacks_changes, history().latest_id()};
   }
+  /// Whether one of the last few records to be erased was of that process. Snapshots do not keep this.
+  bool has_lately_erased(std::uint64_t instance) const { return std::ranges::count(current().erased_, instance) > 0; }
   bool has_noted(const WholeRestore& restore) const { return current().last_restore_ >= restore.start; }
   /// The offsets up to which no break since that start can have taken a change. Null if none are known.
   OffsetVector settled_through(std::uint64_t start) const;
@@ -408,6 +411,7 @@ class SessionTable : public StateMachine {
   OffsetVector at_;
   std::map<std::uint64_t, OffsetVector> settled_;  ///< The last Settled note after each start.
   std::uint64_t last_restore_ = 0;                 ///< See RestoreNoted.
+  std::deque<std::uint64_t> erased_;               ///< See has_lately_erased().
   std::uint64_t turnover_ = 0;
   Number highest_number_ = 0;
   Session* last_found_ = nullptr;  ///< Most notes are about the same session as the one before.
