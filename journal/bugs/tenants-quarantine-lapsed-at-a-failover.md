@@ -10,7 +10,11 @@
 
 **Cost.** A tenant's sessions return that much later after a fatal one is deleted.
 
-**What is left.** The quarantine is only in memory. A broker that has just started serves the tenant until the counts reach it (`...StillLapsesWhenAllBrokersRestart`), and so does one that
-has been without them for longer than that (`...StillLapsesIfTheFatalSessionsGoUnreportedForLong`). Waiting for the root would not be enough, since the root may not have heard either. Keeping the quarantine in the tenant's record has not been tried.
+**A second fix.** The quarantine was still only in memory. A broker that had just started served the tenant until the counts reached it, and so did one that had been without them for longer than that.
+Waiting for the root would not have been enough, since the root may not have heard either. Now, once there are grounds, each group's primary lists its fatal sessions in the tenant's record, and removes them when they are gone.
+Two entries there are grounds too, and a broker reads that record before it admits the tenant. `ATenantsQuarantine.LastsWhenAllBrokersRestart` and `.LastsIfTheFatalSessionsGoUnreportedForLong` were seen failing without that.
+
+The end of a quarantine now needs etcd, and a primary for one of the fatal sessions' groups. A quarantine that begins while etcd is down is only in memory until it returns.
+A revoked tenant's list is neither written nor believed, because `weir tenant delete` stops if the record changes while it deletes the sessions.
 
 **Found by** an independent test of the quarantine.

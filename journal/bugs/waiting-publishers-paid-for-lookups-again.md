@@ -10,7 +10,7 @@
 
 **Test.** `PublishersThatWaitForAReservation.PayForOneLookupEach`.
 
-**Cost.** None is known. The twenty now take 17 seconds where they took 37. The rest is not the wait: a new publisher that is redirected to its stream's broker pays there too,
+**Cost.** None is known. The twenty now take 17 seconds where they took 37. The rest is not the wait: a new publisher that was redirected to its stream's broker [paid there too](redirected-publishers-pay-for-three-lookups.md),
 so twenty that come 150 ms apart, far from any quota of names, took 15 seconds before the fix.
 
 **Found by** an independent test of the reservations.

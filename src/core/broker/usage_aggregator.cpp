@@ -204,7 +204,8 @@ void UsageAggregator::report_own_usage() {
     const Usage usage = may_be_double_counted ? reported.usage : usage_to_report(account, account.usage_here());
     const Tally tally = tally_of(usage, account);
     const Spending spent{account.changes.take_unreported_ns(), account.publishing.take_unreported_ns(),
-                         account.lookups.take_unreported_ns(), account.placement_reads.take_unreported_ns()};
+                         account.lookups.take_unreported_ns(), account.placement_reads.take_unreported_ns(),
+                         account.second_steps.take_unreported_ns()};
     if (reported.usage != usage || spent != Spending{} || reported.tally != tally)
       readings.push_back({name, usage, spent, tally});
     reported.usage = usage;
@@ -226,6 +227,7 @@ void UsageAggregator::apply_usage_elsewhere(const std::vector<Reading>& elsewher
         account->publishing.charge(Duration(reading.spent.publishing_ns), context_.clock.now);
       account->lookups.charge(Duration(reading.spent.lookups_ns), context_.clock.now);
       account->placement_reads.charge(Duration(reading.spent.placement_reads_ns), context_.clock.now);
+      account->second_steps.charge(Duration(reading.spent.second_steps_ns), context_.clock.now);
     } else {
       elsewhere_[reading.tenant] = reading;
     }

@@ -36,7 +36,9 @@ struct Account {
   Tally tally_elsewhere;
   FatalSessions fatal_sessions;            ///< Of the groups that this broker leads.
   std::optional<Instant> quarantine_ends;  ///< It is kNever while there are grounds. See review_quarantine().
-  std::uint64_t idle_connections = 0;      ///< The part of `here.connections` that the STOMP gateway has reported.
+  /// What `tenant.fatal_sessions` should be, if that is wrong about a group that this broker leads.
+  std::optional<std::vector<FatalSession>> fatal_sessions_to_record;
+  std::uint64_t idle_connections = 0;  ///< The part of `here.connections` that the STOMP gateway has reported.
   RateLimiter changes, publishing;
   RateLimiter matching;  ///< Of this broker's time for matching its filters.
   /// Of this broker's time for compiling and indexing its filters, and for compiling its advertisements.
@@ -50,6 +52,7 @@ struct Account {
   Work prepaid_for_replays = 0;     ///< What it has already been charged for events that were left to a replay.
   /// Both use the quota of lookups. They are separate so that a backlog of new names cannot slow the tenant's failover.
   RateLimiter lookups, placement_reads;
+  RateLimiter second_steps;              ///< See DirectoryLimiter::Operation::is_second_step.
   RateLimiter reopening;                 ///< Of names that are held here. Other brokers are not told of it.
   std::uint64_t queued_event_bytes = 0;  ///< That it has published, and that wait here for a stream to take them.
   std::uint64_t pending_bytes = 0;       ///< Of its requests that are being held here.
@@ -95,7 +98,8 @@ struct Account {
   bool has_grounds_for_quarantine() const {
     FatalSessions all = fatal_sessions;
     all += tally_elsewhere.fatal_sessions;
-    return all.has_several();
+    // A revoked tenant's record is not kept up to date.
+    return all.has_several() || (tenant.fatal_sessions.size() > 1 && !tenant.hashes.empty());
   }
   bool is_in_quarantine() const { return quarantine_ends || has_grounds_for_quarantine(); }
   /// Nobody reports a fatal session while its group moves, so a quarantine outlasts its grounds by a failover's time.

@@ -69,12 +69,14 @@ bool DirectoryLimiter::has_slot(const Queue& queue) const {
 }
 
 Instant DirectoryLimiter::next_request_at(const Queue& queue) const {
-  return quota_of(queue.account) == 0 ? now_ : queue.account->lookups.allowed_at(kBurst);
+  if (quota_of(queue.account) == 0) return now_;
+  const bool is_second_step = !queue.requests.empty() && queue.requests.front().operation.is_second_step;
+  return (is_second_step ? queue.account->second_steps : queue.account->lookups).allowed_at(kBurst);
 }
 
-void DirectoryLimiter::charge(Account* account, RateLimiter Account::*limiter) {
+void DirectoryLimiter::charge(Account* account, RateLimiter Account::*limiter, int parts_of_a_lookup) {
   if (quota_of(account) == 0) return;
-  (account->*limiter).charge_and_report(RateLimiter::price_of(1, quota_of(account)), now_);
+  (account->*limiter).charge_and_report(RateLimiter::price_of(1, quota_of(account)) / parts_of_a_lookup, now_);
   accounts_.has_unreported_usage = true;
 }
 
@@ -98,7 +100,10 @@ bool DirectoryLimiter::send_next(Queue& queue) {
     return true;
   }
   if (queue.requests.empty() || next_request_at(queue) > now_) return false;
-  charge(queue.account, &Account::lookups);
+  if (queue.requests.front().operation.is_second_step)
+    charge(queue.account, &Account::second_steps, /*parts_of_a_lookup=*/2);
+  else
+    charge(queue.account, &Account::lookups);
   send(queue, std::move(queue.requests.front().operation));
   queue.requests.pop_front();
   return true;

@@ -40,6 +40,10 @@ class DirectoryLimiter {
     std::function<bool()> is_wanted;
     /// Called exactly once, and never from inside submit().
     Directory::Done done;
+    /// A new publisher is bound where it first asks, and its stream's primary then reads and rewrites the binding.
+    /// Those two count as one lookup, and against an allowance of their own, so that each name takes the quota only
+    /// once.
+    bool is_second_step = false;
   };
 
   /// `now` is the broker's clock.
@@ -88,7 +92,7 @@ class DirectoryLimiter {
   bool has_slot(const Queue& queue) const;
   /// When the tenant's quota allows its next request.
   Instant next_request_at(const Queue& queue) const;
-  void charge(Account* account, RateLimiter Account::*limiter);
+  void charge(Account* account, RateLimiter Account::*limiter, int parts_of_a_lookup = 1);
   void fail_abandoned_and_overdue(Queue& queue, bool directory_has_failed);
   bool send_next(Queue& queue);
   void send(Queue& queue, Operation operation);

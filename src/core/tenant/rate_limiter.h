@@ -43,20 +43,22 @@ class RateLimiter {
 
 /// What a tenant has been charged by each of the rate limiters that hold across the cluster.
 struct Spending {
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
-  std::uint64_t changes_ns = 0, publishing_ns = 0, lookups_ns = 0, placement_reads_ns = 0;
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
+  std::uint64_t changes_ns = 0, publishing_ns = 0, lookups_ns = 0, placement_reads_ns = 0, second_steps_ns = 0;
 
   void operator+=(const Spending& other) {
     changes_ns += other.changes_ns;
     publishing_ns += other.publishing_ns;
     lookups_ns += other.lookups_ns;
     placement_reads_ns += other.placement_reads_ns;
+    second_steps_ns += other.second_steps_ns;
   }
   void operator-=(const Spending& other) {
     changes_ns -= other.changes_ns;
     publishing_ns -= other.publishing_ns;
     lookups_ns -= other.lookups_ns;
     placement_reads_ns -= other.placement_reads_ns;
+    second_steps_ns -= other.second_steps_ns;
   }
   bool operator==(const Spending&) const = default;
 };

@@ -63,9 +63,18 @@ struct Widening {
   std::uint64_t next_version = 0;  ///< Of the one that replaced it. Format 5 has zero, and no gaps between versions.
 };
 
+/// A session that is in quarantine for a crash or a hang.
+struct FatalSession {
+  static constexpr int kFieldNumbers[] = {1, 2};
+  std::uint32_t group = 0;
+  std::uint64_t number = 0;
+
+  auto operator<=>(const FatalSession&) const = default;
+};
+
 /// What the directory holds about a tenant.
 struct Tenant {
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14};
   std::vector<std::string> hashes;  ///< Of its credentials, oldest first. None once it is revoked.
   std::string pseudonym_key;        ///< Never changes, since event IDs depend on it.
   Rights rights;
@@ -79,6 +88,8 @@ struct Tenant {
   std::uint64_t deletions = 0;           ///< How many tenants of this name have been deleted.
   bool has_renamed_publishers = false;   ///< `public_names` has been given or taken since it was added.
   std::uint64_t added_after = 0;         ///< The directory's revision at which the last one of its name was deleted.
+  /// Those for which it is in quarantine, in order. Only a group's primary adds or removes that group's.
+  std::vector<FatalSession> fatal_sessions;
 
   /// Whether a session whose name was bound at that revision is an earlier tenant's. Zero means an unknown revision.
   bool is_newer_than(std::uint64_t binding) const { return binding != 0 && binding < added_after; }

@@ -35,11 +35,29 @@ TenantRegistry::TenantRegistry(Directory& directory, Accounts& accounts, std::st
 }
 
 void TenantRegistry::do_housekeeping(Instant now) {
+  record_fatal_sessions(now);
   if (has_learnt_of_all_ || now < next_read_) return;
   next_read_ = kNever;
   const auto done = [this, now](bool reached) { next_read_ = reached ? now : now + kBetweenReads; };
   if (knows_operator()) return learn_of_all(done);
   refresh(kOperatorName, done);
+}
+
+/// A revoked tenant's record is left alone, because its deletion stops if anything else changes that.
+void TenantRegistry::record_fatal_sessions(Instant now) {
+  if (now < next_fatal_write_) return;
+  const auto found = std::ranges::find_if(accounts_, [](const auto& entry) {
+    const Account& account = entry.second;
+    return account.fatal_sessions_to_record && account.revision != 0 && !account.tenant.hashes.empty();
+  });
+  if (found == accounts_.end()) return;
+  const auto edit = [&account = found->second](Tenant& tenant) -> Error {
+    if (!account.fatal_sessions_to_record || tenant.hashes.empty()) return {Code::conflict, "the record has changed"};
+    tenant.fatal_sessions = *account.fatal_sessions_to_record;
+    return {};
+  };
+  next_fatal_write_ = kNever;
+  update(found->first, edit, [this, now](const Error&) { next_fatal_write_ = now + kBetweenReads; });
 }
 
 void TenantRegistry::learn_of_all(std::function<void(bool)> done) {
@@ -75,6 +93,7 @@ void TenantRegistry::set_record(const std::string& name, const Directory::Value&
   account.name = name;
   account.revision = value.revision;
   account.record = value.bytes;
+  account.fatal_sessions_to_record.reset();
   if (entitlement && tenant.entitlement != account.tenant.entitlement) account.entitlement = std::move(*entitlement);
   account.earlier_entitlements =
       tenant.widenings.empty() ? nullptr : std::make_shared<const EarlierEntitlements>(tenant);
@@ -83,7 +102,7 @@ void TenantRegistry::set_record(const std::string& name, const Directory::Value&
   // Reset a limiter whose quota has changed, or charges made at a low rate would go on applying after it was raised.
   if (account.tenant.quotas.publishing != before.quotas.publishing) account.publishing = {};
   if (account.tenant.quotas.lookups_per_second != before.quotas.lookups_per_second)
-    account.lookups = account.placement_reads = {};
+    account.lookups = account.placement_reads = account.second_steps = {};
   if (account.tenant.quotas.most != before.quotas.most) account.reservation.release();
   if (account.tenant.deletions != before.deletions) account.publishers_bound = 0;
   if (known) on_changed_(account, before);

@@ -28,7 +28,7 @@ class TenantRegistry {
       MayCheck may_check = [] { return true; });
 
   /// Reads the operator's record about once a second until an answer has come, and then does the same for
-  /// learn_of_all(). Call it at each housekeeping.
+  /// learn_of_all(). It also writes Account::fatal_sessions_to_record. Call it at each housekeeping.
   void do_housekeeping(Instant now);
 
   /// A broker learns of the tenants and their changes one by one. This calls `done` once it has heard of all that the
@@ -56,6 +56,7 @@ class TenantRegistry {
   };
 
   bool knows_operator() const { return accounts_.named(kOperator) != nullptr; }
+  void record_fatal_sessions(Instant now);
   void apply_record(const std::string& name, const Directory::Value& value);
   void set_record(const std::string& name, const Directory::Value& value);
 
@@ -67,7 +68,8 @@ class TenantRegistry {
   std::size_t checks_ = 0;
   std::list<Write> writes_;
   bool has_learnt_of_all_ = false;
-  Instant next_read_;  ///< kNever while housekeeping's last read is under way.
+  Instant next_fatal_write_;  ///< kNever while one is under way.
+  Instant next_read_;         ///< kNever while housekeeping's last read is under way.
 };
 
 }  // namespace weir

@@ -321,7 +321,8 @@ class CrashReporter final : public Process {
 struct ATenantsQuarantine : TenantTerms {
   ATenantsQuarantine() {
     secure.add_tenant("acme");
-    for (const char* broker : {"a1", "a2", "a3"})
+    first_claim = open("acme", Role::subscriber, "a1").connection->received<wire::Opened>().back().claim;
+    for (const char* broker : {"a2", "a3"})
       twins_group = open("acme", Role::subscriber, broker, broker).connection->received<wire::Opened>().back().log;
     for (const char* broker : {"a1", "a2"}) reporters.emplace_back(cluster, fmt::format("acme/{}", broker), broker);
     world.run_for(15s);
@@ -344,6 +345,7 @@ struct ATenantsQuarantine : TenantTerms {
     });
   }
 
+  wire::Claim first_claim = wire::kNoClaim;
   LogId twins_group = kNoLog;
   std::deque<CrashReporter> reporters;
 };
@@ -354,18 +356,55 @@ TEST_F(ATenantsQuarantine, LastsWhileTheFatalSessionsGoUnreportedForAFailoversTi
   EXPECT_FALSE(lets_the_twin_in_within(3s));
 }
 
-TEST_F(ATenantsQuarantine, StillLapsesIfTheFatalSessionsGoUnreportedForLong) {
+TEST_F(ATenantsQuarantine, LastsIfTheFatalSessionsGoUnreportedForLong) {
   cluster.cut({&cluster.etcd().host()}, cluster.hosts_other_than(cluster.etcd().host()));
   cluster.machine("a2").crash();
-  const bool is_let_in = lets_the_twin_in_within(20s);
-  EXPECTED_TO_FAIL(EXPECT_FALSE(is_let_in));
+  EXPECT_FALSE(lets_the_twin_in_within(20s));
 }
 
-TEST_F(ATenantsQuarantine, StillLapsesWhenAllBrokersRestart) {
+TEST_F(ATenantsQuarantine, LastsWhenAllBrokersRestart) {
   for (Machine* machine : cluster.machines()) machine->crash();
   for (Machine* machine : cluster.machines()) machine->start();
-  const bool is_let_in = lets_the_twin_in_within(20s);
-  EXPECTED_TO_FAIL(EXPECT_FALSE(is_let_in));
+  EXPECT_FALSE(lets_the_twin_in_within(20s));
+}
+
+TEST_F(ATenantsQuarantine, EndsOnceAFatalSessionIsDeletedAfterARestart) {
+  for (Machine* machine : cluster.machines()) machine->crash();
+  for (Machine* machine : cluster.machines()) machine->start();
+  world.run_for(30s);
+  RawConnection& connection = secure.connect("acme", "a1");
+  connection.send(wire::Open{.channel = connection.new_channel(),
+                             .role = Role::subscriber,
+                             .name = "a1",
+                             .instance = 2,
+                             .log = kNoLog,
+                             .erase = true,
+                             .claim = first_claim});
+  EXPECT_TRUE(lets_the_twin_in_within(10s));
+}
+
+TEST_F(TenantTerms, PublishersThatAreRedirectedPayForOneLookupEach) {
+  constexpr int kNames = 18;
+  secure.add_tenant("acme", R"(,"lookups_per_second":1)");
+  world.run_for(30s);
+  const Duration start = world.now();
+  int redirected = 0;
+  for (int n = 0; n < kNames; ++n) {
+    const std::string name = fmt::format("p{}", n);
+    wire::Open request{.role = Role::publisher, .name = name, .instance = 1, .log = kNoLog, .claim = wire::kUnclaimed};
+    RawConnection& first = secure.connect("acme");
+    request.channel = first.new_channel();
+    first.send(request);
+    secure.until([&] { return first.received<wire::Opened>().size() + first.received<wire::Redirect>().size() > 0; },
+                 name);
+    for (const wire::Redirect& to : first.received<wire::Redirect>()) {
+      request.log = to.log;
+      secure.open("acme", secure.connect("acme", to.address.substr(0, to.address.find(':'))), request);
+      ++redirected;
+    }
+  }
+  ASSERT_GT(redirected, kNames / 2);
+  EXPECT_LT(world.now() - start, 3s) << "Twenty names may be looked up at once.";
 }
 
 TEST(PublishersThatWaitForAReservation, PayForOneLookupEach) {

@@ -141,6 +141,7 @@ void NameResolver::ask_directory(Request request) {
   if (role == wire::Role::subscriber) invitations_.on_write_begun(request.name);
 
   DirectoryLimiter::Operation operation{.key = key_of(role, request.name), .is_wanted = while_wanted(key)};
+  operation.is_second_step = role == wire::Role::publisher && is_log_for(role, open.log);
   if (!only_reads) {
     WEIR_CHECK(is_log_for(role, choice));
     request.epoch = placements_.of(choice).epoch;
@@ -291,7 +292,8 @@ void NameResolver::rewrite_binding(Request request, LogId log, const Directory::
         !invitations_.covers(request.name, answer.value.revision))
       logs_.release_if_unused(log, request.name, answer.value.revision);
   };
-  directory_.submit(account, {key_of(request.fields.role, request.name), value.revision, value.bytes, is_wanted, done});
+  directory_.submit(account, {key_of(request.fields.role, request.name), value.revision, value.bytes, is_wanted, done,
+                              /*is_second_step=*/request.fields.role == wire::Role::publisher});
 }
 
 void NameResolver::on_bound_here(ChannelKey key, const wire::Open& open, LogId log, Binding binding) {

@@ -1,5 +1,7 @@
 #include "core/edge/opening/crash_guard.h"
 
+#include <set>
+
 #include "core/cluster/settings.h"
 #include "core/edge/sessions/settings.h"
 
@@ -46,19 +48,37 @@ void CrashGuard::on_leading(const SessionGroup& group) {
 
 void CrashGuard::count_fatal_sessions() {
   Accounts& accounts = context_.tenants.accounts;
-  std::map<const Account*, FatalSessions> counts;
+  std::map<const Account*, std::vector<FatalSession>> fatal;
   const Duration length = context_.settings[setting::crash_quarantine];
   for (const auto& [key, since] : under_review_) {
     const auto group = sessions_.groups().find(key.first);
     if (group == sessions_.groups().end() || (length != kNoTimeLimit && context_.clock.now - since >= length)) continue;
     const SessionTable& table = group->second.session_table();
     if (table.sessions().contains(key.second) && table.at(key.second).reported_by)
-      counts[accounts.owner_of(table.at(key.second).name)] += FatalSessions::one(raw(key.first), key.second);
+      fatal[accounts.owner_of(table.at(key.second).name)].push_back({raw(key.first), key.second});
   }
   for (auto& [name, account] : accounts) {
-    const FatalSessions count = counts.contains(&account) ? counts.at(&account) : FatalSessions{};
+    auto found = fatal.extract(&account);
+    std::vector<FatalSession> own = found ? std::move(found.mapped()) : std::vector<FatalSession>{};
+    FatalSessions count;
+    for (const FatalSession& session : own) count += FatalSessions::one(session.group, session.number);
     accounts.has_unreported_usage |= std::exchange(account.fatal_sessions, count) != count;
+    compare_with_record(account, std::move(own));
   }
+}
+
+/// The record keeps a quarantine while nobody reports its grounds. A single accident is not written there.
+void CrashGuard::compare_with_record(Account& account, std::vector<FatalSession> fatal_here) const {
+  account.fatal_sessions_to_record.reset();
+  const std::vector<FatalSession>& recorded = account.tenant.fatal_sessions;
+  if (recorded.empty() && !account.has_grounds_for_quarantine()) return;
+  std::set<FatalSession> all(fatal_here.begin(), fatal_here.end());
+  for (const FatalSession& session : recorded) {
+    const auto led = sessions_.groups().find(LogId(session.group));
+    const bool is_known_here = led != sessions_.groups().end() && led->second.is_accepting();
+    if (!is_known_here && session.group < context_.cluster.membership.log_count()) all.insert(session);
+  }
+  if (!std::ranges::equal(all, recorded)) account.fatal_sessions_to_record.emplace(all.begin(), all.end());
 }
 
 CrashGuard::Losses CrashGuard::losses_of(const SessionTable::Session& record) {

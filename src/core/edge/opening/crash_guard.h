@@ -54,6 +54,7 @@ class CrashGuard {
   Incarnation self() const { return {context_.cluster.self, peers_.incarnation()}; }
   Losses losses_of(const SessionTable::Session& record);
   void count_fatal_sessions();
+  void compare_with_record(Account& account, std::vector<FatalSession> fatal_here) const;
   /// Takes back the evidence that has proved false. Returns whether any is left.
   bool review(SessionGroup& group, const SessionTable::Session& record, Instant under_review_since);
 
