@@ -318,11 +318,23 @@ bool is_order(const json::object& request) {
          (op == "rebuild" && request.contains("replace"));
 }
 
+/// If etcd loses a value, it is put back from the brokers' disks, so success is reported only once ours has it. If ours
+/// hangs, the others have had seconds to store it, and the order may be the very one that drains this broker.
+Reply once_flushed(directory::Guard& directory, Reply reply) {
+  return [&directory, reply = std::move(reply)](std::string answer) {
+    if (answer.starts_with(R"({"error")")) return reply(std::move(answer));
+    directory.await_flush([reply, answer = std::move(answer)](bool) { reply(answer); });
+  };
+}
+
 void obey(const json::object& order, Roles& roles, MembershipWatcher& membership_watcher, Reply reply) {
-  const std::string op = text(order, "op");
-  if (op == "tenant") return tenants(order, roles, std::move(reply));
-  if (op == "drain") return drain(order, roles, membership_watcher, std::move(reply));
-  if (op == "clear_names_lost") return clear_names_lost(order, roles, membership_watcher, std::move(reply));
+  const std::string op = text(order, "op"), action = text(order, "action");
+  // These two may lock their sender out, which then could not be answered. It has every broker confirm them afterwards.
+  if (op == "tenant" && (action == "set" || action == "revoke")) return tenants(order, roles, std::move(reply));
+  if (op == "tenant") return tenants(order, roles, once_flushed(roles.directory, std::move(reply)));
+  if (op == "drain") return drain(order, roles, membership_watcher, once_flushed(roles.directory, std::move(reply)));
+  if (op == "clear_names_lost")
+    return clear_names_lost(order, roles, membership_watcher, once_flushed(roles.directory, std::move(reply)));
   if (op == "recover") return recover(order, roles, std::move(reply));
   if (op == "settle") return settle(order, roles, std::move(reply));
   reply(rebuild(order, roles));

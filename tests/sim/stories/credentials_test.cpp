@@ -176,6 +176,32 @@ TEST_F(StartedWithoutEtcd, ARevocationIsConfirmedOnlyOnceItIsOnTheDisk) {
   EXPECT_THAT(cluster().ask(broker("a3"), confirm), HasSubstr("revision"));
 }
 
+/// Every disk is slow, and the power fails as soon as the order is answered.
+class AnAnsweredOrder : public StartedWithoutEtcd {
+ protected:
+  void give_and_lose_etcd(const std::string& order) {
+    for (Machine* machine : cluster().machines()) machine->drive().set_slow(200ms);
+    ASSERT_EQ(cluster().ask(broker("a1"), order), "{}");
+    for (Machine* machine : cluster().machines()) machine->crash(Crash::power_cut);
+    cluster().etcd().lose_data();
+    for (Machine* machine : cluster().machines()) machine->drive().set_slow({});
+    for (Machine* machine : cluster().machines()) machine->start();
+    pass(10s);
+    until_etcd_is_in_use();
+  }
+};
+
+TEST_F(AnAnsweredOrder, ToIssueACredentialOutlivesEtcd) {
+  give_and_lose_etcd(
+      fmt::format(R"({{"op":"tenant","action":"issue","name":"operator","hash":"{}"}})", hash_of(kSecond)));
+  EXPECT_TRUE(get_in(kSecond));
+}
+
+TEST_F(AnAnsweredOrder, ToDrainABrokerOutlivesEtcd) {
+  give_and_lose_etcd(R"({"op":"drain","broker":"a3","state":"draining"})");
+  EXPECT_THAT(cluster().report().draining, testing::ElementsAre("a3"));
+}
+
 TEST_F(StartedWithoutEtcd, AnOldEtcdDoesNotOverruleWhatTheDiskHas) {
   cluster().etcd().back_up();
   replace_the_operators_credential();
