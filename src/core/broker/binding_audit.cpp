@@ -165,12 +165,26 @@ void BindingAudit::offer_names(const Replica& replica, const std::shared_ptr<Pas
     };
     directory_.put_back(name.first, name.second, [=, this](const Directory::Answer& binding) {
       if (!is_current() || !on_answer(log, name, binding)) return done(false);
+      if (binding.value.revision == 0 && name.second.revision != 0 && !context_.cluster.membership.is_stream(log) &&
+          is_still_held(log, name))
+        return bind_anew(log, name, [=](bool is_settled) { done(is_settled && is_current()); });
       if (!may_have_tombstones) return done(true);
       directory_.get(
           tombstones_key(name_in(name.first), context_.tenants.is_secure()),
           [=, this](const Directory::Answer& answer) { done(is_current() && on_tombstones(log, name, answer)); });
     });
   }
+}
+
+/// The session was deleted, and has returned with an older copy of its group. Without a binding no other broker could
+/// find it, or would keep its name from being used again.
+void BindingAudit::bind_anew(LogId log, const Name& name, Done done) {
+  directory_.swap(name.first, 0, name.second.bytes, [=, this](const Directory::Answer& answer) {
+    if (answer.swapped && edge_.groups().contains(log))
+      edge_.release_if_unused(log, std::string(name_in(name.first)), answer.value.revision);
+    if (answer.swapped) context_.telemetry.notice("name_bound_again", name.first);
+    done(answer.swapped);
+  });
 }
 
 /// Once a group has been restarted from nothing, only etcd has the names of the sessions that it had.

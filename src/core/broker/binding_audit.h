@@ -65,6 +65,7 @@ class BindingAudit {
   /// Counts a request as in flight. If it succeeds, the pass goes on to `next`.
   Done expect(const std::shared_ptr<Pass>& pass, Step next);
   void offer_names(const Replica& replica, const std::shared_ptr<Pass>& pass);
+  void bind_anew(LogId log, const Name& name, Done done);
   bool has_lost_names(const Replica& replica, const Pass& pass) const;
   bool is_still_held(LogId log, const Name& name) const;
   /// Returns false if the name must be offered again.

@@ -115,6 +115,22 @@ TEST_P(OlderCopies, OfAGroupGiveUpASessionThatWasMadeAgainElsewhere) {
   EXPECT_EQ(ending_of(remade), Code::fenced);
 }
 
+TEST_P(OlderCopies, OfAGroupBringBackADeletedSessionWithItsName) {
+  begin();
+  Subscriber& deleted = reader("desk");
+  back_up(kGroup);
+  deleted.erase();
+  ASSERT_EQ(ending_of(deleted), Code::closed);
+  restore_and_recover(kGroup);
+  until_replicated();
+  pass(2s);
+  SessionLife& second = cluster->new_session("desk");
+  second.may_end_with = Code::session_exists;
+  Subscriber& rival = app_near("a4").subscriber(second, OpenMode::create);
+  pass(5s);
+  EXPECT_EQ(rival.ending(), Code::session_exists);
+}
+
 TEST_P(OlderCopies, OfAStreamKeepItsEventsAndItsReadersAreTold) {
   begin();
   Subscriber &running = reader("running"), &absent = absent_reader();
