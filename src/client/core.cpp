@@ -249,6 +249,7 @@ bool Core::Parts::handle(Link& link, const wire::Ended& ended) {
     // If we have yet to ask for the session to be deleted, this ends only the earlier channel, and we still have to
     // ask.
     if (channel->intent() == Intent::erase && !channel->search.erasing) return true;
+    if (ended.refuses_requests) channel->complete(channel->outbox().ever_sent(), error.code, error.message);
     const bool was_requested =
         channel->search.erasing && (error.code == Code::session_deleted || error.code == Code::no_such_session);
     // If the session was seen, another of our own Opens may be what deleted it.

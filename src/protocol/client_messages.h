@@ -509,6 +509,7 @@ struct Ended {
   Channel channel = 0;
   Code code = Code::ok;
   Bytes message;
+  bool refuses_requests = false;  ///< None that is unanswered has taken effect, and this is the answer to each.
 };
 
 /// Answers the AdminRequest that has the same id.

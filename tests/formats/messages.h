@@ -71,6 +71,7 @@ void for_each_message(Visit&& visit) {
   visit("weir.session_log.Settled", SessionTable::Settled{});
   visit("weir.session_log.RestoreNoted", SessionTable::RestoreNoted{});
   visit("weir.session_log.SnapshotTaken", SessionTable::SnapshotTaken{});
+  visit("weir.session_log.ReplayRefused", SessionTable::ReplayRefused{});
   visit("weir.session_log.CurrentOffsets", SessionTable::CurrentOffsets{});
   visit("weir.session_log.OffsetsReached", SessionTable::OffsetsReached{});
   visit("weir.session_log.FilterPut", SessionTable::FilterPut{});

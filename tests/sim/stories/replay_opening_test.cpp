@@ -40,5 +40,40 @@ TEST_F(Keyed, AReplayClosesWithoutReadingTheRestAndIsResumed) {
   EXPECT_EQ(second.received(), std::vector(expected.begin() + before, expected.end()));
 }
 
+/// The parameter says whether the broker that refused it dies too.
+class ARefusedReplay : public Keyed, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, ARefusedReplay, testing::Bool());
+
+TEST_P(ARefusedReplay, EndsWithItsFiltersCodeThoughTheFirstAnswersAreLost) {
+  plan.settings[setting::keep] = 1h;
+  begin();
+  std::vector<Code> answers;
+  std::optional<Code> ending;
+  SessionOptions options{.name = "desk", .on_ended = [&](const Ending& end) { ending = end.error.code; }};
+  options.on_answer = [&](const ChangeAnswer& answer) { answers.push_back(answer.code); };
+  options.from = ReplayStart{.time = time_now(), .subscriptions = 2};
+  bool has_ended = false;
+  cluster->network().tamper = [&](std::string& frame) {
+    const bool is_ending = frame[0] == raw(wire::ClientType::ended);
+    if (is_ending || frame[0] == raw(wire::ClientType::refused)) frame.assign(1, raw(wire::ClientType::heartbeat));
+    has_ended |= is_ending;
+  };
+  App& app = app_near("b5");
+  client::SessionChannel& session = app.core().open_session(std::move(options));
+  session.change(ChangeOp::subscribe, 1, "level > 1", {}, {});
+  session.change(ChangeOp::subscribe, 2, "level >", {}, {});
+  app.wake();
+  ASSERT_TRUE(world.run_until([&] { return has_ended; }, 5s, 10us));
+  cluster->network().tamper = nullptr;
+  for (Machine* machine : cluster->machines()) cluster->cut({&app.host()}, {&machine->host()});
+  if (GetParam()) kill_for_good(edge());
+  pass(40s);
+  ASSERT_EQ(ending, std::nullopt);
+  release_all();
+  until([&] { return ending.has_value(); });
+  EXPECT_EQ(ending, Code::invalid_filter);
+  EXPECT_THAT(answers, testing::ElementsAre(Code::invalid_filter, Code::invalid_filter));
+}
+
 }  // namespace
 }  // namespace weir::sim

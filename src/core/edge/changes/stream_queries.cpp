@@ -122,7 +122,10 @@ void StreamQueries::refuse_replay(Session& session, const Error& why) {
   const SessionTable::Session& record = session.record();
   const bool is_unused = record.selectors.empty() && record.outcomes.taken == 0 && !session.logged();
   sessions_.end(session, why);
-  if (is_unused) sessions_.erase(group, &record, record.name, record.binding);
+  if (!is_unused) return;
+  // A process that finds its replay gone is told `data_lost` unless the log says otherwise.
+  if (why.code != Code::data_lost) group.write(SessionTable::ReplayRefused{record.instance, why.code});
+  sessions_.erase(group, &record, record.name, record.binding);
 }
 
 /// The changes are answered only once the session is gone, since no record says that they were.

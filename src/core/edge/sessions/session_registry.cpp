@@ -140,13 +140,14 @@ void SessionRegistry::stop(Session& session) {
 }
 
 /// The client has to wait for the log, because a deposed primary could be judging by a stale session table.
-void SessionRegistry::end(Session& session, Error why) {
+void SessionRegistry::end(Session& session, Error why, bool refuses_requests) {
   WEIR_CHECK(session.state != State::gone && why.code != Code::ok);
   stop(session);
   session.group->detach(session);
-  session.group->when_saved([this, session = SessionRef(&session), why = std::move(why)] {
+  session.group->when_saved([this, session = SessionRef(&session), why = std::move(why), refuses_requests] {
     if (session->state == State::gone) return;
-    wire::write(network_.output(session->connection->id), wire::Ended{session->channel, why.code, why.message});
+    wire::write(network_.output(session->connection->id),
+                wire::Ended{session->channel, why.code, why.message, refuses_requests});
     remove(*session);
   });
 }

@@ -103,6 +103,18 @@ void SessionTable::apply(Session& session, const ReplayStarted& note) {
     session.sure_since = std::min<std::uint64_t>(session.sure_since, std::max<wire::EventTime>(note.time, 0));
 }
 
+void SessionTable::apply(const ReplayRefused& note) {
+  constexpr std::size_t kMostKept = 256;
+  std::erase_if(refused_replays_, [&](const ReplayRefused& kept) { return kept.instance == note.instance; });
+  if (refused_replays_.size() == kMostKept) refused_replays_.erase(refused_replays_.begin());
+  refused_replays_.push_back(note);
+}
+
+std::optional<Code> SessionTable::refusal_of_replay(std::uint64_t instance) const {
+  const auto found = std::ranges::find(current().refused_replays_, instance, &ReplayRefused::instance);
+  return found == refused_replays_.end() ? std::nullopt : std::optional(found->code);
+}
+
 void SessionTable::apply(Session& session, const SentThrough& note) {
   session.sent_through = offset_vector_at(note.offsets);
   session.has_holder_left = note.has_holder_left;
@@ -333,6 +345,7 @@ bool SessionTable::write_snapshot_part(Buffer& out, Cursor& cursor) const {
     for (const LogStart& start : history().starts()) wire::write(out, Started{start});
     for (const auto& [start, through] : settled_) wire::write(out, Settled{start, *through});
     if (last_restore_ != 0) wire::write(out, RestoreNoted{last_restore_});
+    for (const ReplayRefused& refused : refused_replays_) wire::write(out, refused);
   }
   auto next = sessions().lower_bound(cursor.number);
   for (std::size_t count = 0, end = out.size() + kBytes; next != sessions_.end(); ++next) {

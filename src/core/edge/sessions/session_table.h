@@ -94,6 +94,7 @@ class SessionTable : public StateMachine {
     widened,
     replay_started,
     sent_through,
+    replay_refused,
     started = 50,
     read_since,
     settled,
@@ -207,6 +208,14 @@ class SessionTable : public StateMachine {
       return {session, start.time, start.publisher, start.number, start.early_through, spans_a_restore};
     }
   };
+  /// The process's session was erased because its replay was refused. The table keeps the latest few, since the process
+  /// may lose its connection before it hears why.
+  struct ReplayRefused {
+    static constexpr auto kType = Note::replay_refused;
+    static constexpr int kFieldNumbers[] = {1, 2};
+    std::uint64_t instance;
+    Code code;
+  };
   /// Does what a FilterPut for each of many filters would. See Selectors::Run.
   struct FilterRun {
     static constexpr auto kType = Note::filter_run;
@@ -301,6 +310,8 @@ class SessionTable : public StateMachine {
   /// Whether one of the last few records to be erased was of that process. Snapshots do not keep this.
   bool has_lately_erased(std::uint64_t instance) const { return std::ranges::count(current().erased_, instance) > 0; }
   bool has_noted(const WholeRestore& restore) const { return current().last_restore_ >= restore.start; }
+  /// See ReplayRefused.
+  std::optional<Code> refusal_of_replay(std::uint64_t instance) const;
   /// The offsets up to which no break since that start can have taken a change. Null if none are known.
   OffsetVector settled_through(std::uint64_t start) const;
   /// One more than the highest that has been used, so that no lost entry can make one session take the notes of
@@ -342,7 +353,7 @@ class SessionTable : public StateMachine {
   using Notes = wire::NoteReader<OffsetsReached, FilterPut, RequestsTaken, CurrentOffsets, FilterRemoved, FilterCost,
                                  ReplayStarted, SentThrough, SessionOpened, Started, Settled, ReadSince, Refused, Ended,
                                  Erased, LoadAttempts, CrashReported, StoppedAtGap, FilterRun, LeavesWanted, Widened,
-                                 RestoreNoted, SnapshotTaken>;
+                                 RestoreNoted, SnapshotTaken, ReplayRefused>;
 
   /// Writes the notes that rebuild all of a session except its filters.
   static void restate(Buffer& out, const Session& session);
@@ -356,6 +367,7 @@ class SessionTable : public StateMachine {
   void apply(const Started& note) { history_.note(note.start); }
   void apply(const Settled& note) { settled_[note.start] = offset_vector_at(note.through); }
   void apply(const RestoreNoted& note) { last_restore_ = std::max(last_restore_, note.start); }
+  void apply(const ReplayRefused& note);
   void apply(const CurrentOffsets& note) { at_ = offset_vector_at(note.offset_vector); }
   template <class AboutOne>
   void apply(const AboutOne& note);
@@ -412,6 +424,7 @@ class SessionTable : public StateMachine {
   std::map<std::uint64_t, OffsetVector> settled_;  ///< The last Settled note after each start.
   std::uint64_t last_restore_ = 0;                 ///< See RestoreNoted.
   std::deque<std::uint64_t> erased_;               ///< See has_lately_erased().
+  std::vector<ReplayRefused> refused_replays_;     ///< The oldest first.
   std::uint64_t turnover_ = 0;
   Number highest_number_ = 0;
   Session* last_found_ = nullptr;  ///< Most notes are about the same session as the one before.

@@ -132,6 +132,18 @@ TEST(SessionTable, UsesNumbersAgainOnceTheyHaveRunOut) {
   EXPECT_EQ(table.unused_number(), 2u);
 }
 
+TEST(SessionTable, ASnapshotKeepsTheLatestRefusalsOfReplays) {
+  SessionTable source, copy;
+  for (std::uint64_t instance = 1; instance <= 1000; ++instance)
+    source.apply(instance, entry(SessionTable::ReplayRefused{instance, Code::quota_exceeded}));
+  Buffer snapshot;
+  StateMachine::Cursor cursor;
+  ASSERT_TRUE(source.write_snapshot_part(snapshot, cursor));
+  copy.read_snapshot(snapshot.view());
+  EXPECT_EQ(copy.refusal_of_replay(1), std::nullopt);
+  EXPECT_EQ(copy.refusal_of_replay(900), Code::quota_exceeded);
+}
+
 TEST(SessionTable, ASnapshotKeepsASessionsCostAndFailedLoads) {
   Buffer notes, snapshot;
   wire::write(notes, SessionTable::SessionOpened{1, "s", 7});
