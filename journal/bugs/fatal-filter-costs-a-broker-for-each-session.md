@@ -19,4 +19,8 @@ and `AnAccount.IsNotInQuarantineForOneFatalSession...` fails with a plain count.
 **What is left.** The second session still costs a broker, so `test_a_second_session_with_the_same_filter_costs_no_further_broker` is expected to fail. One event can reach twins at several brokers at once.
 A cluster without security has no tenants to stop.
 
+**Why no rule can stop them all.** The crash comes from a bug that nobody knows yet, so only running a filter shows whether it is fatal. Refusing the blamed text would pass that test, and a filter with one more space would
+crash the next broker. A broker can therefore only run the next filter, or refuse all that may be like it, which is the tenant's quarantine. Twins that run at the same moment crash before any report exists.
+Only matching in a separate process for each tenant would contain them. That is another architecture, and was not tried.
+
 **Found by** a review of the documents and the journal.

@@ -20,6 +20,9 @@ takes a late greeting from a dead one or an etcd that has gone back, is out of s
 steps aside once another has (`Identity.AMachineWhoseAddressHasPassedOn...`). One that reaches neither etcd nor such a peer cannot know, and can change no placement.
 Both also run while the later reaches too few witnesses to use etcd (`Identity.ExpectedToFailAMachineWhose...`). Stopping the earlier then would leave neither able to work.
 
+**Why that is left.** No fix was built. Unchecked writes to etcd are the later one's only way to be heard, and it would make the same ones if it were about to die, or were a stale clone that someone had started by mistake.
+It can serve nobody until it reaches the witnesses, and the earlier one may be the very witness that keeps the other side working. So obeying such a write would trade a broker that serves for one that cannot.
+
 **What failed.** At first a process lost a tie at any peer to which it had made a link. But the broker with the lower id makes the link
 before the other has judged its greeting, so an ordinary restart could lose to its dead predecessor. Now the peer must have sent a heartbeat.
 
