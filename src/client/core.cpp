@@ -113,6 +113,9 @@ struct Core::Parts {
     return found->second;
   }
 
+  /// Returns when it is next due.
+  Instant send_signs_of_life_if_paused();
+
   enum class Loss { failed, timed_out, refused };
   /// Closes a link. Its channels look for another broker if the error is `unavailable`, and otherwise end with that
   /// error.
@@ -142,6 +145,7 @@ struct Core::Parts {
   std::uint64_t last_serial = 0;
   wire::Rank rank = wire::kNoRank;
   bool pause_wanted = false;
+  std::optional<Instant> next_sign_of_life;  ///< Set while reading is paused.
 
   Confirmations confirmations;
   std::string session_suffix;
@@ -399,6 +403,26 @@ void Core::begin_turn(Instant now) {
   parts_->inbox.set_now(now);
 }
 
+/// A stream's probes go unread during a pause, and it would give our publishers' names to their standbys.
+Instant Core::Parts::send_signs_of_life_if_paused() {
+  constexpr Duration kInterval = 250ms;
+  if (!links.paused()) {
+    next_sign_of_life.reset();
+    return kNever;
+  }
+  if (!next_sign_of_life) next_sign_of_life = now + kInterval;
+  if (now < *next_sign_of_life) return *next_sign_of_life;
+  next_sign_of_life = kNever;  // No publisher can open during a pause.
+  for (const auto& [serial, channel] : channels) {
+    const Attempt& current = channel->search.current;
+    const auto* publisher = dynamic_cast<PublisherChannel*>(channel.get());
+    if (!publisher || !publisher->is_probed() || !current.link || !channel->listening()) continue;
+    publisher->send_empty_publish(links.output(*current.link), current.number);
+    next_sign_of_life = now + kInterval;
+  }
+  return *next_sign_of_life;
+}
+
 Instant Core::end_turn() {
   Parts& parts = *parts_;
   const Instant now = parts.now;
@@ -423,7 +447,8 @@ Instant Core::end_turn() {
   }
   if (parts.round_trip_check.is_running()) parts.round_trip_check.send_pings();
 
-  const Instant due = std::min(parts.links.end_turn(now), parts.admin_requests.due(now));
+  const Instant sign_of_life_due = parts.send_signs_of_life_if_paused();
+  const Instant due = std::min({parts.links.end_turn(now), parts.admin_requests.due(now), sign_of_life_due});
   parts.next_timeout = parts.links.paused() ? due : std::min(due, parts.finder.due());
   if (!parts.dirty_channels.empty()) return now;
   return std::min({parts.next_timeout, parts.links.lingers_until(), parts.confirmations.due()});

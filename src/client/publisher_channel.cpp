@@ -108,7 +108,7 @@ void PublisherChannel::send(Buffer& out, wire::Channel number) {
 
 /// This answers any probe.
 void PublisherChannel::send_ahead(Buffer& out, wire::Channel number) {
-  if (is_standby_ || !sequence_.empty()) send_empty_publish(out, number);
+  if (is_probed()) send_empty_publish(out, number);
 }
 
 void PublisherChannel::send_empty_publish(Buffer& out, wire::Channel number) const {

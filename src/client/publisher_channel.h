@@ -32,6 +32,8 @@ class PublisherChannel final : public Channel {
     return (is_refused_for_room() && has_refused_for_room_) || search.ever_opened || !needs_open_answered_ ||
            (has_stood_by_ && !resume_after_.value());
   }
+  /// Whether a standby may be given its name if it goes silent.
+  bool is_probed() const { return is_standby_ || !sequence_.empty(); }
   /// Whether a broker may say that this publisher is standing by.
   bool may_stand_by() const { return is_standby_; }
   void on_standing_by(const wire::StandingBy& standing_by);

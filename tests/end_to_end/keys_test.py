@@ -66,6 +66,13 @@ class Keys(WeirTest):
         self.assertCountEqual([(row["symbol"], row["price"]) for row in rows.values()],
                               [(8, 5), (True, 5), ("7203", 5), (7, 5), ("007", 101), (1.1, 101), (1.1, 101)])
 
+    def test_two_spellings_of_a_number_do_not_yet_look_like_two_keys(self) -> None:
+        self.start()
+        weir("pub", "--server", self.servers, "--name", "feed", "--key", "symbol", "--csv", stdin="symbol,price\n1.1,5\n1.10,7\n")
+        first, second = self.snapshot(self.resume("a4", "screen", "--snapshot", "price > 0"), 1).values()
+        with self.expected_to_fail("1.1 == 1.1"):
+            self.assertNotEqual(first["symbol"], second["symbol"])
+
     def test_a_conflating_session_gets_the_last_of_each_key_and_all_that_have_none(self) -> None:
         self.start()
         screen = self.resume("a4", "screen", "--conflate", "1h", "price >= 0")

@@ -28,6 +28,7 @@ void FrontEnd::on_frame(ConnectionId connection, Bytes frame) {
   if (connections_.proxy().owns(connection)) return connections_.proxy().on_frame(connection, frame);
   const ConnectionTable::Client* client = connections_.find(connection);
   if (!client) return;
+  for (auto& [log, stream] : logs_.streams()) stream.stream_writer.note_frame(connection);
   const auto handle = [&](const auto& message) { on(connection, message); };
   const auto authenticate = [&](const auto& message) { authenticator_.on(connection, message); };
   using namespace wire;

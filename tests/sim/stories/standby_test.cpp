@@ -137,6 +137,37 @@ TEST_F(Standby, TakesOverFromAFrozenHolderWhichIsThenFenced) {
   expect_every_tick_once();
 }
 
+TEST_F(Standby, LeavesAHolderAloneThatHasPausedItsReading) {
+  Publisher& holder = start_holder();
+  Publisher& standby = start(Sequencing::standby);
+  pass(1s);
+  holder.app().pause_reading(true);
+  pass(5s);
+  EXPECT_FALSE(standby.opened());
+  holder.app().pause();
+  until([&] { return standby.opened(); }, "the standby to take over from a frozen holder");
+  holder.app().kill();
+}
+
+/// Its probes do not reach it, as when they wait behind its session's deliveries.
+TEST_F(Standby, LeavesAHolderAloneWhoseConnectionCarriesOtherFrames) {
+  Publisher& holder = start_holder();
+  Publisher& sibling = holder.app().publisher("other");
+  Publisher& standby = start(Sequencing::standby);
+  pass(1s);
+  cluster->network().tamper = [](std::string& frame) {
+    bool is_probe = false;
+    wire::dispatch<wire::Answered>(frame, [&](const wire::Answered& answer) { is_probe = answer.is_probe; });
+    if (is_probe) frame.assign(1, raw(wire::ClientType::heartbeat));
+  };
+  for (int count = 0; count < 10; ++count) {
+    acknowledged(sibling.publish({"red"}));
+    pass(500ms);
+  }
+  EXPECT_FALSE(standby.opened());
+  cluster->network().tamper = nullptr;
+}
+
 TEST_F(Standby, TakesOverWhenTheHolderDiesWithItsStreamsPrimary) {
   Publisher& holder = start_holder();
   start(Sequencing::standby);

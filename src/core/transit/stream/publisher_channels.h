@@ -38,8 +38,9 @@ struct PublisherChannel {
   KeyWriter::Key key;
   bool answers_probes = false;
   Instant next_free_sign_of_life;  ///< An empty Publish before this counts as an event.
-  int silent_probes = 0;           ///< How often standbys have been served since its last frame.
-  std::string wanted_name;         ///< If it is a standby. It then has no `name`.
+  int silent_probes = 0;           ///< How often standbys have been served since its connection last sent anything.
+  std::size_t partial_bytes_at_probe = 0;
+  std::string wanted_name;  ///< If it is a standby. It then has no `name`.
 };
 
 /// What a publisher is told once its requests have been saved.
@@ -67,6 +68,7 @@ class PublisherChannels {
   PublishQueue& queue() { return queue_; }
   Handovers& handovers() { return handovers_; }
   Standbys& standbys() { return standbys_; }
+  std::size_t partial_bytes(ConnectionId connection) const { return network_.partial_bytes(connection); }
   /// The channels whose connections are not being read, because too many of their events are waiting.
   const std::set<ChannelKey>& paused() const { return paused_; }
   std::size_t count_awaiting_room() const;

@@ -37,6 +37,7 @@ void StandbyService::work() {
     if (probes)
       for (const ChannelKey key : keys) tell_standby(key, name);
   }
+  if (probes) heard_from_.clear();
   // Each asks again, which shows that it is alive. The first gets the name, and the others wait for that one.
   for (const ChannelKey key : released) {
     const wire::Claim claim = publisher_table_.find(channels_.at(key).wanted_name)->holder().claim();
@@ -51,6 +52,9 @@ void StandbyService::probe_holder(std::string_view name) {
   if (!holder) return;
   const ChannelKey key = *holder;
   PublisherChannel& channel = channels_.at(key);
+  const std::size_t partial_bytes = channels_.partial_bytes(key.connection);
+  const bool is_sending = std::exchange(channel.partial_bytes_at_probe, partial_bytes) < partial_bytes;
+  if (is_sending || heard_from_.contains(key.connection)) channel.silent_probes = 0;
   const auto shares_connection = [key](ChannelKey paused) { return paused.connection == key.connection; };
   if (!channel.answers_probes || !channel.is_open || channel.awaits_room || channel.answered < channel.taken ||
       channels_.queue().has_frames(key) || std::ranges::any_of(channels_.paused(), shares_connection)) {

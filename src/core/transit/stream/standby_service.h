@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "core/transit/stream/publisher_channels.h"
 
 namespace weir {
@@ -14,6 +16,10 @@ class StandbyService {
   /// Whether a standby must wait for the name.
   bool is_held(std::string_view name) const;
   void stand_by(ChannelKey key, std::string_view name, Bytes entitlement);
+  /// Any frame shows that the connection's process is alive. A probe, or its answer, may be waiting behind other data.
+  void note_frame(ConnectionId connection) {
+    if (!standbys_.waiting().empty()) heard_from_.insert(connection);
+  }
   void work();
 
  private:
@@ -25,6 +31,7 @@ class StandbyService {
   const PublisherTable& publisher_table_;
   PublisherChannels& channels_;
   Standbys& standbys_ = channels_.standbys();
+  std::set<ConnectionId> heard_from_;  ///< Since the last round of probes.
 };
 
 }  // namespace weir

@@ -12,6 +12,9 @@ namespace weir {
 class StreamWriter {
  public:
   StreamWriter(Context& context, Network& network, Replica& replica);
+
+  /// Call it for every frame from a client.
+  void note_frame(ConnectionId connection) { standby_service_.note_frame(connection); }
   /// Redirects every publisher, so that it looks for the stream's new primary.
   ~StreamWriter();
 

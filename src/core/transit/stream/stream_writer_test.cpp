@@ -40,7 +40,9 @@ struct Clients : Network {
   std::size_t backlog(ConnectionId) const override { return 0; }
   void pause_input(ConnectionId connection, bool paused) override { is_paused[connection] = paused; }
   void close(ConnectionId) override {}
+  std::size_t partial_bytes(ConnectionId) const override { return arrived_bytes; }
 
+  std::size_t arrived_bytes = 0;
   std::map<ConnectionId, Buffer> outputs;
   std::map<ConnectionId, bool> is_paused;
 };
@@ -95,6 +97,14 @@ class StreamWriterTest : public testing::Test, protected TestPrimary {
   Clients clients;
   std::optional<StreamWriter> writer;
 };
+
+TEST_F(StreamWriterTest, AHolderKeepsItsNameOnlyWhileItsUnfinishedFrameGrows) {
+  ASSERT_THAT(open(kFirst, {.instance = 1, .is_standby = true}), ElementsAre("opened after 0"));
+  open(kSecond, {.instance = 2, .is_standby = true});
+  for (; clients.arrived_bytes < 100; ++clients.arrived_bytes) ASSERT_THAT(replies_to(kFirst), IsEmpty());
+  run_for(2s);
+  EXPECT_THAT(replies_to(kFirst), testing::Contains("redirected"));
+}
 
 TEST_F(StreamWriterTest, AnswersOnlyOnceEventsAreOnBothDisks) {
   ASSERT_THAT(open(kFirst, {.instance = 1}), ElementsAre("opened after 0"));
