@@ -657,6 +657,21 @@ class OpenPublishers : public NewerThanTheSnapshot {
     until_replicated();
     pass(5s);
   }
+  static StoredRecord last_entry_on(Machine& holder) {
+    std::vector<StoredRecord> records = records_on(holder.drive());
+    std::erase_if(records, [](const StoredRecord& record) { return record.log != LogId{0} || !record.is_entry(); });
+    return records.back();
+  }
+  /// Takes the entry's records on the primary and on the backup.
+  void give_up(const std::array<StoredRecord, 2>& entry) {
+    for (Machine* holder : {&primary(), &backup()}) holder->crash(Crash::power_cut);
+    spoil(primary().drive(), entry[0], world.random());
+    spoil(backup().drive(), entry[1], world.random());
+    for (Machine* holder : {&primary(), &backup()}) holder->start();
+    pass(5s);
+    command(primary(), R"({"op":"recover","log":"stream-0"})");
+    until_replicated();
+  }
   Publisher& sequenced(std::string name) {
     return app_near("a3").publisher(std::move(name), {}, Sequencing::sequenced);
   }
@@ -722,23 +737,30 @@ TEST_F(OpenPublishers, DoNotGoOnIfTheLostEntryMayHaveFencedThem) {
   pass(5s);
   publisher().app().kill();
   pass(1s);
-  const auto entries_on = [](Machine& holder) {
-    std::vector<StoredRecord> records = records_on(holder.drive());
-    std::erase_if(records, [](const StoredRecord& record) { return record.log != LogId{0} || !record.is_entry(); });
-    return records;
-  };
-  const std::array openings{entries_on(primary()).back(), entries_on(backup()).back()};
+  const std::array openings{last_entry_on(primary()), last_entry_on(backup())};
   for (int count = 0; count < 3; ++count) acknowledged(other.publish({"green"}));
   other.app().kill();
-  for (Machine* holder : {&primary(), &backup()}) holder->crash(Crash::power_cut);
-  spoil(primary().drive(), openings[0], world.random());
-  spoil(backup().drive(), openings[1], world.random());
-  for (Machine* holder : {&primary(), &backup()}) holder->start();
-  pass(5s);
-  command(primary(), R"({"op":"recover","log":"stream-0"})");
-  until_replicated();
+  give_up(openings);
   release_all();
   EXPECT_EQ(ending_of(*feed), Code::data_lost);
+  excuse_data_lost_of_publishers();
+}
+
+TEST_F(OpenPublishers, KeepTheirKeyThoughTheEntryThatNamedItIsLost) {
+  const auto keyed_by = [&](std::string key) -> Publisher& {
+    return app_near("a3").publisher("quotes", {}, Sequencing::none, {.key = std::move(key)});
+  };
+  acknowledged(feed->publish({"red"}));
+  Publisher& first = keyed_by("topic");
+  pass(1s);
+  const std::array openings{last_entry_on(primary()), last_entry_on(backup())};
+  for (int count = 0; count < 3; ++count) acknowledged(first.publish({"green"}));
+  first.app().kill();
+  give_up(openings);
+  cluster->history().lost_publishers.insert("quotes");
+  EXPECT_EQ(ending_of(keyed_by("level")), Code::invalid_request);
+  cluster->history().publishers["quotes"].back().ending.reset();  // The checker expects no bad request.
+  acknowledged(keyed_by("topic").publish({"green"}));
   excuse_data_lost_of_publishers();
 }
 

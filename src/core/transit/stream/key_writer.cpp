@@ -4,14 +4,29 @@
 #include "core/transit/stream/settings.h"
 
 namespace weir {
+namespace {
+
+/// The key that the name's values were published with, if it has any. A recovery may have lost the entry that named it.
+std::optional<std::string> key_of_values(const LastValues::Tables& tables, Bytes name) {
+  const auto table = tables.find(name);
+  if (table == tables.end() || table->second.bytes == 0) return std::nullopt;
+  for (const auto& [key, value] : table->second.values) {
+    if (value.stored.empty()) continue;
+    const wire::Publication event = wire::Publication::read(value.stored);
+    const std::string names = wire::key_attributes(event.event, wire::Source(event.publisher).key_positions());
+    return names.substr(0, names.size() - 1);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
 
 Result<KeyWriter::Key> KeyWriter::key_for(const wire::Open& open) const {
   const PublisherTable::Publisher* known = table_.find(open.name);
-  if (open.key.empty()) return Key{known ? known->key : ""};
-  const LastValues::Tables& tables = table_.last_values().tables();
-  const auto values = tables.find(open.name);
-  if (known && known->key != open.key && values != tables.end() && values->second.bytes > 0)
-    return Error{Code::invalid_request, "this name's key is '" + known->key + "'; use another name for another key"};
+  const std::optional<std::string> in_use = key_of_values(table_.last_values().tables(), open.name);
+  if (open.key.empty()) return Key{known ? in_use.value_or(known->key) : ""};
+  if (known && known->key != open.key && in_use && *in_use != open.key)
+    return Error{Code::invalid_request, "this name's key is '" + *in_use + "'; use another name for another key"};
   return Key{std::string(open.key), /*is_required=*/true};
 }
 
