@@ -22,7 +22,12 @@ lead either. `--frames` shows each `Fetch` refused again and again.
 acknowledged. No saved entry that is still needed, 20 to 106, was spoiled on both disks: a2 lost 98 and 100, and a3 lost 45 and 104. Entry 107 was never
 on both, so it was never acknowledged.
 
-**Options, none built.**
+**What was tried.** A snapshot of the broker's own was ended only once every entry in it was saved. Later entries did not join it, and the old snapshot stayed until then. a3's damaged entry would then lie above its snapshot,
+and be dropped as any unsaved one is. The 304 stories about disks, damage and snapshots passed. But a snapshot's last record now follows entries that are beyond it, and a restart must take those up again. It cannot tell them from
+entries that an earlier snapshot has replaced, so it brought back an abandoned entry (`LocalLogTest.DoesNotTakeUpEntries...`). A holder without a partner could also end no snapshot while its last entry was unsaved.
+The last record would have to name the head as well. That was not built: it changes how every restart reads every log, and a mistake there gives wrong answers, where this bug only waits.
+
+**Other options, not built.**
 
 - Let a3 put a placeholder at 107. It must first prove that 107 was never acknowledged, and its snapshot already counts 107, so a publisher's second try
   could be taken for a duplicate. That would turn a wait into a loss.

@@ -68,6 +68,21 @@ TEST_F(LocalLogTest, TakesTheEndsOfTheEpochsThatItLacksFromThePlacement) {
   EXPECT_THAT(epoch_ends_of(local_log, listed), ElementsAre(offset_at(2, 20), offset_at(3, 32), offset_at(4, 33)));
 }
 
+TEST_F(LocalLogTest, DoesNotTakeUpEntriesThatASnapshotHasReplaced) {
+  {
+    Process process(disk);
+    LocalLog& local_log = process.local_log;
+    local_log.append(offset_at(1, 1), "saved");
+    local_log.append(offset_at(1, 2), "abandoned");
+    local_log.write_snapshot(offset_at(1, 1), "received");
+    local_log.note_saved(offset_at(1, 1));
+    local_log.add_to_draft("own");
+    local_log.end_draft(offset_at(1, 1));
+    process.flush();
+  }
+  EXPECT_EQ(Process(disk).local_log.head(), offset_at(1, 1));
+}
+
 /// This shows a known issue. Only saved entries are sure to be on another disk.
 TEST_F(LocalLogTest, StillNeedsADamagedUnsavedEntryBelowItsSnapshot) {
   {
