@@ -83,6 +83,17 @@ TEST(Plan, RefusesToGoOnWithoutItsSecretsAndChangesNothing) {
   EXPECT_TRUE(std::filesystem::exists(folder / "hosts/w2"));
 }
 
+TEST(Plan, RefusesAnOperatorsCredentialThatNobodyCouldUse) {
+  const os::ScratchFolder folder;
+  const Inventory inventory = *inventory_of(three_sites("'w1'"));
+  ASSERT_FALSE(Plan(inventory, folder.path()).write());
+  const std::filesystem::path file = folder / "private/operator.credential";
+  for (const std::size_t bytes : {20, 0}) {
+    std::filesystem::resize_file(file, bytes);
+    EXPECT_THAT(Plan(inventory, folder.path()).write().value_or(Error{}).message, HasSubstr("holds no credential"));
+  }
+}
+
 /// Plans again and again in one folder, as `weir plan` does.
 class PlanningAgain : public testing::Test {
  protected:
