@@ -100,10 +100,16 @@ void FrontEnd::close_channels(ConnectionId connection, bool will_return) {
 /// A connection that a stalled stream has paused cannot confirm checkpoints, and the edge must not blame its sessions.
 /// One that a healthy stream has paused is not excused: its own publishing is the cause, and could go on for ever.
 void FrontEnd::report_paused_connections() {
+  std::set<ConnectionId> paused;
   for (const auto& [log, stream] : logs_.streams()) {
-    if (!stream.stream_writer.is_stalled()) continue;
-    for (const ChannelKey key : stream.stream_writer.paused_channels()) edge_.note_unread(key.connection);
+    for (const ChannelKey key : stream.stream_writer.paused_channels()) {
+      paused.insert(key.connection);
+      if (stream.stream_writer.is_stalled()) edge_.note_unread(key.connection);
+    }
   }
+  // Whichever stream has paused it, no other may take its publishers for dead.
+  for (auto& [log, stream] : logs_.streams())
+    for (const ConnectionId connection : paused) stream.stream_writer.note_unread(connection);
 }
 
 void FrontEnd::work() {

@@ -615,6 +615,38 @@ TEST(ASessionBeyondTheMemoryLimit, StillCannotBeOpenedToUnsubscribe) {
   EXPECTED_TO_FAIL(EXPECT_NO_THROW(open()));
 }
 
+TEST(AHolderWhoseConnectionAnotherStreamHasPaused, KeepsItsNameFromAStandby) {
+  const auto is_sent_away = [](bool is_paused) {
+    SecureCluster secure(Settings().with(setting::pending_bytes, 400'000), /*streams=*/6);
+    secure.add_tenant("acme", R"(,"event_bytes_per_second":1000)");
+    RawConnection& connection = secure.connect("acme");
+    std::map<LogId, std::pair<RawChannel, std::string>> by_stream;
+    for (int n = 0; by_stream.size() < 2 && n < 100; ++n) {
+      const std::string name = fmt::format("p{}", n);
+      const RawChannel channel = secure.open("acme", connection, Role::publisher, name, {}, "n");
+      if (channel.connection == &connection)
+        by_stream[connection.received<wire::Opened>().back().log] = {channel, name};
+    }
+    auto& [holder, name] = by_stream.begin()->second;
+    RawChannel& loader = by_stream.rbegin()->second.first;
+    for (int n = 1; n <= 8 && is_paused; ++n) loader.publish({Event().set("n", n).set("s", std::string(50'000, 'x'))});
+    secure.world().run_for(100ms);
+    RawConnection& standby = secure.connect("acme");
+    wire::Open open{
+        .role = Role::publisher, .name = name, .instance = 2, .claim = wire::kUnclaimed, .is_standby = true};
+    for (int attempt = 0; attempt < 2 && standby.received<wire::StandingBy>().empty(); ++attempt) {
+      open.channel = standby.new_channel();
+      standby.send(open);
+      secure.world().run_for(100ms);
+      for (const wire::Redirect& redirect : standby.received<wire::Redirect>()) open.claim = redirect.claim;
+    }
+    secure.world().run_for(10s);
+    return std::ranges::count(connection.received<wire::Redirect>(), holder.number, &wire::Redirect::channel) > 0;
+  };
+  ASSERT_TRUE(is_sent_away(false)) << "It answers no probe.";
+  EXPECT_FALSE(is_sent_away(true));
+}
+
 TEST(AClaim, DoesNotDependOnWhatOtherTenantsDo) {
   const auto claim_after = [](int names_of_rival) {
     SecureCluster secure;

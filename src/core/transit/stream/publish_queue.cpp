@@ -7,6 +7,7 @@ namespace {
 
 /// A client's window counts only its events. This leaves room for the frames around them.
 constexpr std::size_t kMostBytesForAChannel = 2 * wire::kPublishWindowBytes;
+constexpr std::uint64_t kLightChannelsInAShare = 1024;
 
 Instant allowed_at(const Account* account) { return account ? account->publishing.allowed_at() : Instant::min(); }
 
@@ -18,7 +19,10 @@ PublishQueue::Pressure PublishQueue::pressure(ChannelKey key) const {
   const Channel& channel = found->second;
   const std::uint64_t tenants_bytes = accounts_.queued_event_bytes_of(channel.account);
   if (tenants_bytes > 2 * bytes_for_a_tenant_) return Pressure::excessive;
-  const bool is_over = tenants_bytes > bytes_for_a_tenant_ || channel.frames.size() > kMostBytesForAChannel;
+  // Its connection may carry sessions too, which should not go unread for the backlog of the tenant's other processes.
+  const bool is_light = channel.frames.size() <= bytes_for_a_tenant_ / kLightChannelsInAShare;
+  const std::uint64_t most = is_light ? bytes_for_a_tenant_ * 3 / 2 : bytes_for_a_tenant_;
+  const bool is_over = tenants_bytes > most || channel.frames.size() > kMostBytesForAChannel;
   return is_over ? Pressure::high : Pressure::low;
 }
 

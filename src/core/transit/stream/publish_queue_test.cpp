@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "tests/support/known_issue.h"
+
 namespace weir {
 namespace {
 
@@ -85,6 +87,29 @@ TEST_F(PublishQueueTest, PressureRisesForAChannelBeyondItsWindowAndForATenantBey
 
   for (wire::Channel channel = 1; channel <= 9; ++channel) queue.erase(key(channel));
   EXPECT_EQ(acme.queued_event_bytes, 0u);
+}
+
+struct ATenantOverItsShare : PublishQueueTest {
+  ATenantOverItsShare() { add_backlog_until(kShare); }
+  void add_backlog_until(std::uint64_t bytes) {
+    while (acme.queued_event_bytes <= bytes) queue.push({ConnectionId{2}, ++loaders}, &acme, {.events = window});
+  }
+
+  const std::string window = std::string(wire::kPublishWindowBytes, 'x');
+  wire::Channel loaders = 0;
+};
+
+TEST_F(ATenantOverItsShare, IsStillReadWhereItHasLittleWaitingUntilItHasHalfAsMuchAgain) {
+  queue.push(key(1), &acme, {.events = "order"});
+  EXPECT_EQ(queue.pressure(key(1)), Pressure::low);
+  add_backlog_until(kShare * 3 / 2);
+  EXPECT_EQ(queue.pressure(key(1)), Pressure::high);
+}
+
+/// This shows a known issue.
+TEST_F(ATenantOverItsShare, StillGoesUnreadWhereAPublisherIsBusyButWithinItsWindow) {
+  queue.push(key(1), &acme, {.events = Bytes(window).substr(0, window.size() / 4)});
+  EXPECTED_TO_FAIL(EXPECT_EQ(queue.pressure(key(1)), Pressure::low));
 }
 
 TEST_F(PublishQueueTest, AChannelMayBeErasedWhileItsFrameIsBeingTaken) {

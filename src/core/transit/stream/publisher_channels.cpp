@@ -69,6 +69,11 @@ void PublisherChannels::resume_input() {
   });
 }
 
+void PublisherChannels::note_unread(ConnectionId connection) {
+  auto next = channels_.lower_bound({connection, 0});
+  for (; next != channels_.end() && next->first.connection == connection; ++next) next->second.silent_probes = 0;
+}
+
 /// The connection is still read, since it may carry the very confirmations that will free the room.
 void PublisherChannels::await_room(PublisherChannel& channel, std::string_view name, Duration at_least) {
   channel.retry_at = context_.clock.now + at_least;

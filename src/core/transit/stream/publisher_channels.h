@@ -82,6 +82,8 @@ class PublisherChannels {
 
   void enqueue(ChannelKey key, const PublisherChannel& channel, const wire::Publish& publish, bool is_over_rate);
   void resume_input();
+  /// The connection is not being read, so its publishers' answers to probes cannot come.
+  void note_unread(ConnectionId connection);
   void await_room(PublisherChannel& channel, std::string_view name, Duration at_least = {});
   /// While the disk `is_full` there is room only for refusals, so those that have a sequence go on waiting.
   void redirect_those_awaiting_room(bool is_full);
