@@ -158,12 +158,13 @@ TEST_F(Standby, LeavesAHolderAloneWhoseConnectionCarriesOtherFrames) {
   cluster->network().tamper = [](std::string& frame) {
     bool is_probe = false;
     wire::dispatch<wire::Answered>(frame, [&](const wire::Answered& answer) { is_probe = answer.is_probe; });
-    if (is_probe) frame.assign(1, raw(wire::ClientType::heartbeat));
+    if (is_probe) frame.back() = false;
   };
   for (int count = 0; count < 10; ++count) {
     acknowledged(sibling.publish({"red"}));
     pass(500ms);
   }
+  EXPECT_FALSE(world.counts().contains("broker.publisher_silent"));
   EXPECT_FALSE(standby.opened());
   cluster->network().tamper = nullptr;
 }
