@@ -20,13 +20,13 @@ And a start is passed over if the log did not run beside any later stream before
 | The time of the backup, from the log's own disk | A log that goes back to a cold backup has not seen the restart after it, so that false alarm would come at any age |
 | Choose each log's start by the numbers alone | A stream that started just before the backup looks the same as one that started just after the restore, and the earlier choice loses in silence |
 
-**What is left.** If a log's two holders go back a second time, after a restore of everything that nobody has revealed, that log's break counts as its own. It then says no more of the first restore than if its clients had stopped.
-Before, it was told to everybody if it came within a day, by the same mistake that raised the false alarm.
+**What that broke.** A log's two holders could go back a second time, after a restore of everything that nobody had revealed. That break was rightly lone, and it then swallowed a late client's evidence of the first restore.
+So a start now keeps where the start that it has lost began. A position from before that start, and beyond that point, shows that the lost start was a break too, and the verdict is made again with its `last_seen`.
 
-**Test.** `LateNotice.AGroupThatStartsLongAfter...`, `.SoDoesOneThatStartsDaysAfterThem...`, `.ALateGroupThatHadRestarted...`, `PartialRestore.OfTwoHoldersToARecentColdBackup...` and `tests/model/lone.pml`.
+**Test.** `LateNotice.AGroupThatStartsLongAfter...`, `.SoDoesOneThatStartsDaysAfterThem...`, `.ALateGroupThatHadRestarted...`, `.AGroupThatGoesBackASecondTime...`, `.SoDoesAStream`, `PartialRestore.OfTwoHoldersToARecentColdBackup...` and `tests/model/lone.pml`.
 The last story replaces one that opened an unknown name. Those two holders have session groups too, so unknown names rightly count as lost there, whatever the verdict.
 
-**Cost.** Four more fields in a start, and one each in a mark and a placement. Every broker writes its marks once more after a stream starts, and a stream reads the other streams' placements before it starts.
+**Cost.** Five more fields in a start, one in a mark and two in a placement. Every broker writes its marks once more after a stream starts, and a stream reads the other streams' placements before it starts.
 If a log's holders are down while every stream restarts, and then go back, everybody is told, however long ago that restart was. So they are if the holders go back within five seconds of that restart.
 
 **Found by** the developers, and by an independent test of the fixes for late notices.

@@ -74,7 +74,7 @@ void BindingAudit::report(LogId log, WholeRestore restore, BreakExtent extent) {
 /// One log's break may be all that shows a restore of everything, but not if some stream has stayed up.
 BreakExtent BindingAudit::extent_of(const WholeRestore& restore) {
   const Membership& membership = context_.cluster.membership;
-  if (std::ranges::count(membership.lone_breaks, restore.start) > 0) return BreakExtent::lone;
+  if (std::ranges::count(membership.lone_breaks, restore.key()) > 0) return BreakExtent::lone;
   for (std::uint32_t stream = 0; stream < membership.shape.streams; ++stream)
     if (!restore.may_precede(placements_.of(LogId{stream}).start)) return BreakExtent::unknown;
   return BreakExtent::whole;

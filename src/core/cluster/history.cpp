@@ -4,6 +4,7 @@
 #include <chrono>
 #include <functional>
 #include <numeric>
+#include <utility>
 
 namespace weir {
 
@@ -56,6 +57,16 @@ const LogStart* LogHistory::start_that_lacks(LogPosition position) const {
     return next != starts_.end() && position.offset > next->previous ? &*next : nullptr;
   if (next != starts_.end()) return &*next;
   return starts_.empty() ? nullptr : &starts_.back();  // A clock has been wrong.
+}
+
+std::optional<LogStart> LogHistory::break_widened_by(LogPosition position) const {
+  for (LogStart start : starts_) {
+    if (!start.is_break() || position <= start.lost.after || position.start >= start.lost.id) continue;
+    start.last_seen = std::exchange(start.lost, {}).last_seen;
+    start.is_lone = false;
+    return start;
+  }
+  return std::nullopt;
 }
 
 bool LogHistory::has_break_after(Offset offset) const {

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <compare>
+#include <optional>
 #include <vector>
 
 #include "base/ids.h"
@@ -22,6 +23,13 @@ struct LogPosition {
   friend auto operator<=>(const LogPosition&, const LogPosition&) = default;
 };
 
+/// A start that a log has made, and has lost again. It may have followed a restore that nobody had revealed yet.
+struct LostStart {
+  static constexpr int kFieldNumbers[] = {1, 2, 3};
+  std::uint64_t id = 0, last_seen = 0;  ///< As in LogStart.
+  LogPosition after = {};               ///< The entry from which it went on.
+};
+
 /// A point at which a log went on from disks alone. It is a *break* if saved entries are missing before it.
 struct LogStart {
   enum class Loss : std::uint8_t {
@@ -31,7 +39,7 @@ struct LogStart {
     holes,         ///< A session group has gone on without some entries before `previous`.
   };
 
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12};
   /// About the time of day, which no restore takes back. It rises from one start to the next. It is zero for a break at
   /// a start that an earlier release made. Its lowest byte is Membership::relocations.
   std::uint64_t id = 0;
@@ -47,6 +55,7 @@ struct LogStart {
   std::uint64_t last_seen = 0;
   bool is_lone = false;       ///< Some stream had run from then until this start, and was running still.
   std::uint64_t follows = 0;  ///< The WholeRestore::start that it has been taken to follow, if that is recorded.
+  LostStart lost = {};        ///< The latest that the disks lacked, unless that was lone or afresh.
 
   /// Returns an id that is a little above `least`.
   static std::uint64_t id_above(std::uint64_t least, std::uint32_t relocations);
@@ -63,6 +72,8 @@ struct WholeRestore {
   std::uint64_t start = 0, start_before = 0;
   std::uint64_t last_seen = 0;  ///< That of the broken start.
 
+  /// Tells it from the same start with another `last_seen`, which needs a verdict of its own.
+  std::uint64_t key() const { return start + last_seen; }
   /// Whether the broken log may have been down ever since another log made that start.
   bool may_precede(const LogStart& other) const { return start != 0 && other.number > last_seen; }
   /// Whether a start with that id is near the broken one in time, or later.
@@ -97,6 +108,9 @@ class LogHistory {
   /// Returns null if the position is in this history, or of a copy. Otherwise it returns the start before which it was
   /// lost.
   const LogStart* start_that_lacks(LogPosition position) const;
+  /// If the position shows that a LostStart was a break too, this returns the break that lost it, changed so that it is
+  /// judged in its place.
+  std::optional<LogStart> break_widened_by(LogPosition position) const;
   bool has_break_after(Offset offset) const;
   /// The restore that the latest break shows, unless some stream kept running. It is empty if there is none to report.
   WholeRestore possible_restore() const;

@@ -101,14 +101,14 @@ struct Membership {
   std::uint64_t last_reported_break = 0;  ///< The highest LogStart::id of those breaks. Clearing leaves it.
   bool has_lost_publishers = false;  ///< Some stream has a break, so an unknown name may have had sequence numbers.
   WholeRestore last_restore = {};
-  std::vector<std::uint64_t> lone_breaks = {};  ///< The ids of broken starts through which some stream kept running.
+  std::vector<std::uint64_t> lone_breaks = {};  ///< The keys of the breaks through which some stream kept running.
   /// How often all brokers have come up at new addresses at once, as a copy of the cluster does. See LogStart::id.
   std::uint32_t relocations = 0;
   /// A break that will become `last_restore` if all streams start from their disks, or else join `lone_breaks`.
   WholeRestore suspected_restore = {};
 
   bool has_judged(const WholeRestore& restore) const {
-    return restore.start <= last_restore.start || std::ranges::count(lone_breaks, restore.start) > 0;
+    return restore.start <= last_restore.start || std::ranges::count(lone_breaks, restore.key()) > 0;
   }
   bool has_lost_names() const { return names_lost_in != 0 || names_lost_at != 0; }
   bool has_lost_names_since(std::uint64_t known_break) const {

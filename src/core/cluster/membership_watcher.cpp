@@ -301,7 +301,7 @@ void MembershipWatcher::report_break(LogId log, WholeRestore restore, BreakExten
 
 void MembershipWatcher::rule_out_suspected_restore() {
   Membership membership = context_.cluster.membership;
-  membership.lone_breaks.push_back(std::exchange(membership.suspected_restore, {}).start);
+  membership.lone_breaks.push_back(std::exchange(membership.suspected_restore, {}).key());
   report(membership);
 }
 

@@ -24,7 +24,7 @@ struct Restart {
 /// The directory's record of which brokers hold a log.
 struct Placement {
   static constexpr int kFieldNumbers[] = {1,  2,  3,  4,  5,  6,  7,  8,  9,  10, 11, 12, 13,
-                                          14, 16, 17, 18, 19, 20, 30, 31, 32, 33, 40, 45};
+                                          14, 16, 17, 18, 19, 20, 30, 31, 32, 33, 34, 40, 45};
   Directory::Revision revision = 0;  ///< Zero: the directory has no record of the log, as far as we know.
   Epoch epoch = 0;
   BrokerId primary = kNoBroker, backup = kNoBroker;
@@ -59,7 +59,8 @@ struct Placement {
   Directory::Revision deposed_revision = 0;
   /// The backup has handed the session group over, and had fenced all primaries before itself. See TakeoverFencing.
   bool is_fenced_handover = false;
-  std::uint64_t last_seen = 0;  ///< As in LogStart, for the log's next start. Its saved mark may have a later one.
+  std::uint64_t last_seen = 0;     ///< As in LogStart, for the log's next start. Its saved mark may have a later one.
+  LogPosition started_after = {};  ///< The entry from which `start` went on.
   /// For a stream, the brokers whose word renews its lease (core/log/placement/site_lease.h).
   std::vector<BrokerId> grantors = {};
   /// Sums up which machines had the grantors' names, as far as the primary knew. It heeds no earlier ones.

@@ -1,6 +1,8 @@
 // A loss comes to light late, or only some logs are there to hear of it. Those that come later must still be told.
 
+#include "core/directory/keys.h"
 #include "core/transit/stream/settings.h"
+#include "protocol/directory_value.h"
 #include "tests/sim/stories/restore_story.h"
 
 namespace weir::sim {
@@ -312,6 +314,48 @@ TEST_F(LateNotice, ALateGroupThatHadRestartedJustBeforeTheBackupTellsItsSessions
   EXPECT_EQ(ending_of(running), Code::data_lost);
   pass(30s);
   start(late);
+  expect_to_be_told(sub);
+}
+
+TEST_F(LateNotice, AGroupThatGoesBackASecondTimeStillShowsTheRestore) {
+  begin();
+  Subscriber& absent = absent_reader();
+  back_up_all();
+  Subscriber& running = subscriber("running", "a3");
+  running.life().may_end_with = Code::data_lost;
+  running.app().pause_reading(true);
+  restore_all();
+  const std::array holders{&broker("a3"), &broker("a4")};
+  for (Machine* machine : holders) machine->crash();
+  for (Machine* machine : holders) machine->drive().damage(Damage::rolled_back);
+  for (Machine* machine : holders) machine->start();
+  pass(10s);
+  recover_stuck_logs(/*empty=*/false);
+  running.app().pause_reading(false);
+  EXPECT_EQ(ending_of(running), Code::data_lost);
+  Subscriber& back = successor(absent);
+  pass(10s);
+  EXPECT_EQ(back.ending(), Code::data_lost);
+}
+
+TEST_F(LateNotice, SoDoesAStream) {
+  begin();
+  Subscriber& sub = change_a_filter_after_a_backup("b5");
+  Publisher& pub = feed();
+  excuse(acknowledged(pub.publish({"green"})));
+  pub.app().pause_reading(true);
+  restore_all();
+  const std::array holders{&primary(), &backup()};
+  for (Machine* machine : holders) machine->crash();
+  for (Machine* machine : holders) machine->drive().damage(Damage::rolled_back);
+  for (Machine* machine : holders) machine->start();
+  pass(10s);
+  recover_stuck_logs(/*empty=*/false);
+  pub.app().pause_reading(false);
+  EXPECT_EQ(ending_of(pub), Code::data_lost);
+  pass(5s);
+  const std::string stored = cluster->etcd().keys().at(Membership::kKey).bytes;
+  EXPECT_NE(decode_directory_value<Membership>(directory::value_from(0, {stored, 1}).bytes)->last_restore.start, 0u);
   expect_to_be_told(sub);
 }
 

@@ -257,6 +257,7 @@ void PlacementChange::propose(BrokerId primary, const Replicator& partner) {
     ++next.recovery_count;
     next.start = next_start(next);
     next.last_seen = next.start.last_seen;
+    next.started_after = {storage_.state_machine().history().latest_id(), local_log_.head()};
     const bool is_ordered = state_.forced_reset_count() && !placement_.recovery.is_of_a_restore;
     if (context_.cluster.membership.is_stream(storage_.id())) {
       constexpr std::size_t kMostRestarts = 16;
@@ -286,6 +287,8 @@ LogStart PlacementChange::next_start(const Placement& next) const {
   const std::uint64_t logged = history.latest_id();
   // A start that our copy lacks passes on what was known of it.
   LogStart start = placement_.start.id > logged ? placement_.start : LogStart{};
+  if (start.id != 0 && !start.is_lone && !start.is_afresh)
+    start.lost = {start.id, start.last_seen, placement_.started_after};
   const std::uint64_t now = std::max<std::int64_t>(context_.read_time_of_day() / 1ns, 0);
   start.id = LogStart::id_above(std::max({now, logged, placement_.start.id}) + next.replication_id % kRandomRange,
                                 context_.cluster.membership.relocations);

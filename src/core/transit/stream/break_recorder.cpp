@@ -4,10 +4,11 @@ namespace weir {
 
 bool BreakRecorder::note(LogPosition position) {
   const LogStart* const start = history().start_that_lacks(position);
-  if (!start) return true;
-  const Offset first = start->first;
-  add(*start);
-  return !is_unsaved(first);
+  const Offset first = start ? start->first : 0;
+  if (start) add(*start);
+  if (const std::optional<LogStart> widened = history().break_widened_by(position); widened && replica_.can_append())
+    replica_.append(replica_.state_machine().entry_for_start(*widened));
+  return first == 0 || !is_unsaved(first);
 }
 
 /// A lost offset lies between the last entry that is left of its epoch and the first entry of a later one. That proves
