@@ -42,7 +42,7 @@ TEST_F(RestoreFaults, FoldersThatMissedItAreStillAcceptedIfFiveFindEtcdEmptyFirs
     added.push_back(&cluster->join(0));
     pass(3s);
   }
-  for (Machine* machine : added) machine->gone = true;
+  for (Machine* machine : added) kill_for_good(*machine);
   restore_all();
   bool has_joined = false;
   cluster->on_notice = [&](Machine&, std::string_view what) { has_joined |= what == "etcd_rebuilding"; };
