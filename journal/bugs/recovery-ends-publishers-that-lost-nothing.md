@@ -7,15 +7,15 @@
 **Cause.** The lost entry might have given any name to another process, and nothing that was left said otherwise. So the recovery marked every name's holder as unknown.
 
 **Fix.** Each entry with events says how many entries before it opened no name. If the first such entry after a hole covers the hole, no name changed hands in it. A process then keeps its name if its event IDs
-go on without a gap (`SurvivingPublishers`). One that has sent nothing since is judged when it resumes: it is told `data_lost` if it has had more answers than the stream remembers.
+go on without a gap (`SurvivingPublishers`). One that has sent nothing since [is still told](survivor-of-a-recovery-publishes-an-event-twice.md).
 
-**Not chosen.** Logging each publisher's claim with its requests would take about ten bytes for each publisher in each entry, and would not help an idle one.
+**Not chosen.** Logging each publisher's claim with its requests would take about ten bytes for each publisher in each entry.
 
 *Wrong guess:* that no fix was possible. The argument held only for what the log stored then.
 
 **What remains.** Everybody is still told if no event follows the hole, if a name was opened in it or before the next event, if the epoch changed there, or if the recovery is interrupted or `--empty`.
 In the first case no record can help, since the lost entry may be a takeover and nothing follows it (`NewerThanTheSnapshot.APublisherThatTheLostEntryFenced...`). A publisher that opened its name again after the hole is told too.
 
-**Test.** `OpenPublishers.*`, of which `.AreStillAllTold...` is expected to fail. They replace an expected failure that asked for the wrong thing: its publisher's own event was the lost one, and such a publisher is still told.
+**Test.** `OpenPublishers.*`, of which `.AreStill...` are expected to fail. They replace an expected failure that asked for the wrong thing: its publisher's own event was the lost one, and such a publisher is still told.
 
 **Cost.** Two to five bytes in each entry that has events, in a field that earlier releases ignore. Entries that they wrote prove nothing.

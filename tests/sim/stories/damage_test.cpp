@@ -680,15 +680,12 @@ class OpenPublishers : public NewerThanTheSnapshot {
 TEST_F(OpenPublishers, ThatHaveLostNothingOutliveTheRecovery) {
   Subscriber& sub = subscriber();
   acknowledged(sub.subscribe(1, topic_is("green")));
-  Publisher &idle = publisher("idle"), &active = sequenced("active");
-  acknowledged(idle.publish({"green"}));
+  Publisher& active = sequenced("active");
   acknowledged(active.publish({.topic = "green", .sequence = 1}));
   publish_bulk(*feed, "red", 10);
   until_received(sub, acknowledged(active.publish({.topic = "green", .sequence = 2})));
   give_up_sixth_event();
-  ASSERT_FALSE(idle.ending());
   ASSERT_FALSE(active.ending());
-  until_received(sub, acknowledged(idle.publish({"green"})));
   until_received(sub, acknowledged(active.publish({.topic = "green", .sequence = 3})));
   EXPECT_EQ(ending_of(*feed), Code::data_lost);
   excuse_data_lost_of_publishers();
@@ -714,6 +711,39 @@ TEST_F(OpenPublishers, AreStillAllToldIfNoEventFollowsTheLostEntry) {
   cluster->history().lost_publishers.insert("other");
   give_up_sixth_event();
   EXPECTED_TO_FAIL(EXPECT_FALSE(other.ending()));
+  excuse_data_lost_of_publishers();
+}
+
+/// This shows a known issue.
+TEST_F(OpenPublishers, AreStillToldIfTheyHaveSentNothingSinceTheLostEntry) {
+  Publisher& idle = publisher("idle");
+  acknowledged(idle.publish({"green"}));
+  publish_bulk(*feed, "red", 10);
+  cluster->history().lost_publishers.insert("idle");
+  give_up_sixth_event();
+  EXPECTED_TO_FAIL(EXPECT_FALSE(idle.ending()));
+  excuse_data_lost_of_publishers();
+}
+
+/// Subscribers have had that event, so it must not be sent again.
+TEST_F(OpenPublishers, AreToldIfTheLostEntryHadAnEventWhoseAnswerTheyLack) {
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
+  Publisher& other = publisher("other");
+  acknowledged(other.publish({"green"}));
+  publish_bulk(*feed, "red", 5);
+  hold(primary().host(), feed->app().host());
+  const Publication& unanswered = feed->publish({.topic = "red", .payload_bytes = 1000});
+  until_received(sub, unanswered);
+  cluster->cut({&feed->app().host()}, cluster->hosts_other_than(feed->app().host()));
+  acknowledged(other.publish({"green"}));
+  pass(2s);
+  give_up_sixth_event();
+  release_all();
+  pass(15s);
+  EXPECT_FALSE(unanswered.acknowledged());
+  EXPECT_EQ(feed->ending(), Code::data_lost);
+  EXPECT_FALSE(other.ending());
   excuse_data_lost_of_publishers();
 }
 

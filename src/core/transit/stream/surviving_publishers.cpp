@@ -38,7 +38,9 @@ void SurvivingPublishers::note(Offset, const PublisherTable::RequestsTaken& requ
   if (found == survivors_.end()) return;
   if (found->second.holes_passed == holes_)
     found->second.taken = requests.through;
-  else if (requests.through != found->second.taken)
+  else if (requests.through == found->second.taken)
+    found->second.holes_passed = holes_;
+  else
     survivors_.erase(found);
 }
 
@@ -46,7 +48,7 @@ std::string SurvivingPublishers::snapshot_of(const StateMachine& machine) const 
   Buffer states;
   for (const auto& [name, survivor] : survivors_) {
     const PublisherTable::Publisher* const found = static_cast<const PublisherTable&>(machine).find(name);
-    if (!found || unexplained_after_) continue;
+    if (!found || unexplained_after_ || survivor.holes_passed != holes_) continue;
     PublisherTable::Publisher publisher = *found;
     publisher.is_lost = false;
     publisher.is_sequence_lost = survivor.is_sequence_lost;

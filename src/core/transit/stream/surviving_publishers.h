@@ -6,7 +6,8 @@ namespace weir {
 
 /// Finds the processes that still hold their names and have lost nothing, although a recovery has given up entries that
 /// the PublisherTable needs. Later entries must show that no name was opened in those, and that the process's events go
-/// on without a gap. One that has sent nothing since is judged when it resumes, by the answers that it has had.
+/// on without a gap. One that has sent nothing since does not count: a lost entry may have had an event which was
+/// delivered but not answered, and which it would send again.
 class SurvivingPublishers : public StateMachine::Survivors {
  public:
   /// The table has applied every entry up to `head`.
