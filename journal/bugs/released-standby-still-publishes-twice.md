@@ -14,6 +14,8 @@ Two other ways were weighed. Remembering the instances that stood by misses one 
 
 **What is left.** A standby that was paused from before the upgrade until after the change has had no claim. Its Open is that of a new process, so only refusing both would stop it.
 That client keeps the last number that StandingBy gave it, but sends it in no frame, so no question can tell the two apart either.
+Refusing both was built: every standby of 0.2.0 got `forbidden` once its tenant's right had changed. That ended the sleeper, but `test_a_released_standby_is_ended...` then failed, since no new process of that release could
+start as a standby ever again. Released clients must keep working, and that would break them in plain use, so it was undone.
 `test_one_that_slept_through_the_upgrade_is_not_yet_ended` is expected to fail.
 Nor can the name's last number be carried over to its other spelling. A public name is shared, so that number may be another tenant's, and this one's events would then be dropped as duplicates.
 

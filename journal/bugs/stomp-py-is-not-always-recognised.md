@@ -21,8 +21,13 @@ that ends no frame, or a frame that nobody asked for, and each breaks a client t
 That leaves sending no heartbeats over plain TCP, which CONNECTED may say. It was not built. Both releases send them, and they are the only way for a STOMP client to notice a broker that has frozen, so every such
 client would hang for the sake of one library.
 
-**Fix.** None. Fewer signs would serve these two cases, and would break more sound clients that happen to sort their headers.
+Offering none only if CONNECT has a single version and sorted headers was built, and undone. CONNECT alone is too weak a sign: `accept-version`, `heart-beat`, `host` is the order in which anyone might write it,
+so sound clients would lose their heartbeats. So would Python's, which could then hang on a frozen broker.
 
-**Test.** `test_pythons_client_does_not_yet_get_it...` and `test_pythons_client_does_not_yet_get_a_receipt...`, which are expected to fail.
+**Fix.** Only of the RECEIPT. A SEND with sorted headers, `content-length` and `receipt` now counts as a SUBSCRIBE with `ack` does. With `with_connect_command` both cases remain: fewer signs would break more sound clients that happen to sort their headers.
+
+**Cost.** A publisher that shows all the signs and asks for heartbeats gets the NUL too.
+
+**Test.** `test_pythons_client_gets_its_first_receipt...`. For what remains, `test_pythons_client_does_not_yet_get_it...` and `test_pythons_client_does_not_yet_get_a_receipt...`, which are expected to fail.
 
 **Found by** independent tests of the earlier fixes.

@@ -5,7 +5,7 @@
 **Cause.** [The earlier fix](stomp-py-loses-the-message-after-a-burst-of-slow-ones.md) asked which client it was only when it sent
 a heartbeat, and cannot tell before SUBSCRIBE.
 
-**Fix.** It asks at each of the client's frames too. A RECEIPT that comes before the first SUBSCRIBE is [still not protected](stomp-py-is-not-always-recognised.md).
+**Fix.** It asks at each of the client's frames too. A RECEIPT that comes before the first SUBSCRIBE was [protected later](stomp-py-is-not-always-recognised.md).
 
 **Test.** `Stomp.PythonsClientGetsTheNulAfterHeartbeatsThatCameBeforeItSubscribed`.
 

@@ -6,7 +6,9 @@
 
 **Cause.** [Untyped text](../key-equality.md) is a key by its spelling, and is shown as its number. Only C++ and STOMP can read the spelling.
 
-**Fix.** None was built. These were weighed:
+**What failed.** A fraction that ends in a zero was shown as text. The two keys then looked different, but `test_a_key_is_the_same_from_a_table_and_from_json` failed, since text that is shown so is only text as a key. It was undone.
+
+**Fix.** None. These were weighed too:
 
 | Way | Why not |
 |---|---|

@@ -109,8 +109,11 @@ class StompClients(SecureTest):
         with self.expected_to_fail("'last' != 'next'"):
             self.assertEqual(first, "next")
 
-    def test_pythons_client_does_not_yet_get_a_receipt_after_a_slow_start_unless_it_subscribes(self):
-        first = self.first_after_a_slow_start(subscribes=False)
+    def test_pythons_client_gets_its_first_receipt_after_a_slow_start(self):
+        self.assertEqual(self.first_after_a_slow_start(subscribes=False), "next")
+
+    def test_pythons_client_does_not_yet_get_a_receipt_with_connect(self):
+        first = self.first_after_a_slow_start(subscribes=False, with_connect_command=True)
         with self.expected_to_fail("'last' != 'next'"):
             self.assertEqual(first, "next")
 

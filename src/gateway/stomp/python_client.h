@@ -15,17 +15,19 @@ class PythonClientSigns {
       said_stomp_ = frame.command == "STOMP";
       is_possible_ = frame.find("accept-version").value_or(",").find(',') == Bytes::npos;
     } else if (frame.command == "SUBSCRIBE") {
-      has_subscribed_ = true;
+      has_shown_enough_ = true;
       is_possible_ &= frame.find("ack").has_value();
+    } else if (frame.command == "SEND") {
+      has_shown_enough_ |= frame.find("content-length") && frame.find("receipt");
     }
     is_possible_ = is_possible_ && std::ranges::is_sorted(frame.headers, {}, &Header::name);
   }
   /// It begins with CONNECT only if told to, and most other clients always do. So such a client counts only while it
   /// `owes_acks`, when it may be busy and a later ACK would make the loss final.
-  bool are_enough(bool owes_acks) const { return is_possible_ && has_subscribed_ && (said_stomp_ || owes_acks); }
+  bool are_enough(bool owes_acks) const { return is_possible_ && has_shown_enough_ && (said_stomp_ || owes_acks); }
 
  private:
-  bool is_possible_ = false, has_subscribed_ = false, said_stomp_ = false;
+  bool is_possible_ = false, has_shown_enough_ = false, said_stomp_ = false;
 };
 
 }  // namespace weir::stomp
