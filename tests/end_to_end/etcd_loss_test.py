@@ -265,6 +265,7 @@ class EtcdLossWithSecurity(EtcdDisks, SecureTest):
         wait_until(lambda: "awaiting_brokers" in (self.folder / "processes.log").read_text(), "the wait to be logged")
         order = ["rebuild-etcd", "--plan", self.plan, "--without", "a2"]
         self.assert_refused(weir(*order, "--timeout", 1), "only a1 reached etcd")
+        self.assert_refused(weir(*order, "--timeout", 1), "a rebuild may still begin without a2")
         self.assertIn("at generation 1", weir(*order, "--without", "a3").stdout)
         self.assertIn("operator", self.tenant("list"))
 

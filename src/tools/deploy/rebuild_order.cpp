@@ -30,11 +30,13 @@ struct Cluster {
 };
 
 /// A few brokers that find etcd empty begin no rebuild until they have heard of all the others.
-Error excuse_from_rebuild(Store& store, const std::set<std::string>& without) {
+/// `has_excused` is set once etcd may have the names.
+Error excuse_from_rebuild(Store& store, const std::set<std::string>& without, bool& has_excused) {
   const Store::Answer stored = get(store, LatestStarts::kKey).get();
   if (!stored.reached) return kUnreachable;
   auto latest = decode_directory_value<LatestStarts>(stored.value.bytes);
   if (!latest) return {Code::unavailable, "no broker with data has reached etcd; a new cluster needs weir init"};
+  has_excused = !without.empty();
   bool has_changed = false;
   for (const std::string& name : without) has_changed |= latest->excuse(name);
   const auto swap = [&](auto done) {
@@ -45,11 +47,11 @@ Error excuse_from_rebuild(Store& store, const std::set<std::string>& without) {
                                  " reached etcd; start the others, or leave them out"};
 }
 
-Result<Cluster> read_cluster(Store& store, const std::set<std::string>& without) {
+Result<Cluster> read_cluster(Store& store, const std::set<std::string>& without, bool& has_excused) {
   const Store::Answer stored_root = get(store, Root::kKey).get();
   if (!stored_root.reached) return kUnreachable;
   const auto root = decode_directory_value<Root>(stored_root.value.bytes);
-  if (!root) return excuse_from_rebuild(store, without);
+  if (!root) return excuse_from_rebuild(store, without, has_excused);
   const Store::Answer stored = get(store, directory::prefix_of(root->generation) + Membership::kKey).get();
   if (!stored.reached) return kUnreachable;
   auto membership = decode_directory_value<Membership>(directory::value_from(root->generation, stored.value).bytes);
@@ -105,8 +107,9 @@ std::string leave_order(Store& store, const Cluster& cluster, const RebuildOrder
 
 Result<std::uint64_t> rebuild_by_order(Store& store, const std::set<std::string>& without, Instant deadline,
                                        const std::function<void(const std::string&)>& on_waiting) {
+  bool has_excused = false;
   for (std::optional<RebuildOrder> order;; std::this_thread::sleep_for(kPollInterval)) {
-    const Result<Cluster> cluster = read_cluster(store, without);
+    const Result<Cluster> cluster = read_cluster(store, without, has_excused);
     if (cluster) {
       const Root& root = cluster->root;
       if (order && root.is_complete && root.generation > order->replaces) return root.generation;
@@ -118,8 +121,10 @@ Result<std::uint64_t> rebuild_by_order(Store& store, const std::set<std::string>
     }
     const std::string why = cluster ? leave_order(store, *cluster, *order) : cluster.error().message;
     if (Instant::clock::now() > deadline) {
-      return Error{Code::unavailable,
-                   (order ? "the order stands, but the rebuild has not finished: " : "nothing was ordered: ") + why};
+      if (order) return Error{Code::unavailable, "the order stands, but the rebuild has not finished: " + why};
+      if (!has_excused) return Error{Code::unavailable, "nothing was ordered: " + why};
+      return Error{Code::unavailable, fmt::format("a rebuild may still begin without {}, so run this again: {}",
+                                                  directory::listed({without.begin(), without.end()}), why)};
     }
     on_waiting(why);
   }
