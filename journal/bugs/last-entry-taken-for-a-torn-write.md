@@ -23,14 +23,13 @@ for damage. A stamp in each sector would not tell a ruined sector from an old on
 (`SegmentWriter::use_spare_as`), and that rule is gone. `FileDiskTest.ALaterSegmentHasNothing...` and `ABadLastEntry.IsToldFromATornOne...` show it. While flushes are small, every segment is therefore written twice.
 Larger ones go into space that is merely allocated, which [took up to twice as long](../disk.md) with few brokers on a disk, and four times with 80. It has not been measured again.
 
-Damage to a record's first or last fields has [an entry of its own](last-entry-with-ruined-fields-passes-for-a-torn-write.md).
+Damage to a record's first or last fields has [an entry of its own](last-entry-with-ruined-fields-passes-for-a-torn-write.md), and so has [damage that imitates a tear or another record](damage-beside-zeros-passes-for-a-torn-write.md).
 
 **What failed.** No fix is possible for damage that leaves the very bytes that a power cut can leave, such as a record whose end is blank. Take one
 run in which the power fails during both holders' last flush, and another in which those flushes end, the entry is acknowledged, the power fails, and
 damage then undoes the same sectors. The disks are alike byte for byte, and the first run must go on by itself. Waiting for a second flush before each
 acknowledgement would double its latency, and the argument would still hold for damage to both flushes, which usually share a block.
 `TheLastEntry.PassesForATornWrite...` shows this.
-Nor is damage caught that turns the first fields into those of another record which could lie just there.
 Calling all bytes after the last intact record damage, unless they are zeros, stopped logs after plain power cuts in 26 of 800 seeds, since the simulator's disks then reused files without erasing them.
 Writing the small record on an exhausted disk too was tried, and used up the reserve (`SmallDisks.HaveRoomForABurstOfNewSessions`).
 

@@ -13,7 +13,7 @@ suspect such an entry, or one does and the other's disk is lost.
 **Cost.** If both holders stop and each has such bytes, every log that they share and that has had no entry since waits for `weir recover`, though most lost nothing. The files of 0.1.0 and 0.2.0 keep their old rule.
 
 **What failed.** At first such bytes counted as one entry. An independent test ruined the last block of each disk, and the two began at different entries, so the log went on. They now stand for any number (`LocalLog::spoiled_at_most`).
-The same test found that a body with a sector of zeros excused a ruined end. Damage within such a body still passes for a tear, since nothing shows that its zeros were meant.
+The same test found that a body with a sector of zeros excused a ruined end. Damage within such a body was [fixed later](damage-beside-zeros-passes-for-a-torn-write.md).
 
 **Wrong guess.** That one end of the record must be intact. A ruined sector takes both ends of a small record, and is the likelier damage.
 

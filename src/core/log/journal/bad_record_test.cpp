@@ -6,7 +6,6 @@
 
 #include "core/log/journal/journal.h"
 #include "core/log/settings.h"
-#include "tests/support/known_issue.h"
 #include "tests/support/memory_disk.h"
 
 namespace weir {
@@ -144,11 +143,50 @@ TEST(ABadLastEntry, IsKnownToBeDamagedIfItsEndIsOverwrittenThoughItsBodyIsBlank)
   EXPECT_TRUE(is_found_spoiled(bytes.replace(bytes.size() - 8, 8, 8, '?')));
 }
 
-/// This shows a known issue. The blank sector may be one that was never written.
-TEST(ABadLastEntry, IsNotYetKnownToBeDamagedWithinABodyThatHasABlankSector) {
-  std::string bytes = Segment(400, std::string(1500, 0) + std::string(100, 'b')).bytes;
-  bytes.replace(bytes.size() - 50, 8, 8, '?');
-  EXPECTED_TO_FAIL(EXPECT_TRUE(may_be_spoiled(bytes)));
+TEST(ABadLastEntry, IsKnownToBeDamagedWithinABodyThatHasABlankSector) {
+  for (const std::size_t first_bytes : {0, 400}) {
+    std::string bytes = Segment(first_bytes, std::string(1500, 0) + std::string(100, 'b')).bytes;
+    bytes.replace(bytes.size() - 50, 8, 8, '?');
+    EXPECT_TRUE(is_found_spoiled(bytes));
+  }
+}
+
+TEST(ABadLastEntry, IsKnownToBeDamagedAnywhereThoughItsBodyIsBlank) {
+  const Segment segment(400, std::string(1500, 0));
+  for (std::size_t from = segment.last.byte_offset; from + 2 <= segment.bytes.size(); ++from) {
+    std::string bytes = segment.bytes + std::string(5000, 0);
+    EXPECT_TRUE(may_be_spoiled(bytes.replace(from, 2, 2, '?'))) << from - segment.last.byte_offset;
+  }
+}
+
+TEST(ABadLastEntry, IsNotTakenForAnotherRecordIfDamageGivesItThatOnesFields) {
+  const Segment segment(400, 700);
+  // The first field is the log. These make it another log's entry, and a record of another kind.
+  for (const Bytes forged : {"\x10\x04", "\x08\x03"}) {
+    std::string bytes = segment.bytes;
+    bytes.replace(segment.last.byte_offset + kRecordHeaderBytes, forged.size(), forged);
+    EXPECT_TRUE(may_be_spoiled(bytes));
+  }
+}
+
+TEST(ABadLastEntry, IsNeverCalledDamagedIfItIsTornAndHasBlankSectorsOfItsOwn) {
+  // The record begins, and ends, near the edge of a sector. In one case a sector has only its length's low byte, a
+  // zero.
+  bool has_had_blank_start = false;
+  for (std::size_t first_bytes = 472; first_bytes < 488; ++first_bytes) {
+    for (const std::size_t last_bytes : {476, 484, 490, 491, 492}) {
+      const Segment segment(first_bytes, std::string(2 * kSector, 0) + std::string(last_bytes, 'b'));
+      const std::size_t start = segment.last.byte_offset, size = segment.bytes.size(), sectors = size / kSector + 1;
+      has_had_blank_start |= start == kSector - 1 && segment.bytes[start] == 0;
+      for (unsigned written = 0; written < 1u << sectors; ++written) {
+        std::string bytes = segment.bytes + std::string(kSector, 0);
+        for (std::size_t at = start; at < size; ++at)
+          if ((written >> at / kSector & 1) == 0) bytes[at] = 0;
+        EXPECT_FALSE(may_be_spoiled(bytes)) << first_bytes << " " << last_bytes << " " << written;
+      }
+    }
+  }
+  EXPECT_TRUE(has_had_blank_start);
 }
 
 TEST(ABadLastEntry, IsNeverCalledDamagedIfOnlySomeOfItsSectorsWereWritten) {

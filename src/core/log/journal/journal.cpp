@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/protobuf.h"
+#include "core/log/journal/bad_record.h"
 #include "core/log/journal/segment_scanner.h"
 #include "core/log/metrics.h"
 #include "core/log/settings.h"
@@ -83,6 +84,7 @@ Location Journal::write(Record record) {
   if (byte_offset_ > 0 && byte_offset_ + record.body.size() > context_.settings[setting::segment_bytes])
     start_segment();
   record.nonce = secret_ ? nonce_of_erased_file(XXH3_64bits_withSeed(&segment_, sizeof segment_, secret_)) : 0;
+  record.check = secret_ ? check_of(record, byte_offset_) : 0;
   if (unsent_.capacity() == 0) unsent_ = disk_.take_buffer();
   const std::size_t start = unsent_.size();
   unsent_.room(kRecordHeaderBytes + proto::max_size(record));

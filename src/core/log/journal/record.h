@@ -14,7 +14,7 @@ namespace weir {
 struct Record {
   enum class Kind : std::uint8_t { entry, older_entry, snapshot, draft_part, draft_end, test, trimmed };
   static constexpr Kind kLastKind = Kind::trimmed;
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 8, 7};
   Kind kind = Kind::entry;
   LogId log = kNoLog;
   /// For a snapshot, a draft's end or `trimmed`: how far the log is trimmed. For a part of a draft: its index.
@@ -22,6 +22,7 @@ struct Record {
   Offset offset = 0;
   Offset saved = 0;  ///< What was known to be on both disks when this was written.
   Bytes body;
+  std::uint64_t check = 0;  ///< The Journal sets it, with check_of(). It is zero up to version 0.2.0.
   /// The Journal sets it. It is the same throughout a segment, and no client can know it. So a search for the next
   /// record after damage cannot be misled by a payload that imitates one. It must stay the last member.
   std::uint32_t nonce = 0;

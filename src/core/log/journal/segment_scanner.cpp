@@ -32,7 +32,7 @@ std::optional<Record> SegmentScanner::next() {
     const std::uint64_t end_of_bad = examine(expected, record ? at_.byte_offset : kLastByteOffset);
     if (record)
       record = record_at(at_.byte_offset);  // Its body must lie in the piece that is kept.
-    else if (!was_file_erased(nonce_) && std::ranges::any_of(bad_entries_, &BadRecord::has_no_blank_sector))
+    else if (!was_file_erased(nonce_) && std::ranges::any_of(bad_entries_, &BadRecord::has_every_sector))
       may_have_old_contents_ |= !is_blank_from(end_of_bad);
   }
   if (!record) return std::nullopt;
@@ -65,7 +65,7 @@ std::uint64_t SegmentScanner::examine(std::uint64_t byte_offset, std::uint64_t e
     const Location at{at_.segment, static_cast<std::uint32_t>(byte_offset)};
     const std::optional<BadRecord> bad = count < kMostBadRecordsInARow ? bad_record_at(at, end) : std::nullopt;
     const bool is_explained =
-        bad && (bad->remains.are_fields_certain || bad->remains.was_written_whole || bad->has_no_blank_sector);
+        bad && (bad->remains.are_fields_certain || bad->remains.was_written_whole || bad->has_every_sector);
     if (!is_explained && is_ruined(at, end)) ruins_.push_back(at);
     if (!bad) break;
     if (bad->is_entry) bad_entries_.push_back(*bad);
@@ -103,7 +103,7 @@ std::vector<Remains> SegmentScanner::remains(std::uint64_t segment_bytes) const 
   std::vector<Remains> all;
   for (const BadRecord& entry : bad_entries_)
     all.emplace_back(entry.remains).was_written_whole |=
-        entry.has_no_blank_sector && !may_have_old_contents_ && (entry.was_file_erased || would_show_old_contents);
+        entry.has_every_sector && !may_have_old_contents_ && (entry.was_file_erased || would_show_old_contents);
   for (const Location& at : ruins_) all.push_back({.was_written_whole = true, .at = at});
   return all;
 }
