@@ -88,6 +88,35 @@ TEST_F(Replaying, AnIdInABurstIsTheExactStart) {
   }
 }
 
+TEST_F(Replaying, AnIdInABurstHasOtherPublishersEventsOfItsTime) {
+  plan.settings[setting::keep] = 1h;
+  begin();
+  App& app = app_near("a3");
+  Publisher &feed = app.publisher("feed"), &other = app.publisher("other");
+  acknowledged(feed.publish({"oak"}));
+  Subscriber& live = screen();
+  acknowledged(live.subscribe(1, everything()));
+  acknowledged(other.publish({"oak"}));
+  primary().time_of_day_error = -1s;  // The stream's time stands still until the clock has caught up.
+  cluster->history().clock_was_wrong = true;
+  for (int count = 0; count < 500; ++count)
+    for (Publisher* each : {&other, &feed}) each->publish({.topic = "oak", .payload_bytes = 1000});
+  until([&] { return live.received().size() == 1001; });
+  pass(2s);
+  const std::vector<Receipt> all = live.record().receipts;
+  for (std::size_t first = 99; first < all.size(); first += 100) {
+    const Receipt& start = all[first];
+    std::vector<std::uint64_t> expected;
+    for (const Receipt& each : all)
+      if (each.publisher == start.publisher ? each.number >= start.number : each.time >= start.time)
+        expected.push_back(each.serial);
+    Subscriber& subscriber = screen({}, ReplayStart{.publisher = start.publisher, .number = start.number});
+    acknowledged(subscriber.subscribe(1, everything()));
+    until_received(subscriber, cluster->history().events[expected.back()]);
+    EXPECT_EQ(subscriber.received(), expected);
+  }
+}
+
 TEST_F(Replaying, ALaterProcessGetsNothingFromBeforeTheStart) {
   plan.settings[setting::keep] = 1h;
   begin();

@@ -265,7 +265,8 @@ void StreamQueries::take_sought_event(Task& task, flow::Stream stream, Query::Pa
   for (Reader in(page.rows.view()); !in.empty();) {
     const EventView event(in.sized_bytes());
     if (session.account && !session.account->entitlement.accepts(event)) continue;
-    if (earlier && !earlier->accept(stream, page.answer.start + 1, event)) continue;
+    const Offset entry = std::max(page.answer.start + 1, page.answer.early_through);  // 0.2.0 gives only the start.
+    if (earlier && !earlier->accept(stream, entry, event)) continue;
     task.exact_start.time = std::max(task.exact_start.time, page.answer.time);
     task.stream_of_id = stream;
   }

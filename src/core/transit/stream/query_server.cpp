@@ -9,9 +9,10 @@ namespace {
 
 constexpr std::int64_t kWorkOfQueriesInATurn = 250'000;
 
-/// Sets `time` and `found` when it meets the event itself.
-LogSearch::Test is_before_event(std::string publisher, std::uint64_t number, wire::EventTime& time, Buffer& found) {
-  return [publisher = std::move(publisher), number, &time, &found](Bytes entry) {
+/// Sets the last three when it meets the event itself.
+LogSearch::Test is_before_event(std::string publisher, std::uint64_t number, wire::EventTime& time,
+                                wire::EventTime& previous_time, Buffer& found) {
+  return [publisher = std::move(publisher), number, &time, &previous_time, &found](Bytes entry) {
     std::optional<bool> is_before;
     const bool is_found = !found.empty();
     StreamEntry::read(entry).for_each_event([&](const wire::Publication& event) {
@@ -20,6 +21,7 @@ LogSearch::Test is_before_event(std::string publisher, std::uint64_t number, wir
       is_before = event.number < number;
       if (event.number != number || is_found) return;
       time = source.time();
+      previous_time = PublisherTable::stamp_of(entry).previous_time;
       encode(found, event.event);
     });
     return is_before;
@@ -68,8 +70,9 @@ void QueryServer::on(Link from, const flow::FindStart& request) {
     query.time = request.time;
     query.time_comes_at = context_.clock.now + std::max<Duration>(time - now, 0s);
   } else {
-    query.id_search.emplace(table_.find(request.publisher) ? replica_.committed() : 0,
-                            is_before_event(std::string(request.publisher), request.number, query.time, query.rows));
+    query.id_search.emplace(
+        table_.find(request.publisher) ? replica_.committed() : 0,
+        is_before_event(std::string(request.publisher), request.number, query.time, query.previous_time, query.rows));
   }
 }
 
@@ -133,6 +136,21 @@ QueryServer::Outcome QueryServer::advance_scan(Query& query, std::int64_t& budge
   return is_last ? Outcome::finished : Outcome::has_more;
 }
 
+/// The burst is sought by equal times, so a clock that has gone back does not mislead the search.
+LogSearch::Progress QueryServer::seek_id(Query& query, LocalLog& log, std::int64_t& budget) {
+  if (!query.burst_search) {
+    const LogSearch::Progress progress = query.id_search->run(log, budget);
+    if (progress != LogSearch::Progress::done || query.time == 0 || query.previous_time != query.time) return progress;
+    query.burst_search.emplace(query.id_search->before_the_rest(), [&query](Bytes entry) -> std::optional<bool> {
+      if (StreamEntry::read(entry).events.empty()) return std::nullopt;
+      const PublisherTable::Stamp stamp = PublisherTable::stamp_of(entry);
+      if (stamp.time == query.time) query.previous_time = stamp.previous_time;
+      return stamp.time != query.time;
+    });
+  }
+  return query.burst_search->run(log, budget);
+}
+
 QueryServer::Outcome QueryServer::advance_search(Query& query, std::int64_t& budget) {
   LocalLog& log = replica_.local_log();
   if (!log.is_complete()) return Outcome::waits;  // What it seeks may be among the entries that are being fetched.
@@ -150,7 +168,7 @@ QueryServer::Outcome QueryServer::advance_search(Query& query, std::int64_t& bud
   }
   if (replica_.committed() < query.awaited) return Outcome::waits;
   const LogSearch::Progress progress =
-      query.id_search ? query.id_search->run(log, budget) : query.start_search->run(log, budget);
+      query.id_search ? seek_id(query, log, budget) : query.start_search->run(log, budget);
   if (progress == LogSearch::Progress::awaits_disk) return Outcome::waits;
   if (progress == LogSearch::Progress::out_of_budget) return Outcome::has_more;
   flow::QueryAnswer answer{.flow = query.flow, .is_last = true, .rows = query.rows.view(), .time = query.time};
@@ -162,6 +180,9 @@ QueryServer::Outcome QueryServer::advance_search(Query& query, std::int64_t& bud
     answer.start = query.id_search->before_the_rest();
     const LocalLog::Iterator entry = log.after(std::max(answer.start, log.trimmed()));
     answer.early_through = entry == log.end() ? answer.start : entry->offset;
+    // If events of that time are missing, the replay begins before the gap, or before what has been trimmed.
+    if (const std::optional<LogSearch>& burst = query.burst_search)
+      answer.start = query.previous_time == query.time ? burst->last_before() : burst->before_the_rest();
     if (!is_within_keep(query.time)) answer = {.flow = query.flow, .is_last = true};
     answer.clock = context_.read_time_of_day() / 1ns;
   }

@@ -48,6 +48,9 @@ class QueryServer {
     std::optional<ValueScan> scan;
     Buffer rows;
     std::optional<LogSearch> id_search;
+    /// It follows `id_search` if earlier entries have events of the same time, and finds the first of those.
+    std::optional<LogSearch> burst_search;
+    wire::EventTime previous_time = 0;  ///< That of the event before the earliest entry found so far with `time`.
     std::optional<flow::HoldStart> hold;
     std::optional<Offset> times_after;
     std::ptrdiff_t entries_to_skip = 0;  ///< After the next one whose time is read.
@@ -63,6 +66,7 @@ class QueryServer {
   Outcome advance_scan(Query& query, std::int64_t& budget);
   Outcome advance(Query& query, std::int64_t& budget);
   Outcome advance_search(Query& query, std::int64_t& budget);
+  static LogSearch::Progress seek_id(Query& query, LocalLog& log, std::int64_t& budget);
   Outcome advance_times(Query& query, std::int64_t& budget);
   Outcome advance_hold(Query& query);
   Outcome refuse(const Query& query);
