@@ -123,7 +123,13 @@ OnDelivery SessionChannel::with_conflation(bool conflates, OnDelivery on_event) 
 void SessionChannel::on(const wire::Left& left) {
   const Delivery delivery = delivery_of(left.source, left.number, left.key, left.subscriptions);
   std::uint64_t& highest = inbox_.highest(listener_, delivery.publisher, left.number);
-  if (left.number < highest || (conflate_ > 0s && is_of_an_older_series(delivery))) return;
+  if (left.number < highest) return;
+  if (left.subscriptions.empty()) {
+    highest = left.number;
+    if (on_spared_ && !is_stopped_) on_spared_(delivery);
+    return inbox_.note_repeat(listener_, delivery, wire::Source(left.source).kind() == wire::Source::Kind::replaced);
+  }
+  if (conflate_ > 0s && is_of_an_older_series(delivery)) return;
   if (std::exchange(inbox_.last_left(listener_, delivery.publisher, left.number), left.number) == left.number)
     return inbox_.note_repeat(listener_, delivery, /*is_leave=*/true);
 

@@ -68,6 +68,8 @@ class SessionChannel final : public Channel {
   void on(const wire::SnapshotIncomplete& notice);
   void on(const wire::SnapshotOutdated& notice);
   void on(const wire::Left& left);
+  /// For an owner that keeps the bookmark itself. It is called in order with the events. See wire::Left.
+  void call_when_spared(std::function<void(const Delivery&)> on_spared) { on_spared_ = std::move(on_spared); }
   void on(const wire::Existed& existed) { existed_.insert(existed.change); }
   void on(const wire::Listed& page);
   void on(const wire::CaughtUp& notice);
@@ -128,7 +130,7 @@ class SessionChannel final : public Channel {
   std::chrono::milliseconds conflate_;
   Instant interval_ends_at_;
   std::optional<ReplayStart> from_;
-  std::function<void(const Delivery&)> on_snapshot_, on_left_;
+  std::function<void(const Delivery&)> on_snapshot_, on_left_, on_spared_;
   std::function<void(SubscriptionId, const Error&)> on_snapshot_end_;
   std::map<std::uint64_t, Snapshot> snapshots_;     ///< By the numbers of unanswered changes.
   std::map<SubscriptionId, std::string> outdated_;  ///< The selectors of snapshots that have yet to be asked for again.

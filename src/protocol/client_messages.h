@@ -435,6 +435,9 @@ struct SnapshotOutdated {
 
 /// That event has deleted its key, or has replaced a value that these subscriptions accepted with one that they reject.
 /// It comes directly after any delivery of the event, and may come again as that may.
+///
+/// One without subscriptions or a key says only that a conflating session was spared that event, or that leave if the
+/// source's kind is `replaced`. The client's bookmark must cover it. It is sent only after `takes_receipts`.
 struct Left {
   static constexpr auto kType = ClientType::left;
   static constexpr std::size_t kRequiredFields = 5;

@@ -89,6 +89,18 @@ class Keys(WeirTest):
         self.kill(edge)
         self.assertEqual(screen.change("unsubscribe", 2)["attributes"], {"symbol": "A", "price": 500})
 
+    def test_a_plain_process_gets_no_older_value_that_a_conflating_one_was_spared(self) -> None:
+        self.start()
+        stop(self.subscribe("a1", "screen", "price >= 0").process)
+        self.quote({"symbol": "A", "price": 1})
+        stop(self.process)
+        self.start()  # The feed's next IDs are of another series.
+        self.quote({"symbol": "A", "price": 2}, {"symbol": "B", "price": 3})
+        for options, price in (["--conflate", "100ms"], 2), ([], 3):
+            result = weir("sub", "--server", self.servers, "--session", "screen", "--json", "--count", 1, *options)
+            lines = map(json.loads, result.stdout.splitlines())
+            self.assertEqual([line["attributes"]["price"] for line in lines if line["type"] == "event"], [price])
+
     def test_a_replay_begins_at_a_time_or_an_id_and_goes_on_live(self) -> None:
         self.start("--set", "keep=24h")
         self.quote({"n": 0}, key="")
@@ -179,6 +191,25 @@ class OverStomp(SecureTest):
         self.assertEqual([row["weir-type"], row["symbol"], row["price"]], ["snapshot", "007", "101"])
         self.assertEqual([end["weir-type"], end.get("incomplete")], ["snapshot-end", None])
         self.assertEqual([left["weir-type"], left["symbol"], left.get("price"), left.get("secret")], ["left", "007", None, None])
+
+    def test_a_plain_connection_gets_no_older_value_that_a_conflating_one_was_spared(self) -> None:
+        headers = {"id": 1, "destination": "/topic/quotes", "durable": "true", "ack": "client"}
+        screen = self.call(self.operator, {"client-id": "screen"})
+        screen.request("SUBSCRIBE", headers)
+        screen.request("DISCONNECT", {})
+        self.quote("A", 1)
+        stop(self.process)
+        self.up_secure(3, 1)  # The feed's next IDs are of another series.
+        self.feed = self.call(self.operator, {"client-id": "feed", "key": "symbol"})
+        self.quote("A", 2)
+        self.quote("B", 3)
+        for conflate, price in (100, "2"), (0, "3"):
+            screen = self.call(self.operator, {"client-id": "screen", "conflate": conflate})
+            screen.send("SUBSCRIBE", headers)
+            message = screen.next()
+            self.assertEqual(message["price"], price)
+            self.assertEqual(screen.request("ACK", {"id": message["ack"]})[""], "RECEIPT")
+            screen.socket.close()
 
     def test_only_a_deleted_tenants_values_are_dropped(self) -> None:
         def symbols() -> list[str]:

@@ -24,6 +24,17 @@ void AckTracker::on_forwarded(const std::string& message_id, std::uint64_t bytes
   ++forwarded_;
 }
 
+void AckTracker::on_spared(std::string message_id) {
+  if (has_dropped_) return;
+  spared_.push_back({std::move(message_id), forwarded_});
+  consume_spared();
+}
+
+void AckTracker::consume_spared() {
+  for (; !spared_.empty() && spared_.front().place <= finished_; spared_.pop_front())
+    if (!covers(consumed_, spared_.front().id)) consumed_.add(spared_.front().id);
+}
+
 void AckTracker::give_up() {
   on_dropped();
   unacknowledged_ = decltype(unacknowledged_)();
@@ -47,6 +58,7 @@ void AckTracker::on_acknowledged(const std::string& message_id) {
     window_.pop_front();
     finished_ = window_.empty() ? forwarded_ : window_.front().place;
   }
+  consume_spared();
   compacted_size_ = std::min(compacted_size_, window_.size());
   if (window_.size() > 2 * std::max(compacted_size_, outstanding()) + kLeastToCompact) compact();
 }

@@ -25,6 +25,8 @@ class AckTracker {
   explicit AckTracker(AckMode mode) : mode_(mode) {}
 
   void on_forwarded(const std::string& message_id, std::uint64_t bytes_written);
+  /// Conflation has replaced that event. It is consumed once all the messages before it are.
+  void on_spared(std::string message_id);
   /// An event was not passed on, so no checkpoint from now on may be confirmed.
   void on_dropped() { has_dropped_ = true; }
   /// No more ACKs will come, so the outstanding messages are forgotten as if they had been dropped.
@@ -78,6 +80,7 @@ class AckTracker {
   };
 
   void compact();
+  void consume_spared();
 
   AckMode mode_;
   bool has_dropped_ = false;
@@ -87,6 +90,7 @@ class AckTracker {
   std::size_t compacted_size_ = 0;
   std::unordered_map<Bytes, std::uint64_t, KeyedHash>
       unacknowledged_;  ///< Ids in the window, and their places in the order.
+  std::list<Message> spared_;
   std::deque<PendingCheckpoint> checkpoints_;
   std::uint64_t last_automatic_end_ = 0;  ///< Where in the output the last message that needs no ACK ends.
   Bookmark consumed_;

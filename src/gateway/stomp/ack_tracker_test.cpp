@@ -39,6 +39,17 @@ TEST(AckTracker, OneMissingAckHoldsBackAllAfterIt) {
   EXPECT_FALSE(acks.is_incomplete());
 }
 
+TEST(AckTracker, ASparedEventIsConsumedOnlyAfterTheMessagesBeforeIt) {
+  AckTracker acks(AckMode::individual);
+  acks.on_forwarded("p:1", 0);
+  acks.on_spared("p:2");
+  acks.on_forwarded("q:1", 0);
+  acks.on_acknowledged("q:1");
+  EXPECT_FALSE(acks.consumed().covers("p", 1));
+  acks.on_acknowledged("p:1");
+  EXPECT_TRUE(acks.consumed().covers("p", 2));
+}
+
 TEST(AckTracker, NothingAfterADroppedEventIsEverConfirmed) {
   AckTracker acks = three_messages(AckMode::automatic);
   acks.on_dropped();

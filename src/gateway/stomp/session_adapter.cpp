@@ -76,6 +76,11 @@ Result<std::unique_ptr<SessionAdapter>> SessionAdapter::open(StompClient& client
        .from = std::move(opening.from),
        .snapshot_bytes = kMostSnapshotBytes,
        .on_caught_up = on_caught_up});
+  if (adapter->is_durable())
+    adapter->session_->call_when_spared([self](const Delivery& spared) {
+      self->defer([self, id = fmt::format("{}:{}", spared.publisher, spared.number)] { self->acks_.on_spared(id); },
+                  /*is_answer=*/false);
+    });
   return adapter;
 }
 

@@ -143,6 +143,7 @@ void ChangeCommitter::start(Session& session, std::uint64_t client_has) {
   changes.is_owed_caught_up = session.options.wants_caught_up && !changes.may_need_queries;
   if (session.options.conflate > 0s) {
     Diversion& diversion = writer_.divert(session);
+    if (session.options.takes_receipts) diversion.report_spared();
     diversion.resume_interval(context_.clock.now + session.options.conflate_left);
     if (session.logged()) diversion.begin_waiting(session.logged(), session.record().sent_through);
   }

@@ -1,6 +1,7 @@
 #include "core/edge/sessions/conflation_queue.h"
 
 #include "protocol/event_key.h"
+#include "protocol/publication.h"
 
 namespace weir {
 namespace {
@@ -54,7 +55,7 @@ void ConflationQueue::drop_obsolete(const Update& later) {
 
 bool ConflationQueue::read_key(const Update& update) {
   const wire::Source source(update.source);
-  if (source.kind() == wire::Source::Kind::unkeyed) return false;
+  if (source.kind() == wire::Source::Kind::unkeyed || update.is_spared) return false;
   wire::write_key(key_, Bytes(update.event), source.key_positions());
   stem_and_name_.assign(wire::stem_of(key_)).append(source.name()) += static_cast<char>(source.name().size());
   return true;
@@ -63,6 +64,8 @@ bool ConflationQueue::read_key(const Update& update) {
 void ConflationQueue::drop_obsolete(const Update& later, Places& of_key) {
   std::erase_if(of_key, [&](std::list<Update>::iterator earlier) {
     if (!has_key(*earlier, key_) || is_end_of_another_key(*earlier, later) || !supersede(*earlier, later)) return false;
+    earlier->is_spared = later.reports_spared && wire::series_of(earlier->number) != wire::series_of(later.number);
+    if (earlier->is_spared) return true;
     bytes_ -= bytes_of_update(*earlier);
     updates_.erase(earlier);
     return true;

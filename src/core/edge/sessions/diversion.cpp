@@ -8,7 +8,22 @@
 
 namespace weir {
 
+namespace {
+
 constexpr Duration kPollWhileWaiting = 10ms;
+
+/// The last update of a publisher's series stands for all before it.
+void drop_needless_reports(std::list<Update>& updates) {
+  if (std::ranges::none_of(updates, &Update::is_spared)) return;
+  std::set<std::pair<Bytes, std::uint16_t>> later;
+  for (auto at = updates.end(); at != updates.begin();) {
+    --at;
+    const bool is_last = later.emplace(wire::Source(at->source).name(), wire::series_of(at->number)).second;
+    if (at->is_spared && !is_last) at = updates.erase(at);
+  }
+}
+
+}  // namespace
 
 Bytes KeyOfLeave::of(const wire::SplitPublication& replaced) {
   const Bytes positions = wire::Source(replaced.publisher).key_positions();
@@ -129,7 +144,8 @@ void Diversion::take(const wire::DeltaDecoder& event, Ids& ids, Bytes frames, Bu
   const bool is_leave = source.kind() == wire::Source::Kind::replaced;
   if (!is_wanted(source, event.number, ids) || (conflate_ == 0s && was_handled(source, event.number))) return;
   if (conflate_ == 0s && !is_leave) return out.append(frames);
-  Update update{is_leave, std::string(event.publisher), event.number, {}, {ids.begin(), ids.end()}, stream_};
+  Update update{is_leave,       std::string(event.publisher), event.number, {}, {ids.begin(), ids.end()}, stream_,
+                reports_spared_};
   update.event.reserve(event.shape.size() + event.values.size());
   update.event.append(event.shape).append(event.values);
   if (conflate_ == 0s) return write(update, out);
@@ -149,6 +165,7 @@ bool Diversion::is_repeat(const Update& update) {
 }
 
 void Diversion::write(const Update& update, Buffer& out) const {
+  if (update.is_spared) return wire::write(out, wire::Left{channel_, update.source, update.number, {}, {}});
   if (update.is_leave) {
     const Event key = wire::key_alone(Bytes(update.event), wire::Source(update.source).key_positions());
     return wire::write(out, wire::Left{channel_, update.source, update.number, key.bytes(), update.ids});
@@ -162,7 +179,8 @@ void Diversion::write(const Update& update, Buffer& out) const {
 }
 
 void Diversion::flush(Buffer& out, Instant now, OffsetVector reached, const std::vector<bool>& waiting) {
-  const std::list<Update> updates = queue_.take_all_but(waiting);
+  std::list<Update> updates = queue_.take_all_but(waiting);
+  drop_needless_reports(updates);
   for (const Update& update : updates) write(update, out);
   if (!updates.empty())
     next_flush_ = now + conflate_;

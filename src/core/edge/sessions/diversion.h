@@ -42,6 +42,8 @@ class Diversion {
   Diversion(wire::Channel channel, Duration conflate, std::uint64_t& tenants_bytes)
       : channel_(channel), conflate_(conflate), tenants_bytes_(tenants_bytes) {}
 
+  /// The client is to be told of the updates that it is spared and its bookmark would not cover. See wire::Left.
+  void report_spared() { reports_spared_ = true; }
   void set_leaves(wire::SubscriptionId id, bool are_wanted);
   /// Drops the events and leaves that the bookmark covers. Only one slice of it is read here. The session must be sent
   /// nothing until read_slice_of_bookmark() has read the rest.
@@ -112,6 +114,7 @@ class Diversion {
 
   const wire::Channel channel_;
   const Duration conflate_;
+  bool reports_spared_ = false;
   struct {
     std::uint64_t number = 0;
     Ids ids;
