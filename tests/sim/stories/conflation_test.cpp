@@ -101,6 +101,29 @@ TEST_F(Conflating, AQueueThatOverflowsLetsNoOlderValueThrough) {
   EXPECT_EQ(second.received().size(), 401u);
 }
 
+TEST_F(Conflating, ACloseAfterAQueueHasOverflowedLeavesNoRepeats) {
+  plan.settings[setting::client_backlog_bytes] = 64 << 10;
+  begin();
+  Subscriber& first = screen(200ms);
+  acknowledged(first.subscribe(1, everything()));
+  first.close();
+  EXPECT_EQ(ending_of(first), Code::closed);
+  Publisher& feed = publisher();
+  std::vector<std::uint64_t> serials(3000);
+  for (std::uint64_t& serial : serials) serial = feed.publish({.topic = "oak", .payload_bytes = 1000}).serial;
+  until([&] { return feed.unanswered() == 0; });
+  Subscriber& second = successor(first);
+  ASSERT_TRUE(world.run_until([&] { return !second.received().empty(); }, 5s, 100us));
+  second.close();
+  EXPECT_EQ(ending_of(second), Code::closed);
+  std::vector<std::uint64_t> received = second.received();
+  ASSERT_LT(received.size(), serials.size());
+  Subscriber& third = successor(second);
+  until_received(third, cluster->history().events[serials.back()]);
+  std::ranges::copy(third.received(), std::back_inserter(received));
+  EXPECT_EQ(received, serials);
+}
+
 TEST_F(Conflating, ALookAheadInAStreamThatIsOutOfReachHoldsUpNoOther) {
   plan.settings[setting::client_backlog_bytes] = 64 << 10;
   begin();

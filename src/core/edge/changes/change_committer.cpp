@@ -350,7 +350,11 @@ void ChangeCommitter::close_if_finished(Session& session) {
   // No offsets yet describe all that the client has been sent.
   if (session.progress().is_ahead_of_sent || session.is_looking_ahead()) return;
   OffsetVector last = offsets_.reached(session);
-  if (session.is_diverted()) {
+  if (session.is_diverted() && session.diversion()->may_be_ahead_of_queue()) {
+    // Only `last` covers all that the client has, so the queue must be sent too, once that is safe.
+    if (session.diversion()->may_be_outdated_at(*last)) return;
+    writer_.flush(session, last);
+  } else if (session.is_diverted()) {
     // Updates that are still waiting are left to the next process.
     writer_.flush_ready(session, offsets_);
     last = session.diversion()->take_confirmable(last);

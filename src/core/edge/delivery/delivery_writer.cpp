@@ -123,7 +123,10 @@ void DeliveryWriter::on_queue_full(Session& session) {
   if (!diversion.is_waiting()) return flush(session);
   Offsets reached = *session.progress().sent;
   if (session.progress().replayed) raise(reached, *session.progress().replayed);
-  if (!diversion.may_be_outdated_at(reached)) return flush(session);
+  if (!diversion.may_be_outdated_at(reached)) {
+    diversion.note_early_flush();
+    return flush(session, session.is_holding() ? nullptr : offset_vector_at(std::move(reached)));
+  }
   // Each pass takes a round trip to the streams, so it must bring more than a few events.
   constexpr std::size_t kLeastBytesOfAPass = 64 << 10;
   if (diversion.queued_bytes() < kLeastBytesOfAPass) return;

@@ -196,6 +196,7 @@ void Diversion::note_reached(OffsetVector reached) {
     for (const std::uint32_t stream : queue_.streams()) sent[stream] = (*before_queue_)[stream];
     reached = offset_vector_at(std::move(sent));
   }
+  if (reached && is_waiting() && !looking_from_) before_queue_ = reached;
   flushed_ = std::move(reached);
 }
 

@@ -84,6 +84,10 @@ class Diversion {
   void note_opened_by(std::size_t stream, Offset offset) { opened_at_[stream] = std::min(opened_at_[stream], offset); }
   std::vector<bool> streams_waiting_at(const Offsets& reached) const;
   void end_waiting() { opened_at_ = {}; }
+  /// Its full queue is being sent while it waits, perhaps in the middle of an entry.
+  void note_early_flush() { has_flushed_early_ = true; }
+  /// Whether the client may have events beyond the offsets that lie before the queue.
+  bool may_be_ahead_of_queue() const { return is_waiting() && has_flushed_early_; }
 
   /// Whether an earlier process may have had a later value than one that is queued.
   bool may_be_outdated_at(const Offsets& reached) const;
@@ -114,7 +118,7 @@ class Diversion {
 
   const wire::Channel channel_;
   const Duration conflate_;
-  bool reports_spared_ = false;
+  bool reports_spared_ = false, has_flushed_early_ = false;
   struct {
     std::uint64_t number = 0;
     Ids ids;
