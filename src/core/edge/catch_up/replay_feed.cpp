@@ -100,7 +100,8 @@ ReplayFeed::Range ReplayFeed::read(flow::Stream stream, Offset stop, std::option
     const std::size_t bytes = events.bytes();
     events.add(batch, 0, cut->events_before);
     range.to = cut->to;
-    range.bytes += events.bytes() - bytes;
+    constexpr std::size_t kTimesCheaperToSkip = 8;  // The batch is decoded again for each cut.
+    range.bytes += events.bytes() - bytes + batch.events.size() / kTimesCheaperToSkip;
     return true;
   };
   if (std::unique_ptr<Replay>& replay = replays_[stream]) {
