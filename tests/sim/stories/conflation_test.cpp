@@ -124,6 +124,23 @@ TEST_F(Conflating, ACloseAfterAQueueHasOverflowedLeavesNoRepeats) {
   EXPECT_EQ(received, serials);
 }
 
+TEST_F(Conflating, ASessionWhoseQueueKeepsOverflowingHasItsOffsetsStored) {
+  plan.settings[setting::client_backlog_bytes] = 1 << 20;
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& first = screen(5s);
+  acknowledged(first.subscribe(1, everything()));
+  for (int tick = 0; tick < 6000; ++tick) {
+    feed.publish({.topic = "oak", .payload_bytes = 1000});
+    pass(1ms);
+  }
+  first.drop();
+  const std::uint64_t replayed = cluster->report().totals["events_replayed"];
+  Subscriber& second = successor(first);
+  until_received(second, feed.publish({"oak"}));
+  EXPECT_LT(cluster->report().totals["events_replayed"] - replayed, 3000u);
+}
+
 TEST_F(Conflating, ALookAheadInAStreamThatIsOutOfReachHoldsUpNoOther) {
   plan.settings[setting::client_backlog_bytes] = 64 << 10;
   begin();

@@ -42,6 +42,8 @@ bool is_due_routine_items(const ClientConnection& connection, Instant now, Durat
 
 /// Whether the client may have had events that the offsets of a routine item do not cover.
 bool may_be_ahead_of_its_offsets(const Session& session) {
+  if (session.is_diverted() && session.diversion()->may_be_ahead_of_queue() && session.diversion()->queued_bytes() > 0)
+    return true;
   if (session.state == Session::State::live) return false;
   if (session.is_diverted() && session.diversion()->is_waiting() && session.diversion()->queued_bytes() > 0)
     return true;

@@ -120,12 +120,15 @@ void DeliveryWriter::pass_on(Session& session, Bytes frames) {
 void DeliveryWriter::on_queue_full(Session& session) {
   Diversion& diversion = *session.diversion();
   if (diversion.looking_from()) return;
-  if (!diversion.is_waiting()) return flush(session);
+  if (!diversion.is_waiting()) {
+    flush(session);
+    return diversion.note_early_flush();
+  }
   Offsets reached = *session.progress().sent;
   if (session.progress().replayed) raise(reached, *session.progress().replayed);
   if (!diversion.may_be_outdated_at(reached)) {
-    diversion.note_early_flush();
-    return flush(session, session.is_holding() ? nullptr : offset_vector_at(std::move(reached)));
+    flush(session, session.is_holding() ? nullptr : offset_vector_at(std::move(reached)));
+    return diversion.note_early_flush();
   }
   // Each pass takes a round trip to the streams, so it must bring more than a few events.
   constexpr std::size_t kLeastBytesOfAPass = 64 << 10;

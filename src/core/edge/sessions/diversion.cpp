@@ -187,7 +187,14 @@ void Diversion::flush(Buffer& out, Instant now, OffsetVector reached, const std:
   else if (!queue_.empty())
     next_flush_ = std::max(next_flush_, now + kPollWhileWaiting);
   reservation_ = MemoryReservation(tenants_bytes_, queue_.bytes());
+  if (!is_waiting()) has_flushed_early_ = false;
   note_reached(std::move(reached));
+}
+
+/// Each such flush puts off the next timed one, so these may be the only offsets that a busy session ever gets.
+void Diversion::note_early_flush() {
+  has_flushed_early_ = true;
+  if (!is_waiting()) flushed_ = taken_;
 }
 
 void Diversion::note_reached(OffsetVector reached) {
@@ -241,6 +248,7 @@ void Diversion::give_back(std::vector<bool> streams) {
 void Diversion::poll_soon(Instant now) { next_flush_ = now + kPollWhileWaiting; }
 
 OffsetVector Diversion::take_confirmable(OffsetVector reached) {
+  if (!is_waiting()) taken_ = reached;
   OffsetVector flushed = std::exchange(flushed_, nullptr);
   OffsetVector confirmable = queue_.empty() && !looking_from_ ? std::move(reached) : std::move(flushed);
   if (confirmable && is_waiting()) before_queue_ = confirmable;

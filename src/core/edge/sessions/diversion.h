@@ -84,10 +84,10 @@ class Diversion {
   void note_opened_by(std::size_t stream, Offset offset) { opened_at_[stream] = std::min(opened_at_[stream], offset); }
   std::vector<bool> streams_waiting_at(const Offsets& reached) const;
   void end_waiting() { opened_at_ = {}; }
-  /// Its full queue is being sent while it waits, perhaps in the middle of an entry.
-  void note_early_flush() { has_flushed_early_ = true; }
+  /// Its full queue has just been sent, perhaps in the middle of an entry.
+  void note_early_flush();
   /// Whether the client may have events beyond the offsets that lie before the queue.
-  bool may_be_ahead_of_queue() const { return is_waiting() && has_flushed_early_; }
+  bool may_be_ahead_of_queue() const { return has_flushed_early_; }
 
   /// Whether an earlier process may have had a later value than one that is queued.
   bool may_be_outdated_at(const Offsets& reached) const;
@@ -136,6 +136,7 @@ class Diversion {
   MemoryReservation handled_reservation_;
   Instant next_flush_;
   OffsetVector flushed_, sent_through_, looking_from_;
+  OffsetVector taken_;         ///< Unless it is waiting, all up to here has been sent or is in the queue.
   Offsets opened_at_;          ///< Empty unless it is waiting.
   OffsetVector before_queue_;  ///< While it is waiting, every queued update lies beyond this.
 };
