@@ -19,4 +19,6 @@ And a stream excused a silent holder only if that same stream had paused the con
 
 **Cost.** A tenant's waiting events can take half a share more memory before all its publishing connections stop. A frozen holder keeps its name for as long as its connection is paused.
 
-**What is left.** A busier publisher still stops its connection (`ATenantOverItsShare.StillGoesUnread...`). Its frames could be dropped and asked for again later, as on a full disk. That has not been tried.
+**A second fix.** A busier publisher still stopped its connection. If that has sessions and the tenant is over its rate, the channel is now cut short at the next housekeeping: later frames are dropped,
+the connection is read again, and the channel is redirected once its queued frames have been taken. Redirecting at once would lose its place in the rotation each time, and so starve it.
+`AConnectionWithASession.IsReadWhileOthersFill...` was seen failing without that. Such a publisher may send its window again for each 128 KiB that is taken.

@@ -99,12 +99,17 @@ void FrontEnd::close_channels(ConnectionId connection, bool will_return) {
 
 /// A connection that a stalled stream has paused cannot confirm checkpoints, and the edge must not blame its sessions.
 /// One that a healthy stream has paused is not excused: its own publishing is the cause, and could go on for ever.
+/// If the cause is its tenant's other publishers, it is read again instead.
 void FrontEnd::report_paused_connections() {
   std::set<ConnectionId> paused;
-  for (const auto& [log, stream] : logs_.streams()) {
-    for (const ChannelKey key : stream.stream_writer.paused_channels()) {
+  for (auto& [log, stream] : logs_.streams()) {
+    const std::set<ChannelKey> channels = stream.stream_writer.paused_channels();
+    for (const ChannelKey key : channels) {
       paused.insert(key.connection);
-      if (stream.stream_writer.is_stalled()) edge_.note_unread(key.connection);
+      if (stream.stream_writer.is_stalled())
+        edge_.note_unread(key.connection);
+      else if (edge_.has_sessions(key.connection))
+        stream.stream_writer.cut_short_if_throttled(key);
     }
   }
   // Whichever stream has paused it, no other may take its publishers for dead.

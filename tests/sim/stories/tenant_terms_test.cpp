@@ -647,6 +647,27 @@ TEST(AHolderWhoseConnectionAnotherStreamHasPaused, KeepsItsNameFromAStandby) {
   EXPECT_FALSE(is_sent_away(true));
 }
 
+TEST(AConnectionWithASession, IsReadWhileOthersFillItsTenantsQueueAndItsPublisherSendsTheRestAgain) {
+  SecureCluster secure(Settings().with(setting::pending_bytes, 400'000));
+  secure.add_tenant("acme", R"(,"event_bytes_per_second":1000)");
+  RawChannel loader = secure.open("acme", secure.connect("acme"), Role::publisher, "loader");
+  RawConnection& desk = secure.connect("acme");
+  secure.open("acme", desk, Role::subscriber, "desk");
+  RawChannel orders = secure.open("acme", desk, Role::publisher, "orders");
+  for (int n = 0; n < 8; ++n) loader.publish({Event().set("s", std::string(50'000, 'x'))});
+  secure.world().run_for(100ms);
+  for (int n = 0; n < 3; ++n) orders.publish({Event().set("s", std::string(10'000, 'x'))});
+  desk.send(wire::Close{.channel = orders.number, .graceful = true});
+  desk.send(wire::Ping{1});
+  secure.world().run_for(1s);
+  EXPECT_THAT(desk.received<wire::Pong>(), testing::SizeIs(1));
+
+  secure.set_terms("acme", R"(,"event_bytes_per_second":0)");
+  secure.world().run_for(1s);
+  EXPECT_THAT(desk.received<wire::Ended>(), testing::IsEmpty()) << "It must not close without the dropped events.";
+  EXPECT_EQ(desk.received<wire::Redirect>().back().channel, orders.number);
+}
+
 TEST(AClaim, DoesNotDependOnWhatOtherTenantsDo) {
   const auto claim_after = [](int names_of_rival) {
     SecureCluster secure;

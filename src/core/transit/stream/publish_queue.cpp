@@ -26,6 +26,12 @@ PublishQueue::Pressure PublishQueue::pressure(ChannelKey key) const {
   return is_over ? Pressure::high : Pressure::low;
 }
 
+bool PublishQueue::is_heavy_alone(ChannelKey key) const {
+  const auto found = channels_.find(key);
+  return found != channels_.end() &&
+         found->second.frames.size() > std::min<std::uint64_t>(kMostBytesForAChannel, bytes_for_a_tenant_);
+}
+
 void PublishQueue::push(ChannelKey key, Account* account, const wire::Publish& publish) {
   const auto [tenant, is_new_tenant] = tenants_.try_emplace(account);
   if (is_new_tenant) {

@@ -32,6 +32,8 @@ class PublishQueue {
   bool has_frames(ChannelKey key) const { return channels_.contains(key); }
   /// Low for a channel that has no frames here.
   Pressure pressure(ChannelKey key) const;
+  /// Whether the channel's frames would raise the pressure even if its tenant had no others.
+  bool is_heavy_alone(ChannelKey key) const;
 
   void push(ChannelKey key, Account* account, const wire::Publish& publish);
   /// Discards the channel's frames, if it has any.

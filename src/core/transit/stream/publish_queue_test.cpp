@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "tests/support/known_issue.h"
-
 namespace weir {
 namespace {
 
@@ -104,12 +102,6 @@ TEST_F(ATenantOverItsShare, IsStillReadWhereItHasLittleWaitingUntilItHasHalfAsMu
   EXPECT_EQ(queue.pressure(key(1)), Pressure::low);
   add_backlog_until(kShare * 3 / 2);
   EXPECT_EQ(queue.pressure(key(1)), Pressure::high);
-}
-
-/// This shows a known issue.
-TEST_F(ATenantOverItsShare, StillGoesUnreadWhereAPublisherIsBusyButWithinItsWindow) {
-  queue.push(key(1), &acme, {.events = Bytes(window).substr(0, window.size() / 4)});
-  EXPECTED_TO_FAIL(EXPECT_EQ(queue.pressure(key(1)), Pressure::low));
 }
 
 TEST_F(PublishQueueTest, AChannelMayBeErasedWhileItsFrameIsBeingTaken) {

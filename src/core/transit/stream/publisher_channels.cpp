@@ -69,6 +69,15 @@ void PublisherChannels::resume_input() {
   });
 }
 
+void PublisherChannels::cut_short_if_throttled(ChannelKey key) {
+  PublisherChannel& channel = channels_.at(key);
+  const bool is_over_rate = channel.account && channel.account->publishing.allowed_at() > context_.clock.now;
+  if (!is_over_rate || !queue_.has_frames(key) || queue_.is_heavy_alone(key)) return;
+  channel.is_cut_short = true;
+  paused_.erase(key);
+  network_.pause_input(key.connection, false);
+}
+
 void PublisherChannels::note_unread(ConnectionId connection) {
   auto next = channels_.lower_bound({connection, 0});
   for (; next != channels_.end() && next->first.connection == connection; ++next) next->second.silent_probes = 0;

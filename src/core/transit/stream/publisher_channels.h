@@ -22,6 +22,8 @@ struct PublisherChannel {
   bool awaits_room = false;       ///< Its frames are dropped unanswered, until the disks have free space.
   Instant retry_at;               ///< If it awaits room, it does so at least until then.
   bool wants_to_close = false;    ///< It closes once its queued frames have been taken.
+  /// No more of its frames are queued. Once those that are have been taken, it is redirected, and sends the rest again.
+  bool is_cut_short = false;
   bool is_ending = false;
   bool is_ranked = false;
   bool is_awaited = false;             ///< A higher rank is waiting for its name.
@@ -82,6 +84,8 @@ class PublisherChannels {
 
   void enqueue(ChannelKey key, const PublisherChannel& channel, const wire::Publish& publish, bool is_over_rate);
   void resume_input();
+  /// Has a paused channel's connection read again, if the cause is its tenant's rate and its tenant's other channels.
+  void cut_short_if_throttled(ChannelKey key);
   /// The connection is not being read, so its publishers' answers to probes cannot come.
   void note_unread(ConnectionId connection);
   void await_room(PublisherChannel& channel, std::string_view name, Duration at_least = {});

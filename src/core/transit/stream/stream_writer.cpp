@@ -155,6 +155,7 @@ bool StreamWriter::publish(ChannelKey key, const wire::Publish& publish) {
   if (!found) return false;
   PublisherChannel& channel = *found;
   channel.silent_probes = 0;
+  if (channel.is_cut_short) return true;
   const bool is_over_rate = channel.account && channel.account->publishing.allowed_at() > context_.clock.now;
   if (!channel.is_open)
     channels_.end(key, kOutOfSequence);
@@ -172,6 +173,9 @@ void StreamWriter::take_queued() {
   const auto take_one = [&](ChannelKey key, const wire::Publish& publish) {
     bytes += kBytesOfAFrame + publish.events.size();
     take_frame(key, publish);
+    const PublisherChannel* const channel = channels_.find(key);
+    const bool will_leave_anyway = !channel || channel->is_ending || channel->awaits_room;
+    if (!will_leave_anyway && channel->is_cut_short && !channels_.queue().has_frames(key)) channels_.redirect(key);
     finish_closing(key);
   };
   while (bytes < most_bytes && !entry_.is_backed_up() && channels_.queue().pop(context_.clock.now, take_one)) {
@@ -241,7 +245,7 @@ void StreamWriter::close(ChannelKey key, const wire::Close& close) {
 void StreamWriter::finish_closing(ChannelKey key) {
   PublisherChannel* const found = channels_.find(key);
   if (!found || !found->wants_to_close) return;
-  if (found->awaits_room || channels_.queue().has_frames(key)) return;
+  if (found->awaits_room || found->is_cut_short || channels_.queue().has_frames(key)) return;
   entry_.append([this, key] { channels_.end(key, {Code::closed, "closed"}); });
 }
 

@@ -50,6 +50,7 @@ class StreamWriter {
   bool publish(ChannelKey key, const wire::Publish& publish);
   void close(ChannelKey key, const wire::Close& close);
   void disconnect(ConnectionId connection, bool will_return = false) { channels_.disconnect(connection, will_return); }
+  void cut_short_if_throttled(ChannelKey key) { channels_.cut_short_if_throttled(key); }
   void note_unread(ConnectionId connection) { channels_.note_unread(connection); }
   void work();
 
