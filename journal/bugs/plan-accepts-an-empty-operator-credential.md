@@ -6,7 +6,7 @@
 
 **Cause.** The file's first word was hashed whatever it was.
 
-**Fix.** The plan is refused unless that word has the form of a credential.
+**Fix.** The plan is refused unless that word has the form of a credential of the operator. The first fix still accepted another tenant's, as an independent test of it found.
 
 **Test.** `Plan.RefusesAnOperatorsCredentialThatNobodyCouldUse`, which fails without the fix.
 

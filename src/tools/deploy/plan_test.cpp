@@ -88,8 +88,9 @@ TEST(Plan, RefusesAnOperatorsCredentialThatNobodyCouldUse) {
   const Inventory inventory = *inventory_of(three_sites("'w1'"));
   ASSERT_FALSE(Plan(inventory, folder.path()).write());
   const std::filesystem::path file = folder / "private/operator.credential";
-  for (const std::size_t bytes : {20, 0}) {
-    std::filesystem::resize_file(file, bytes);
+  const std::string whole = *os::read_file(file);
+  for (const std::string& text : {whole.substr(0, 20), std::string(), "acme" + whole.substr(whole.find('.'))}) {
+    ASSERT_FALSE(os::replace_file(file, text));
     EXPECT_THAT(Plan(inventory, folder.path()).write().value_or(Error{}).message, HasSubstr("holds no credential"));
   }
 }

@@ -68,8 +68,8 @@ Result<Secrets::Keys> Secrets::read_or_make(const Inventory& inventory, bool is_
   if (inventory.security != Inventory::Security::tls) return Keys{*issuer};
   const auto credential = os::read_text_file(operator_credential());
   if (!credential) return refuse(credential.error());
-  if (tenant_of(first_word(*credential)).empty())
-    return refuse({Code::invalid_config, operator_credential().string() + " holds no credential"});
+  if (tenant_of(first_word(*credential)) != kOperator)
+    return refuse({Code::invalid_config, operator_credential().string() + " holds no credential of the operator"});
   return Keys{*issuer, hash_of(first_word(*credential))};
 }
 
