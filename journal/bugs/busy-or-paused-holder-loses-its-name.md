@@ -10,4 +10,8 @@
 
 **Test.** `Standby.LeavesAHolderAloneThatHasPaused...`, `Standby.LeavesAHolderAloneWhoseConnection...` and `StreamWriterTest.AHolderKeepsItsNameOnlyWhile...`.
 
-**Cost.** Each client's frame costs one test for each stream that the broker leads, and an insertion into a set while that stream has standbys. A client of 0.2.0 that pauses still sends nothing, so no broker can tell it from a frozen one.
+**Cost.** Each client's frame costs one test for each stream that the broker leads, and an insertion into a set while that stream has standbys.
+
+**Open.** A client of 0.2.0 that pauses, or whose probes wait behind deliveries, still sends nothing. Its kernel acknowledges as a frozen process's does, so no broker can tell the two apart, and excusing it would keep every frozen holder's name from its standby. `SignsOfLife.AreStillMissing...` plays such a client by hand, and is expected to fail.
+
+The fix [delayed events](signs-of-life-delay-a-throttled-publisher.md), and [missed short pauses](holder-that-pauses-briefly-loses-its-name.md).

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "client/admin_requests.h"
 #include "client/broker_finder.h"
 #include "client/confirmations.h"
@@ -11,6 +13,8 @@
 namespace weir::client {
 
 using Intent = Channel::Intent;
+
+constexpr Duration kBetweenSignsOfLife = 250ms;
 
 /// This is room for an event that matches a hundred million subscriptions.
 constexpr std::size_t kMaxJoinedFrameBytes = 1 << 30;
@@ -113,8 +117,7 @@ struct Core::Parts {
     return found->second;
   }
 
-  /// Returns when it is next due.
-  Instant send_signs_of_life_if_paused();
+  void send_signs_of_life();
 
   enum class Loss { failed, timed_out, refused };
   /// Closes a link. Its channels look for another broker if the error is `unavailable`, and otherwise end with that
@@ -145,7 +148,7 @@ struct Core::Parts {
   std::uint64_t last_serial = 0;
   wire::Rank rank = wire::kNoRank;
   bool pause_wanted = false;
-  std::optional<Instant> next_sign_of_life;  ///< Set while reading is paused.
+  Instant next_sign_of_life = kNever;  ///< Set while some publisher answers probes.
 
   Confirmations confirmations;
   std::string session_suffix;
@@ -403,24 +406,26 @@ void Core::begin_turn(Instant now) {
   parts_->inbox.set_now(now);
 }
 
-/// A stream's probes go unread during a pause, and it would give our publishers' names to their standbys.
-Instant Core::Parts::send_signs_of_life_if_paused() {
-  constexpr Duration kInterval = 250ms;
-  if (!links.paused()) {
-    next_sign_of_life.reset();
-    return kNever;
-  }
-  if (!next_sign_of_life) next_sign_of_life = now + kInterval;
-  if (now < *next_sign_of_life) return *next_sign_of_life;
-  next_sign_of_life = kNever;  // No publisher can open during a pause.
+/// A stream's probes go unread during a pause, and can wait behind a session's deliveries. It would then give our
+/// publishers' names to their standbys.
+void Core::Parts::send_signs_of_life() {
+  next_sign_of_life = kNever;
+  const bool has_session =
+      std::ranges::any_of(channels, [](const auto& entry) { return entry.second->role() == wire::Role::subscriber; });
+  std::set<const Link*> served;
   for (const auto& [serial, channel] : channels) {
-    const Attempt& current = channel->search.current;
     const auto* publisher = dynamic_cast<PublisherChannel*>(channel.get());
-    if (!publisher || !publisher->is_probed() || !current.link || !channel->listening()) continue;
-    publisher->send_empty_publish(links.output(*current.link), current.number);
-    next_sign_of_life = now + kInterval;
+    if (!publisher || !publisher->is_probed() || channel->ended()) continue;
+    next_sign_of_life = now + kBetweenSignsOfLife;
+    const Attempt& current = channel->search.current;
+    if (!current.link || !channel->listening()) continue;
+    // Only the first counts at a broker of 0.2.0. The second costs the stream no entry, since no channel has its
+    // number.
+    if (links.paused())
+      publisher->send_empty_publish(links.output(*current.link), current.number);
+    else if (has_session && served.insert(current.link).second)
+      links.send(*current.link, wire::Publish{.channel = 0});
   }
-  return *next_sign_of_life;
 }
 
 Instant Core::end_turn() {
@@ -447,8 +452,8 @@ Instant Core::end_turn() {
   }
   if (parts.round_trip_check.is_running()) parts.round_trip_check.send_pings();
 
-  const Instant sign_of_life_due = parts.send_signs_of_life_if_paused();
-  const Instant due = std::min({parts.links.end_turn(now), parts.admin_requests.due(now), sign_of_life_due});
+  if (now >= parts.next_sign_of_life) parts.send_signs_of_life();
+  const Instant due = std::min({parts.links.end_turn(now), parts.admin_requests.due(now), parts.next_sign_of_life});
   parts.next_timeout = parts.links.paused() ? due : std::min(due, parts.finder.due());
   if (!parts.dirty_channels.empty()) return now;
   return std::min({parts.next_timeout, parts.links.lingers_until(), parts.confirmations.due()});
@@ -497,8 +502,11 @@ void Core::on_failed(ConnectionId connection, const Error& error) {
 
 PublisherChannel& Core::open_publisher(PublisherOptions options) {
   if (options.name.empty()) options.name = parts_->random_name("pub");
-  return parts_->adopt(
+  PublisherChannel& publisher = parts_->adopt(
       std::make_unique<PublisherChannel>(std::move(options), parts_->new_identity(), parts_->dirty_channels));
+  if (publisher.is_probed())
+    parts_->next_sign_of_life = std::min(parts_->next_sign_of_life, parts_->now + kBetweenSignsOfLife);
+  return publisher;
 }
 
 SessionChannel& Core::open_session(SessionOptions options) {

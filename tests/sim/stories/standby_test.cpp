@@ -6,6 +6,7 @@
 #include "core/directory/keys.h"
 #include "protocol/directory_value.h"
 #include "tests/sim/stories/story.h"
+#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -167,6 +168,38 @@ TEST_F(Standby, LeavesAHolderAloneWhoseConnectionCarriesOtherFrames) {
   EXPECT_FALSE(world.counts().contains("broker.publisher_silent"));
   EXPECT_FALSE(standby.opened());
   cluster->network().tamper = nullptr;
+}
+
+/// Here too its probes do not reach it. It never pauses, and its session has nothing to confirm yet.
+TEST_F(Standby, LeavesAHolderAloneWhoseProbesWaitBehindItsSession) {
+  Publisher& holder = start_holder();
+  acknowledged(holder.app().subscriber(cluster->new_session("own")).subscribe(1, everything()));
+  Publisher& standby = start(Sequencing::standby);
+  pass(1s);
+  cluster->network().tamper = [](std::string& frame) {
+    bool is_probe = false;
+    wire::dispatch<wire::Answered>(frame, [&](const wire::Answered& answer) { is_probe = answer.is_probe; });
+    if (is_probe) frame.back() = false;
+  };
+  pass(5s);
+  EXPECT_FALSE(world.counts().contains("broker.publisher_silent"));
+  EXPECT_FALSE(standby.opened());
+  cluster->network().tamper = nullptr;
+  holder.app().pause();
+  until([&] { return standby.opened(); }, "the standby to take over from a frozen holder");
+  holder.app().kill();
+}
+
+/// As when its downlink is queued up with deliveries from another broker. It hangs up, and is slow to get back.
+TEST_F(Standby, StillDisplacesAHolderThatHearsNothingForAWhile) {
+  Publisher& holder = start_holder();
+  Publisher& standby = start(Sequencing::standby);
+  pass(1s);
+  for (Machine* machine : cluster->machines()) hold(machine->host(), holder.app().host());
+  pass(1400ms);
+  release_all();
+  pass(1s);
+  EXPECTED_TO_FAIL(EXPECT_FALSE(standby.opened()));
 }
 
 TEST_F(Standby, TakesOverWhenTheHolderDiesWithItsStreamsPrimary) {

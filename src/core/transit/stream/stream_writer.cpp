@@ -157,12 +157,15 @@ bool StreamWriter::publish(ChannelKey key, const wire::Publish& publish) {
   channel.silent_probes = 0;
   if (channel.is_cut_short) return true;
   const bool is_over_rate = channel.account && channel.account->publishing.allowed_at() > context_.clock.now;
+  const bool must_wait = is_over_rate || entry_.is_backed_up() || channels_.queue().has_frames(key);
+  // It has served its purpose. In the queue it would take a turn from the channel's next event.
+  const bool is_sign_of_life = channel.answers_probes && publish.events.empty();
   if (!channel.is_open)
     channels_.end(key, kOutOfSequence);
-  else if (is_over_rate || entry_.is_backed_up() || channels_.queue().has_frames(key))
-    channels_.enqueue(key, channel, publish, is_over_rate);
-  else
+  else if (!must_wait)
     take_frame(key, publish);
+  else if (!is_sign_of_life)
+    channels_.enqueue(key, channel, publish, is_over_rate);
   return true;
 }
 
