@@ -15,5 +15,6 @@ Eight timeouts for each count would have been simpler. But one failure unsettles
 **Test.** `UnsettledCounts.FallEvenWhileABrokerKeepsRestarting` and `TenantTerms.ARequestThatWaitsForOneQuotaDoesNotHoldUpThoseForAnother`, both seen failing. `tests/model/reservation.pml` is new.
 
 **Cost.** If failures keep a log's usage from being reported for over sixteen timeouts, its room can be taken a second time. A request can still wait for that long, and for one pause of up to 32 heartbeats.
+That bounds only the wait that failures cause. [The wait for room that others keep retaking](subscribe-near-a-quota-starves.md) has no bound.
 
 **Wrong guess.** A story in which a new session waited behind a subscription passed without the fix. Names go on at once after a pause while changes are compiled first, so those two happened to ask apart.

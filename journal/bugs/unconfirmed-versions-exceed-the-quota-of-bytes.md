@@ -12,4 +12,4 @@ Counting all unreserved ones against `pending_bytes` would have avoided the wait
 
 **Test.** `QuotaKeeperTest.UnconfirmedVersionsPileUpOnlyInRoomThatIsReserved`, seen failing.
 
-**Cost.** Such a modify may wait for a reservation, as a subscribe does.
+**Cost.** Such a modify may wait for a reservation, as a subscribe does. Near the quota [that wait was far too long](modifies-near-a-quota-starve.md), so a broker that is short counts it as pending instead.

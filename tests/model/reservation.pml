@@ -3,6 +3,8 @@
  * time. A pause ends only when nothing else can happen, which stands for its random length.
  *
  * The quota must never be exceeded, a refusal must be true, and every request must be answered after a few pauses.
+ * That is no bound on the real wait: here nothing is unsubscribed and the requests run out, so no broker can retake
+ * room again and again. See journal/bugs/subscribe-near-a-quota-starves.md.
  *
  * Shortcuts:
  *   GRANT_BEFORE_THE_ANSWER    A broker goes by the ceilings that it has heard of.

@@ -171,7 +171,11 @@ Error QuotaKeeper::check_bytes(Account& account, Change& change, const CompiledF
   const std::uint64_t growth = bytes + std::max<std::int64_t>(in_summaries, 0);
   Error no_room = check_room(account, kFilterBytes, growth);
   const bool piles_up = replaces != kNoVersion && filters_.phase(replaces) != FilterTable::Phase::steady;
-  if (takes_more_bytes(&account, compiled, replaces) || (piles_up && no_room.code == Code::ok)) {
+  // A broker that is short may wait long for a reservation. Half of `pending_bytes` is left for other changes.
+  const bool skips_reservation = account.reservation.is_short() &&
+                                 !accounts.is_reserved(account, kFilterBytes, growth) &&
+                                 account.pending_bytes + bytes <= context_.most_pending_bytes() / 2;
+  if (takes_more_bytes(&account, compiled, replaces) || (piles_up && no_room.code == Code::ok && !skips_reservation)) {
     to_reserve = growth;
     return no_room;
   }

@@ -49,6 +49,24 @@ TEST_F(QuotaKeeperTest, UnconfirmedVersionsPileUpOnlyInRoomThatIsReserved) {
   EXPECT_EQ(charge("x = 1", unconfirmed).code, Code::ok);
 }
 
+TEST_F(QuotaKeeperTest, WhileTheBrokerIsShortUnconfirmedVersionsCountAsPendingAndDoNotWait) {
+  const Version unconfirmed = add_filter(*session, 8, "x = 1");
+  dispatcher.filters().set_phase(unconfirmed, FilterTable::Phase::entering);
+  account.tenant.quotas.most.filter_bytes = 1'000'000;
+  context.tenants.accounts.needs_reservations = true;
+  ASSERT_EQ(charge("x = 1", unconfirmed).code, Code::unavailable);
+  ASSERT_TRUE(account.reservation.ask(account.usage_here(), /*available=*/{}, /*shares=*/0));
+  account.reservation.on_answer(/*available=*/{}, context.clock.now, 1s, context.random);
+
+  Change change;
+  EXPECT_EQ(quotas.charge(*session, change, compiled_for(&account, "x = 1"), unconfirmed).code, Code::ok);
+  EXPECT_GT(account.pending_bytes, 0u);
+  EXPECT_EQ(charge("x IN (1, 3, 5, 7, 9)", unconfirmed).code, Code::unavailable) << "It grows.";
+
+  const MemoryReservation others(account.pending_bytes, context.most_pending_bytes() / 2);
+  EXPECT_EQ(charge("x = 1", unconfirmed).code, Code::unavailable);
+}
+
 TEST_F(QuotaKeeperTest, AChangeThatIsHeldUpIsPaidForOnce) {
   account.tenant.quotas.changes_per_second = 2;
   context.clock.now += 1h;
