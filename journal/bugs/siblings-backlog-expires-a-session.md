@@ -22,3 +22,5 @@ And a stream excused a silent holder only if that same stream had paused the con
 **A second fix.** A busier publisher still stopped its connection. If that has sessions and the tenant is over its rate, the channel is now cut short at the next housekeeping: later frames are dropped,
 the connection is read again, and the channel is redirected once its queued frames have been taken. Redirecting at once would lose its place in the rotation each time, and so starve it.
 `AConnectionWithASession.IsReadWhileOthersFill...` was seen failing without that. Such a publisher may send its window again for each 128 KiB that is taken.
+
+**What is left.** That [could cost a holder its name](cut-short-holder-loses-its-name.md), so a publisher with a sequence or a standby still stops its connection.

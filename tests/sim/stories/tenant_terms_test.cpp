@@ -174,6 +174,42 @@ TEST_F(TenantTerms, AQuotaIsUsedUpExactlyWheneverEachBrokerBegins) {
   }
 }
 
+/// This shows a known issue. At each broker a session takes the quota's last place, gives it back, and rests.
+TEST_F(TenantTerms, ASubscribeStillWaitsLongWhileOtherBrokersKeepRetakingTheRoom) {
+  struct Desk {
+    RawChannel channel;
+    int steps_waited = 0, steps_to_rest = 0;
+    bool is_subscribing = false;
+  };
+  constexpr Duration kStep = 50ms;
+  secure.add_tenant("acme", R"(,"subscriptions":4)");
+  std::vector<Desk> desks;
+  for (const char* broker : {"a1", "a2", "a3"}) {
+    desks.push_back({open("acme", Role::subscriber, broker, broker)});
+    desks.back().channel.subscribe("n = 1");
+  }
+  world.run_for(15s);
+  int longest_wait = 0;
+  for (int step = 0; step < 1200; ++step) {
+    for (auto& [channel, steps_waited, steps_to_rest, is_subscribing] : desks) {
+      const auto refusals = channel.connection->received<wire::Refused>();
+      const bool is_refused = !refusals.empty() && refusals.back().last == channel.requests;
+      if (!is_refused && !channel.is_answered()) {
+        longest_wait = std::max(longest_wait, ++steps_waited);
+      } else if (steps_to_rest-- <= 0) {
+        is_subscribing = is_refused || !is_subscribing;
+        steps_waited = 0;
+        steps_to_rest = is_subscribing ? 0 : 2;
+        const wire::Op op = is_subscribing ? wire::Op::subscribe : wire::Op::unsubscribe;
+        channel.connection->send(
+            wire::Change{channel.number, ++channel.requests, 0, op, 9, is_subscribing ? "n = 2" : ""});
+      }
+    }
+    world.run_for(kStep);
+  }
+  EXPECTED_TO_FAIL(EXPECT_LT(longest_wait * kStep, 6s));
+}
+
 TEST_F(TenantTerms, ConnectionsThatTookTheSameRoomAtTwoBrokersAreNotKept) {
   secure.add_tenant("acme", R"(,"connections":2)");
   world.run_for(1s);
@@ -666,6 +702,79 @@ TEST(AConnectionWithASession, IsReadWhileOthersFillItsTenantsQueueAndItsPublishe
   secure.world().run_for(1s);
   EXPECT_THAT(desk.received<wire::Ended>(), testing::IsEmpty()) << "It must not close without the dropped events.";
   EXPECT_EQ(desk.received<wire::Redirect>().back().channel, orders.number);
+}
+
+/// A publisher shares its connection with a session, while another process fills their tenant's queue.
+struct AThrottledHolder : testing::Test {
+  void open(std::string_view sequence) { orders = secure.open("acme", desk, Role::publisher, "orders", {}, sequence); }
+  void fill_the_queue() {
+    RawChannel loader = secure.open("acme", secure.connect("acme"), Role::publisher, "loader");
+    secure.open("acme", desk, Role::subscriber, "desk");
+    for (int n = 0; n < 8; ++n) loader.publish({Event().set("s", std::string(50'000, 'x'))});
+    secure.world().run_for(100ms);
+    for (int n = 1; n <= 3; ++n) orders.publish({Event().set("n", n).set("s", std::string(10'000, 'x'))});
+    desk.send(wire::Ping{1});
+    secure.world().run_for(1s);
+  }
+  void stand_by() {
+    RawConnection& standby = secure.connect("acme");
+    wire::Open open{
+        .role = Role::publisher, .name = "orders", .instance = 2, .claim = wire::kUnclaimed, .is_standby = true};
+    for (int attempt = 0; attempt < 2 && standby.received<wire::StandingBy>().empty(); ++attempt) {
+      open.channel = standby.new_channel();
+      standby.send(open);
+      secure.world().run_for(100ms);
+      for (const wire::Redirect& redirect : standby.received<wire::Redirect>()) open.claim = redirect.claim;
+    }
+    ASSERT_THAT(standby.received<wire::StandingBy>(), testing::Not(testing::IsEmpty()));
+  }
+  /// A Redirect could wait behind the session's deliveries for longer than the name is kept.
+  void expect_to_keep_its_channel() {
+    secure.set_terms("acme", R"(,"event_bytes_per_second":0)");
+    secure.world().run_for(1s);
+    EXPECT_TRUE(orders.is_answered());
+    EXPECT_EQ(std::ranges::count(desk.received<wire::Redirect>(), orders.number, &wire::Redirect::channel), 0);
+  }
+
+  SecureCluster secure{Settings().with(setting::pending_bytes, 400'000)};
+  RawConnection& desk = [this]() -> RawConnection& {
+    secure.add_tenant("acme", R"(,"event_bytes_per_second":1000)");
+    return secure.connect("acme");
+  }();
+  RawChannel orders;
+};
+
+TEST_F(AThrottledHolder, KeepsItsChannelIfItHasASequence) {
+  open("n");
+  fill_the_queue();
+  expect_to_keep_its_channel();
+}
+
+TEST_F(AThrottledHolder, KeepsItsChannelIfItHasAStandby) {
+  open({});
+  stand_by();
+  fill_the_queue();
+  expect_to_keep_its_channel();
+}
+
+/// This shows a known issue.
+TEST_F(AThrottledHolder, StillLeavesItsSessionsUnreadIfItHasASequence) {
+  open("n");
+  fill_the_queue();
+  EXPECTED_TO_FAIL(EXPECT_THAT(desk.received<wire::Pong>(), testing::SizeIs(1)));
+}
+
+/// This shows a known issue.
+TEST_F(AThrottledHolder, StillLeavesItsSessionsUnreadIfItIsOneOfMany) {
+  std::vector<RawChannel> others;
+  for (int n = 0; n < 30; ++n) others.push_back(secure.open("acme", desk, Role::publisher, fmt::format("p{}", n)));
+  open({});
+  fill_the_queue();
+  ASSERT_THAT(desk.received<wire::Pong>(), testing::SizeIs(1));
+  for (RawChannel& other : others) other.publish({Event().set("s", std::string(1000, 'x'))});
+  desk.send(wire::Ping{2});
+  secure.world().run_for(1s);
+  EXPECTED_TO_FAIL(EXPECT_THAT(desk.received<wire::Pong>(), testing::SizeIs(2)));
 }
 
 TEST(AClaim, DoesNotDependOnWhatOtherTenantsDo) {

@@ -73,6 +73,8 @@ void PublisherChannels::cut_short_if_throttled(ChannelKey key) {
   PublisherChannel& channel = channels_.at(key);
   const bool is_over_rate = channel.account && channel.account->publishing.allowed_at() > context_.clock.now;
   if (!is_over_rate || !queue_.has_frames(key) || queue_.is_heavy_alone(key)) return;
+  // The Redirect could wait behind the sessions' deliveries until a standby had taken the name.
+  if (channel.answers_probes || standbys_.waiting().contains(channel.name)) return;
   channel.is_cut_short = true;
   paused_.erase(key);
   network_.pause_input(key.connection, false);

@@ -85,6 +85,7 @@ class PublisherChannels {
   void enqueue(ChannelKey key, const PublisherChannel& channel, const wire::Publish& publish, bool is_over_rate);
   void resume_input();
   /// Has a paused channel's connection read again, if the cause is its tenant's rate and its tenant's other channels.
+  /// A holder that could lose its name to a standby stays paused.
   void cut_short_if_throttled(ChannelKey key);
   /// The connection is not being read, so its publishers' answers to probes cannot come.
   void note_unread(ConnectionId connection);
