@@ -23,4 +23,4 @@ And a stream excused a silent holder only if that same stream had paused the con
 the connection is read again, and the channel is redirected once its queued frames have been taken. Redirecting at once would lose its place in the rotation each time, and so starve it.
 `AConnectionWithASession.IsReadWhileOthersFill...` was seen failing without that. Such a publisher may send its window again for each 128 KiB that is taken.
 
-**What is left.** That [could cost a holder its name](cut-short-holder-loses-its-name.md), so a publisher with a sequence or a standby still stops its connection.
+**What is left.** That [could cost a holder its name](cut-short-holder-loses-its-name.md), so a publisher with a sequence or a standby still stops its connection. So do [hundreds of others together](many-throttled-publishers-expire-a-session.md).
