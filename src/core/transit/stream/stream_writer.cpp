@@ -158,8 +158,8 @@ bool StreamWriter::publish(ChannelKey key, const wire::Publish& publish) {
   if (channel.is_cut_short) return true;
   const bool is_over_rate = channel.account && channel.account->publishing.allowed_at() > context_.clock.now;
   const bool must_wait = is_over_rate || entry_.is_backed_up() || channels_.queue().has_frames(key);
-  // It has served its purpose. In the queue it would take a turn from the channel's next event.
-  const bool is_sign_of_life = channel.answers_probes && publish.events.empty();
+  // It has served its purpose, and would take a turn from the next event. But a gateway's must hold its place in line.
+  const bool is_sign_of_life = channel.answers_probes && !channel.is_ranked && publish.events.empty();
   if (!channel.is_open)
     channels_.end(key, kOutOfSequence);
   else if (!must_wait)
