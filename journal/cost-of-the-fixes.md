@@ -49,3 +49,25 @@ The same method, with ca90981e. It also reserves quotas, and says in each checkp
 | Its longest | 186, 159, 174 | 142, 176, 180 |
 
 Processor time is 7% higher, and the median p99 is 4.6 ms higher. The slower failover of the last table did not show.
+
+## At the end
+
+The same method, with 42888f90, and two more loads. It also has four more bytes in each record, and a count in each entry with events. Only four small mends to standbys and quotas came later.
+
+| | 7fbcd3fa | 42888f90 |
+|---|---|---|
+| p50 | 8.4, 7.9, 10.5 | 10.0, 9.7, 8.7 |
+| p99 | 26.1, 23.0, 37.9 | 32.8, 31.7, 26.1 |
+| Worst second's p99 | 37.9, 37.9, 79.9 | 73.7, 57.3, 33.8 |
+| Longest | 90.2, 78.8, 109 | 113, 99.4, 72.9 |
+| Change p99 | 69.6, 57.3, 106 | 92.2, 92.2, 65.5 |
+| Brokers' cores | 13.7, 13.3, 14.9 | 15.4, 15.3, 14.2 |
+| With a broker killed: p99 | 31.7, 29.2, 34.8 | 32.3, 67.6, 41.0 |
+| Its longest | 164, 225, 223 | 181, 309, 229 |
+| Its cores | 13.0, 13.0, 13.3 | 14.1, 15.2, 14.3 |
+| On 3 brokers: p99 | 31.7, 27.6, 30.2 | 37.9, 34.8, 32.3 |
+| Their cores | 7.9, 7.4, 8.2 | 8.8, 8.3, 8.0 |
+| Nearly idle: p99 | 2.8, 2.7, 2.9 | 3.0, 3.1, 2.7 |
+| Its longest | 5.4, 5.1, 11.5 | 6.5, 40.3, 7.3 |
+
+The medians of processor time are 5 to 12% higher, and those of p99 under load are 5 to 9 ms higher. The machine was less quiet than before: its host withheld 1.2 cores in the run with 309 ms, and 0.6 in the older build's worst.

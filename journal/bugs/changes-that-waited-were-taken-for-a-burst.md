@@ -19,3 +19,5 @@ no longer touches the limiter, since that used up the time of the wait.
 The first version paid on receipt whenever the tenant had a reservation pending. Later changes of a session could then take the rate from earlier ones that had not paid yet.
 
 **Found by** an independent test of the reservations.
+
+Those stories now modify eight subscriptions where they had modified one, at the same rate. With one, the changes would wait for room in the quota of bytes, and overtake nothing.

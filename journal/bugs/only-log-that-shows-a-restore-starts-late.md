@@ -24,7 +24,8 @@ And a start is passed over if the log did not run beside any later stream before
 So a start now keeps where the start that it has lost began. A position from before that start, and beyond that point, shows that the lost start was a break too, and the verdict is made again with its `last_seen`.
 
 **Test.** `LateNotice.AGroupThatStartsLongAfter...`, `.SoDoesOneThatStartsDaysAfterThem...`, `.ALateGroupThatHadRestarted...`, `.AGroupThatGoesBackASecondTime...`, `.SoDoesAStream`, `PartialRestore.OfTwoHoldersToARecentColdBackup...` and `tests/model/lone.pml`.
-The last story replaces one that opened an unknown name. Those two holders have session groups too, so unknown names rightly count as lost there, whatever the verdict.
+An unknown name that is opened without `create` still counts as lost there, whatever the verdict, since those two holders have session groups too. A review found that the runbook says so only of
+an etcd that has lost writes, so `RestoreFaults.TwoHoldersThatGoBack...` stays as an expected failure.
 
 **Cost.** Five more fields in a start, one in a mark and two in a placement. Every broker writes its marks once more after a stream starts, and a stream reads the other streams' placements before it starts.
 If a log's holders are down while every stream restarts, and then go back, everybody is told, however long ago that restart was. So they are if the holders go back within five seconds of that restart.

@@ -32,7 +32,7 @@ Then every broker watched all of `holders/`. That costs a million reads when a t
 | Story | Why it failed | Seeds of 40 that failed before any change | Now |
 |---|---|---|---|
 | `Identity.AReplacedBrokerThatWakesExitsEvenIf...` | [A bug](replaced-broker-restarts-where-it-should-exit.md) | 4 | 0 |
-| `Identity.AMachineWhoseAddressHasPassedOnExitsThoughItIsCutOff...` | It gave the old machine all three witnesses of its site, which is the known issue. It passed only if the witnesses happened to be replaced while the links timed out. It now gives it two | 8 | 0 |
+| `PassedOnAddress.*` | It gave the old machine all three witnesses of its site, which is the known issue. It passed only if the witnesses happened to be replaced while the links timed out. It now gives it two | 8 | 0 |
 | `BackupWithoutHistory.LeavesTheOperatorToRecover...` | It took every record of 1,000 bytes for an event, and a witness's copy of the directory now has that size. It now counts the stream's alone | 0 | 0 |
 
 **Rejected.** Naming every broker's folder in the membership: each of a thousand founders would then write that one key.

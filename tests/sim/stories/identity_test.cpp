@@ -571,22 +571,37 @@ TEST_F(Identity, ExpectedToFailAMachineWhoseAddressHasPassedOnExitsThoughItHasTh
   EXPECT_TRUE(successor.up());
 }
 
-/// One of the two is a witness. With two, the replacement could not use etcd, which is the known issue above.
-TEST_F(Identity, AMachineWhoseAddressHasPassedOnExitsThoughItIsCutOffWithTwoOthers) {
+class PassedOnAddress : public Identity {
+ protected:
+  bool exits_while_cut_off_with_the_backup_and(Machine& third) {
+    Machine& old = primary();
+    const std::vector<Host*> unaware{&old.host(), &backup().host(), &third.host()};
+    std::vector<Host*> aware;
+    Machine& successor = cluster->replace(old, /*keeps_address=*/true);
+    for (Machine* machine : cluster->machines())
+      if (!std::ranges::count(unaware, &machine->host())) aware.push_back(&machine->host());
+    cluster->cut(unaware, aware);
+    pass(10s);
+    const bool has_exited = !old.up();
+    release_all();
+    until_replicated();
+    EXPECT_TRUE(successor.up());
+    return has_exited;
+  }
+};
+
+TEST_F(PassedOnAddress, EndsAMachineThatIsCutOffWithTwoOthers) {
   begin();
   keep_busy(publisher(), subscriber());
-  Machine& old = primary();
-  const std::vector<Host*> unaware{&old.host(), &backup().host(), &broker("a4").host()};
-  std::vector<Host*> aware;
-  Machine& successor = cluster->replace(old, /*keeps_address=*/true);
-  for (Machine* machine : cluster->machines())
-    if (!std::ranges::count(unaware, &machine->host())) aware.push_back(&machine->host());
-  cluster->cut(unaware, aware);
-  pass(10s);
-  EXPECT_FALSE(old.up());
-  release_all();
-  until_replicated();
-  EXPECT_TRUE(successor.up());
+  EXPECT_TRUE(exits_while_cut_off_with_the_backup_and(broker("a4")));
+}
+
+/// This shows the known issue above, with about one seed in five: the replacement cannot use etcd.
+TEST_F(PassedOnAddress, DoesNotYetEndAMachineThatIsCutOffWithTwoWitnesses) {
+  begin();
+  keep_busy(publisher(), subscriber());
+  const bool has_exited = exits_while_cut_off_with_the_backup_and(replacement());
+  EXPECTED_TO_FAIL(EXPECT_TRUE(has_exited));
 }
 
 TEST_F(Identity, AReplacedBrokerThatBootsExitsAlthoughEtcdHasGoneBackToItsTenure) {

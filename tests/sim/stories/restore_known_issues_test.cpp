@@ -92,6 +92,27 @@ TEST_F(RestoreFaults, AnAbsentSessionIsStillToldTwiceOfWhatItsGroupAndAStreamHav
   until_received(accept_gap(absent), publish_once());
 }
 
+TEST_F(RestoreFaults, TwoHoldersThatGoBackToARecentColdBackupStillMakeUnknownNamesCountAsLost) {
+  begin();
+  back_up_all();
+  restart_all();
+  publish_once();
+  pass(6s);
+  for (Machine* machine : {&primary(), &backup()}) machine->crash();
+  for (Machine* machine : {&primary(), &backup()}) {
+    machine->drive().damage(Damage::rolled_back);
+    machine->start();
+  }
+  pass(10s);
+  recover_stuck_logs(/*empty=*/false);
+  pass(10s);
+  SessionLife& life = cluster->new_session("new");
+  life.may_end_with = Code::data_lost;
+  Subscriber& sub = app_near("b5").subscriber(life);
+  pass(5s);
+  EXPECTED_TO_FAIL(EXPECT_FALSE(sub.ending()));
+}
+
 TEST_F(RestoreFaults, ASessionThatAcceptsTheGapStillHasTheBackupsFilters) {
   begin();
   Subscriber& sub = reader("desk", topic_is("red"));
