@@ -13,6 +13,6 @@ The runbook said that this command starts afresh only the logs that `--all` cann
 bug gives just this command. The two reproductions leave the same bytes, but for a filter that changed in what is lost. One demands the backlog under the copy's filters, and the other forbids it. So the operator must
 choose: `--all` keeps the sessions, and `--all --empty` makes sure that none has old filters. The runbook and the help say so.
 
-**Test.** `test_all_empty_keeps_the_last_values_of_a_streams_older_copy`.
+**Test.** `test_all_empty_keeps_the_last_values_of_a_streams_older_copy`. For groups, `test_all_empty_does_not_yet_keep_the_sessions_of_older_copies` is expected to fail. Its check passes with `--all` alone.
 
 **Cost.** One more order for a stream that must be started afresh all the same.

@@ -269,6 +269,19 @@ class EtcdLossWithSecurity(EtcdDisks, SecureTest):
         self.assertIn("at generation 1", weir(*order, "--without", "a3").stdout)
         self.assertIn("operator", self.tenant("list"))
 
+    def test_status_does_not_yet_say_that_a_lone_broker_awaits_the_others(self):
+        self.up_secure(brokers=3)
+        self.await_health()
+        self.stop_etcd()
+        for name in self.brokers:
+            self.kill(name)
+        self.wipe_etcd()
+        self.start(self.etcd + [self.brokers["a1"]])
+        wait_until(lambda: "awaiting_brokers" in (self.folder / "processes.log").read_text(), "the wait to be logged")
+        status = weir("status", "--server", self.server)
+        with self.expected_to_fail("has not reached etcd yet"):
+            self.assertIn("weir rebuild-etcd --plan", status.stdout + status.stderr)
+
     def test_an_order_in_etcd_begins_a_rebuild_only_without_every_broker_that_is_down(self):
         self.up_secure(brokers=3)
         self.await_health()

@@ -66,6 +66,38 @@ class Recover(SecureTest):
         self.assertEqual(line["code"], "data_lost")
         self.assertEqual(events or self.resume("a1", "desk", "--accept-gap").events(1), [{"n": 1}])
 
+    def test_all_empty_does_not_yet_keep_the_sessions_of_older_copies(self) -> None:
+        shape = ("--brokers", 3, "--sites", 1)
+        self.up(*shape)
+        self.await_health()
+        stop(self.subscribe("a1", "desk", "n > 0").process)
+        self.publish("a1", [{"n": 1}])
+        self.assertEqual(stop(self.process), 0)
+        shutil.copytree(self.folder / "cluster", self.folder / "backup")
+        self.up(*shape)
+        self.await_health()
+        self.publish("a1", [{"n": 2}])
+        self.assertEqual(stop(self.process), 0)
+
+        for name, broker in self.brokers.items():
+            shutil.rmtree(broker["data"])
+            shutil.copytree(self.folder / "backup" / name, broker["data"])
+        for name in self.launcher.nodes:
+            self.launcher.start(name)
+        server = ("--server", self.brokers["a1"]["client"])
+        wait_until(lambda: sum(broker["up"] for broker in brokers_in_status(*server)) == 3, "every broker")
+        wait_until(lambda: weir("recover", "--all", "--empty", *server).returncode == 0, "the recovery")
+        self.await_health()
+        events = []
+        for _ in range(3):  # It may have to accept two gaps: for its filters, and for events.
+            desk = self.resume("a1", "desk", "--accept-gap", "--caught-up")
+            while (line := desk.next())["type"] == "event":
+                events.append(line["attributes"])
+            if line["type"] == "caught_up":
+                break
+        with self.expected_to_fail("delete it to start afresh"):
+            self.assertEqual((line["type"], events), ("caught_up", [{"n": 1}]), line)
+
     def test_all_empty_keeps_the_last_values_of_a_streams_older_copy(self) -> None:
         shape = ("--brokers", 3, "--sites", 1)
 

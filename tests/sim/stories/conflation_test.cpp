@@ -2,6 +2,7 @@
 
 #include "core/edge/sessions/settings.h"
 #include "tests/sim/stories/keyed_story.h"
+#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -122,6 +123,51 @@ TEST_F(Conflating, ACloseAfterAQueueHasOverflowedLeavesNoRepeats) {
   until_received(third, cluster->history().events[serials.back()]);
   std::ranges::copy(third.received(), std::back_inserter(received));
   EXPECT_EQ(received, serials);
+}
+
+TEST_F(Conflating, ACloseStillWaitsForAWholeBacklogOfDifferentKeys) {
+  plan.settings[setting::client_backlog_bytes] = 64 << 10;
+  begin();
+  Subscriber& first = screen(200ms);
+  acknowledged(first.subscribe(1, everything()));
+  first.close();
+  EXPECT_EQ(ending_of(first), Code::closed);
+  const std::size_t owed = publish_keys(keyed(), 3000, 1000).size();
+  Subscriber& second = successor(first);
+  ASSERT_TRUE(world.run_until([&] { return !second.received().empty(); }, 5s, 100us));
+  ASSERT_LT(second.received().size(), owed / 4);
+  second.close();
+  EXPECT_EQ(ending_of(second), Code::closed);
+  EXPECTED_TO_FAIL(EXPECT_LT(second.received().size(), owed / 2));
+  successor(second);
+  pass(20s);
+}
+
+TEST_F(Conflating, ACloseAfterAnOverflowStillWaitsForTheReplayOfAFewKeys) {
+  plan.settings[setting::client_backlog_bytes] = 64 << 10;
+  begin();
+  Subscriber& first = screen(200ms);
+  acknowledged(first.subscribe(1, everything()));
+  pass(5s);
+  first.close();
+  EXPECT_EQ(ending_of(first), Code::closed);
+  pass(5s);
+  publish_bulk(publisher(), "red", 60);  // Just over one full queue.
+  const std::size_t updates = publish_bulk(keyed(), "oak", 4000).size();
+  Subscriber& earlier = successor(first);  // It may have had later values than the next will have queued.
+  earlier.app().set_confirming(false);
+  pass(5s);
+  earlier.drop();
+  const std::uint64_t before = cluster->report().totals["events_replayed"];
+  const auto replayed = [&] { return cluster->report().totals["events_replayed"] - before; };
+  Subscriber& last = successor(earlier);
+  ASSERT_TRUE(world.run_until([&] { return replayed() > updates / 8; }, 5s, 100us));
+  ASSERT_THAT(last.received(), testing::Not(testing::IsEmpty()));
+  last.close();
+  EXPECT_EQ(ending_of(last), Code::closed);
+  EXPECTED_TO_FAIL(EXPECT_LT(replayed(), updates));
+  successor(last);
+  pass(20s);
 }
 
 TEST_F(Conflating, ASessionWhoseQueueKeepsOverflowingHasItsOffsetsStored) {
