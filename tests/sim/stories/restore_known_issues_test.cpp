@@ -145,6 +145,98 @@ TEST_F(RestoreFaults, ANumberIsStillPublishedAgainBeforeTheEvidenceComes) {
   cluster->history().events[lost.serial].content.sequence = 1;  // The checkers would report the same.
 }
 
+class TwoHoldersGoBack : public Restore {
+ protected:
+  void roll_back(const std::array<Machine*, 2>& holders) {
+    for (Machine* machine : holders) machine->crash();
+    for (Machine* machine : holders) machine->drive().damage(Damage::rolled_back);
+    for (Machine* machine : holders) machine->start();
+    pass(10s);
+  }
+  /// Stops everything for a backup, `quiet` after the stream's last event. Returns what each holder of that backup
+  /// says to an order to recover, up to the first that obeys.
+  std::vector<std::string> recover_a_cold_backup(Duration quiet, int later_starts) {
+    begin();
+    const std::array holders{&primary(), &backup()};
+    quote("red", 6);
+    pass(quiet);
+    for (Machine* machine : cluster->machines()) machine->crash();
+    for (Machine* machine : holders) machine->drive().back_up();
+    for (Machine* machine : cluster->machines()) machine->start();
+    pass(10s);
+    excuse(publish_once());
+    pass(7s);
+    for (int start = 1; start < later_starts; ++start) restart_all();
+    roll_back(holders);
+    std::vector<std::string> answers;
+    for (Machine* machine : holders) {
+      answers.push_back(cluster->ask(*machine, fmt::format(R"({{"op":"recover","log":"{}"}})", kStream)));
+      if (answers.back() == "{}") break;
+    }
+    pass(5s);
+    return answers;
+  }
+  /// Restores everything, and later the stream's holders again, before a publisher brings the evidence. Returns whether
+  /// a sequenced name of the other stream can then publish a number that the first restore lost.
+  bool repeats_a_number(bool restarts_in_between) {
+    begin();
+    cluster->history().lost_publishers.insert("other");
+    const auto other = [this]() -> Publisher& { return app_near("b3").publisher("other", {}, Sequencing::sequenced); };
+    Publisher &witness = feed(), &first = other();
+    acknowledged(witness.publish({"green"}));
+    acknowledged(first.publish({.topic = "red", .sequence = 1}));
+    pass(4s);
+    back_up_all();
+    excuse(acknowledged(witness.publish({"green"})));
+    const Publication& lost = acknowledged(first.publish({.topic = "red", .sequence = 2}));
+    excuse(lost);
+    first.app().kill();
+    witness.app().pause_reading(true);
+    restore_all();
+    if (restarts_in_between) restart_all();
+    roll_back({&primary(), &backup()});
+    recover_stuck_logs(/*empty=*/false);
+    witness.app().pause_reading(false);
+    EXPECT_EQ(ending_of(witness), Code::data_lost);
+    pass(7s);
+    Publisher& second = other();
+    const Publication& again = second.publish({.topic = "red", .sequence = 2});
+    pass(10s);
+    cluster->history().events[lost.serial].content.sequence = 1;  // The checkers would report the same.
+    EXPECT_EQ(second.ending() == Code::data_lost, again.number == 0);
+    return again.number != 0;
+  }
+};
+
+TEST_F(TwoHoldersGoBack, AndABusyStreamsBackupIsStillRefusedAfterTwoStarts) {
+  const std::vector<std::string> answers = recover_a_cold_backup(0s, 2);
+  EXPECTED_TO_FAIL(EXPECT_THAT(answers, testing::Contains("{}")));
+  EXPECT_THAT(answers, testing::Each(testing::HasSubstr("copy is missing saved entries")));
+  recover_stuck_logs(/*empty=*/true);
+  pass(5s);
+  const std::set<std::uint64_t> last_values = incomplete_snapshot();
+  EXPECTED_TO_FAIL(EXPECT_EQ(last_values.size(), 1u));
+}
+
+TEST_F(TwoHoldersGoBack, AndABusyStreamsBackupIsRecoveredAfterOneStart) {
+  EXPECT_THAT(recover_a_cold_backup(0s, 1), testing::Contains("{}"));
+  EXPECT_EQ(incomplete_snapshot().size(), 1u);
+}
+
+TEST_F(TwoHoldersGoBack, AndAQuietStreamsBackupIsRecoveredAfterTwoStarts) {
+  EXPECT_THAT(recover_a_cold_backup(3s, 2), testing::Contains("{}"));
+  EXPECT_EQ(incomplete_snapshot().size(), 1u);
+}
+
+TEST_F(TwoHoldersGoBack, AndARestartInBetweenStillHidesAnEarlierRestore) {
+  const bool is_repeated = repeats_a_number(/*restarts_in_between=*/true);
+  EXPECTED_TO_FAIL(EXPECT_FALSE(is_repeated));
+}
+
+TEST_F(TwoHoldersGoBack, AndWithoutARestartTheEarlierRestoreIsRevealed) {
+  EXPECT_FALSE(repeats_a_number(/*restarts_in_between=*/false));
+}
+
 /// The receipt is from a drill, in which a copy of this cluster's backup was started later than the cluster itself, and
 /// at the same addresses.
 TEST(RestoreDrill, ACopysReceiptStillShowsALossInTheOriginal) {
