@@ -192,6 +192,7 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 |---|---|---|
 | [changing-entitlements.md](changing-entitlements.md) | Changing an entitlement without losing data by surprise | Stands |
 | [cost-of-the-fixes.md](cost-of-the-fixes.md) | What the fixes of 0.3.0 cost | Record |
+| [last-checks-of-the-fixes.md](last-checks-of-the-fixes.md) | The last checks of those fixes, with every failure | Record |
 | [exact-positions.md](exact-positions.md) | Exact positions, and confirming in one place | Stands |
 | [histories.md](histories.md) | A position belongs to one history | Stands |
 | [key-equality.md](key-equality.md) | When two keys are the same | Stands |

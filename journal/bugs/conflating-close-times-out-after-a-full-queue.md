@@ -9,3 +9,5 @@
 The wait came with [an earlier fix](conflating-session-repeats-its-backlog-after-a-close.md), which stays: without it the command exits 0, and all 14,848 events repeat.
 
 **Test.** `Conflating.ACloseAfterAnOverflowStillWaitsForTheReplayOfAFewKeys` is expected to fail. It shows the broker's wait, by counting what is replayed before the close ends, and not the command's time-out. Without the earlier process the check passes.
+
+**Cost.** None, since nothing is fixed.

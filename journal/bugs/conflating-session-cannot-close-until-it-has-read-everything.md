@@ -8,3 +8,5 @@
 [A replay](named-replay-cannot-close-until-it-has-read-everything.md) had the same symptom.
 
 **Test.** `Conflating.ACloseStillWaitsForAWholeBacklogOfDifferentKeys` is expected to fail: the session gets all 3,000 events. Without conflation it gets 62, and the check passes.
+
+**Cost.** None, since nothing is fixed.

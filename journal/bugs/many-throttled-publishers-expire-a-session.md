@@ -15,3 +15,5 @@ One throttled tenant could so load a broker that others use, and the change was 
 Cutting at once only while the queue is well below that limit would narrow the bug, and has not been tried. To remove it, a publisher must be told to wait before it resends.
 
 **Test.** `AThrottledHolder.StillLeavesItsSessionsUnreadIfItIsOneOfMany` is expected to fail.
+
+**Cost.** None, since nothing is fixed.

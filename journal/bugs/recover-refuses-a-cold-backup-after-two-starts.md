@@ -9,3 +9,5 @@
 **What to try.** On an operator's order, do not count entries as abandoned if their epoch is below every end that the placement lists. Such entries may really have been abandoned, though, so this could bring back a value that was never acknowledged.
 
 **Test.** `TwoHoldersGoBack.AndABusyStreamsBackupIsStillRefusedAfterTwoStarts` is expected to fail twice: at the refusal, and at the lost value. The two stories after it are its controls, with one later start and with three quiet seconds before the backup.
+
+**Cost.** None, since nothing is fixed.

@@ -9,3 +9,5 @@
 **What to try.** Keep the earliest lost start too.
 
 **Test.** `TwoHoldersGoBack.AndARestartInBetweenStillHidesAnEarlierRestore` is expected to fail. The story after it is the control, without the restart.
+
+**Cost.** None, since nothing is fixed.

@@ -18,5 +18,5 @@ The last wait lends room to such disks, but `filters_fill_a_broker` counts only 
 
 **Cost.** None, since nothing is fixed.
 
-**Since then.** The seed now stops at "a new client was not served", with 60,548 bytes of sessions and 11,472 of streams on the full broker. That is the same
-[open bug](broker-is-full-with-half-of-its-disk-free.md), and the simulator is right to report it, so its check stays as it is.
+**Since then.** In a later build the seed stopped at "a new client was not served", with 60,548 bytes of sessions and 11,472 of streams on the full broker. That is the same
+[open bug](broker-is-full-with-half-of-its-disk-free.md), and the simulator is right to report it, so its check stays as it is. `tests/known_issues/seeds-that-stall` runs the seed.

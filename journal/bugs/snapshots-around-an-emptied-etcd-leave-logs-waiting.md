@@ -13,3 +13,5 @@ So the choice is between a wait and a possible loss, and the wait stays.
 **Test.** `RestoreFaults.SnapshotsDoNotYetStartUnaided...` is expected to fail. If etcd is not emptied, every log starts.
 
 **Found by** an independent test that restored snapshots taken between random faults.
+
+**Cost.** None, since nothing is fixed.

@@ -7,3 +7,5 @@
 **Cause, by reading.** `Rebuild::report_wait_for` only logs the wait. It is not part of the directory's `trouble()`, so the broker gives its usual reason for admitting nobody.
 
 **Test.** `test_status_does_not_yet_say_that_a_lone_broker_awaits_the_others` is expected to fail, and only with that false message. The case after it is the control: there etcd keeps its data, and `weir status` names the remedy.
+
+**Cost.** None, since nothing is fixed.

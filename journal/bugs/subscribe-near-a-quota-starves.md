@@ -20,3 +20,5 @@ Room that is only reserved is no ground for a refusal, so the request goes on wa
 Neither was kept. Neither gives a bound, and the long pause is what lets many contending brokers get out of step. A bound needs an order among the brokers, such as a claim that is kept through the pause, with the oldest first.
 
 **Test.** `TenantTerms.ASubscribeStillWaitsLongWhileOtherBrokersKeepRetakingTheRoom` is expected to fail.
+
+**Cost.** None, since nothing is fixed.
