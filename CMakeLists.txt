@@ -8,7 +8,12 @@ add_subdirectory(src)
 add_subdirectory(bench/generator)
 add_subdirectory(packaging)
 if(WEIR_TESTS)
-  weir_folders(tests examples bench)
+  weir_folders(tests examples)
+  if(WEIR_SANITIZE)  # No test runs the benchmarks.
+    add_subdirectory(bench EXCLUDE_FROM_ALL)
+  else()
+    add_subdirectory(bench)
+  endif()
 endif()
 
 # It is off so that the broker builds without Python's headers, and pip turns it on. It changes nothing in the broker, so

@@ -9,6 +9,7 @@
 BUILD ?= build
 PREFIX ?= /usr/local
 CMAKE_FLAGS ?=
+TARGETS ?= all
 # One compiler for each core, but no more than one for each GiB that is free.
 JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ {gib = int($$2 / 2^20); \
                                         print (gib < 1 ? 1 : gib < cores ? gib : cores)}' /proc/meminfo)
@@ -21,7 +22,7 @@ weir: configure
 	cmake --build $(BUILD) -j $(JOBS) --target weir_program weir_package
 
 all: configure
-	cmake --build $(BUILD) -j $(JOBS)
+	cmake --build $(BUILD) -j $(JOBS) --target $(TARGETS)
 
 test: all
 	@scripts/install-packages tests/packages.txt packaging/packages.txt

@@ -4,7 +4,7 @@ include(GNUInstallDirs)
 include(CMakePackageConfigHelpers)
 
 add_library(weir_package STATIC $<TARGET_OBJECTS:weir_client> $<TARGET_OBJECTS:weir_filter> $<TARGET_OBJECTS:weir_tls>
-            $<TARGET_OBJECTS:weir_base>)
+            $<TARGET_OBJECTS:weir_dns> $<TARGET_OBJECTS:weir_base>)
 add_library(weir::client ALIAS weir_package)
 set_target_properties(weir_package PROPERTIES OUTPUT_NAME weir EXPORT_NAME client LINKER_LANGUAGE CXX)
 target_compile_features(weir_package INTERFACE cxx_std_20)

@@ -52,6 +52,7 @@ if(WEIR_TESTS)
   target_link_libraries(weir_fixed_hash_secret PUBLIC weir_base)
 endif()
 
+include(${CMAKE_CURRENT_LIST_DIR}/JoinedTests.cmake)
 include(${CMAKE_CURRENT_LIST_DIR}/Precompiled.cmake)
 
 # weir_folders(NAME...) adds those folders, in order. Each may use only those named before it.
@@ -61,10 +62,10 @@ function(weir_folders)
   endforeach()
 endfunction()
 
-# weir_library(NAME [SHARDS N] [USES target...]) makes weir_NAME from this folder's sources, and NAME_test from its
-# *_test.cpp. With SHARDS, ctest runs those tests as N parts, side by side.
+# weir_library(NAME [SHARDS N] [USES target...] [TEST_USES target...]) makes weir_NAME from this folder's sources, and
+# NAME_test from its *_test.cpp. With SHARDS, ctest runs those tests as N parts, side by side.
 function(weir_library name)
-  cmake_parse_arguments(ARG "" "SHARDS" "USES" ${ARGN})
+  cmake_parse_arguments(ARG "" "SHARDS" "USES;TEST_USES" ${ARGN})
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   file(GLOB tests CONFIGURE_DEPENDS *_test.cpp)
   list(FILTER sources EXCLUDE REGEX "(_test|/main)\\.cpp$")
@@ -81,10 +82,14 @@ function(weir_library name)
   target_link_libraries(weir_${name} ${scope} ${ARG_USES})
   if(WEIR_TESTS AND tests)
     add_executable(${name}_test ${tests})
+    if(WEIR_JOIN_TESTS)
+      cmake_language(EVAL CODE "cmake_language(DEFER CALL weir_join_tests ${name}_test)")
+    endif()
     weir_precompiled(${name}_test test)
     set_target_properties(${name}_test PROPERTIES UNITY_BUILD OFF)
     target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})  # For tests/support.
-    target_link_libraries(${name}_test PRIVATE weir_${name} weir_base weir_fixed_hash_secret GTest::gmock GTest::gtest_main)
+    target_link_libraries(${name}_test PRIVATE weir_${name} ${ARG_TEST_USES} weir_base weir_fixed_hash_secret
+                          GTest::gmock GTest::gtest_main)
     if(ARG_SHARDS)
       math(EXPR last "${ARG_SHARDS} - 1")
       foreach(shard RANGE ${last})

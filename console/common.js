@@ -29,8 +29,9 @@ export async function call(name, body = {}, options = {}) {
   const request = { method: "POST", body: JSON.stringify(body), signal: AbortSignal.timeout(5000), ...options };
   const response = await fetch(address, request);
   const isJson = response.headers.get("Content-Type") === "application/json";
-  if (!response.ok) throw new Error(isJson ? (await response.json()).message : await response.text());
-  return response.json();
+  if (response.ok) return response.json();
+  const error = new Error(isJson ? (await response.json()).message : await response.text());
+  throw Object.assign(error, { isDenied: response.status === 401 || response.status === 403 });
 }
 
 export function showTab(id) {

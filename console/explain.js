@@ -29,7 +29,7 @@ export class Explainer {
 
   async ask(question) {
     showTab("explain");
-    for (const [name, value] of Object.entries(question)) this.form.elements[name].value = value;
+    for (const name of ["session", "event", "publisher"]) this.form.elements[name].value = question[name];
     const { outcome, stream, hops = [], refusal = "", message } = await call("explain", question).catch((error) => error);
     this.status.className = outcome ? "" : "error";
     this.status.textContent = outcome ? OUTCOMES[outcome] + refusal : message;

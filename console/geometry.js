@@ -6,8 +6,9 @@ export const toward = (a, b, share) => ({ x: a.x + (b.x - a.x) * share, y: a.y +
 export const around = (centre, radius, angle) =>
   ({ x: centre.x + radius * Math.cos(angle), y: centre.y + radius * Math.sin(angle) });
 
-/** A ring of points, stretched to fill the box but for a margin. */
+/** A ring of points, stretched to fill the box but for a margin. The first two lie along its longer side. */
 function spread(count, width, height, margin) {
+  if (height > width) return spread(count, height, width, margin).map(({ x, y }) => ({ x: y, y: x }));
   const points = Array.from({ length: count }, (_, n) =>
     around({ x: 0, y: 0 }, 1, -Math.PI / 2 + (Math.PI * (2 * n - 1)) / count));
   const stretch = (point, axis, size) => {

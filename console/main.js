@@ -51,6 +51,7 @@ function showLost(error, brokers) {
   part("health").firstChild.textContent = "Unknown";
   for (const stale of [part("health").lastChild, part("totals"), part("findings")]) stale.replaceChildren();
   map.stopTraffic();
+  if (error.isDenied) return part("lost").replaceChildren(`The broker refuses your credential: ${error.message.trim()}`);
   part("lost").replaceChildren(
     `No answer from the broker that serves this page (${error.message.trim()}). Still trying.`,
     others.length ? " Every broker has the same console:" : "",

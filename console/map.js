@@ -17,7 +17,8 @@ function factsAbout({ streams, relays, groups, backups, busy, figures }) {
     leads: `${plural(streams, "stream")}, ${plural(groups, "group")}`,
     also: `${plural(relays, "relay")}, ${plural(backups, "backup")}`,
     sessions: count(figures.sessions),
-    filters: `${count(figures.subscriptions)} in ${count(figures.summary_entries)} entries`,
+    filters: count(figures.stored_subscriptions),
+    indexed: `${count(figures.subscriptions)} in ${count(figures.summary_entries)} entries`,
     "pulled/s": `${count(figures.pulled)}, ${count(figures.wanted)} wanted`,
     "delivered/s": count(figures.deliveries),
     "disk flush p99": millis(figures.flush.p99_ms),
@@ -29,7 +30,7 @@ function factsAbout({ streams, relays, groups, backups, busy, figures }) {
 export class NetworkMap {
   constructor(root) {
     Object.assign(this, { root, card: root.querySelector("aside"), traffic: new Traffic(root.querySelector("canvas")) });
-    Object.assign(this, { overview: null, path: [], pointedAt: null, pinned: null, tookOverAt: new Map() });
+    Object.assign(this, { overview: null, isCurrent: false, path: [], pointedAt: null, pinned: null, tookOverAt: new Map() });
     [this.ground, this.nodes] = [svg("g"), svg("g")];
     root.querySelector("svg").append(halfAndHalf(), this.ground, this.nodes);
     root.onclick = (event) => this.choose({ pinned: event.target.closest(".broker")?.dataset.name });
@@ -38,12 +39,12 @@ export class NetworkMap {
 
   update(overview, takeovers) {
     for (const name of takeovers) this.tookOverAt.set(name, performance.now());
-    this.choose({ overview });
+    this.choose({ overview, isCurrent: true });
   }
 
   /** For when nothing is known any more. The next update brings the links back. */
   stopTraffic() {
-    if (this.overview) this.choose({ overview: { ...this.overview, links: [] } });
+    if (this.overview) this.choose({ overview: { ...this.overview, links: [] }, isCurrent: false });
   }
 
   /** Picks out the links along a list of brokers. */
@@ -110,13 +111,13 @@ export class NetworkMap {
       const caption = answering < members.length ? `${answering} of ${members.length} up` : plural(sessions, "session");
       return [svg("circle", { class: "site", cx: x, cy: y, r: radius }),
               svg("text", { class: "caption name", x, y: y - 8 }, `Site ${members[0]?.site_name ?? number}`),
-              svg("text", { class: "caption", x, y: y + 10 }, caption)];
+              svg("text", { class: "caption", x, y: y + 10 }, this.isCurrent ? caption : "")];
     });
   }
 
   /** A label for each pair of sites, unless there are so many that the labels would hide the map. */
   drawTrunks() {
-    const sites = this.sites.size <= 3 ? [...this.sites.values()] : [];
+    const sites = this.isCurrent && this.sites.size <= 3 ? [...this.sites.values()] : [];
     return sites.flatMap((a, n) => sites.slice(n + 1).map((b) => {
       const joins = (link) => [a, b].every((site) => [link.from, link.to].some((end) => this.places.get(end)?.site === site));
       const links = this.overview.links.filter(joins), { x, y } = toward(a, b, 0.5);
@@ -131,7 +132,7 @@ export class NetworkMap {
   describe(broker) {
     this.card.hidden = !broker;
     if (!broker) return;
-    const facts = Object.entries(broker.state === "down" ? {} : factsAbout(broker));
+    const facts = Object.entries(broker.state === "down" || !this.isCurrent ? {} : factsAbout(broker));
     this.card.className = this.places.get(broker.name).x < this.root.clientWidth / 2 ? "right" : "";
     this.card.replaceChildren(html("h2", {}, broker.name, html("small", {}, `${broker.state} · ${broker.http}`)),
       html("dl", {}, ...facts.flatMap(([name, value]) => [html("dt", {}, name), html("dd", {}, value)])));

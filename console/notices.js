@@ -6,7 +6,7 @@ const MAX_KEPT = 200, SAME_MOMENT_MS = 2000, JUST_NOW_MS = 5000;
 const TONES = {
   bad: ["stopped_answering", "peer_down", "data_lost", "session_expired", "deposed"],
   notable: ["took_over", "backup_replaced", "session_fell_behind", "publisher_back_pressured", "recovery_forced",
-            "disk_became_slow"],
+            "disk_became_slow", "broker_became_slow"],
   good: ["is_back", "every_log_has_two_copies", "peer_up", "handed_over"],
 };
 const toneOf = (what) => Object.keys(TONES).find((tone) => TONES[tone].includes(what)) ?? "";

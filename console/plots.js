@@ -56,12 +56,12 @@ const PLOTS = [
     series: [["p99", "violet", timing("change", "p99")], ["p50", "blue", timing("change", "p50")]],
   },
   {
-    title: "Saved by summaries", note: "events kept off links", format: percent, scale: () => upTo(1),
+    title: "Saved by summaries", note: "events not sent", format: percent, scale: () => upTo(1),
     series: [["between sites", "violet", (overview) => withheldShare(linksWhere(overview, true))],
              ["inside", "blue", (overview) => withheldShare(linksWhere(overview, false))]],
   },
   {
-    title: "Round trip", note: "edge to every stream and back", format: millis, scale: logarithmic,
+    title: "Round trip", note: "to every stream", format: millis, scale: logarithmic,
     series: [["p99", "teal", timing("fence", "p99")], ["p50", "blue", timing("fence", "p50")]],
   },
 ];

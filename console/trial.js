@@ -1,6 +1,6 @@
 // The filter box (src/admin/console/trials.h).
 
-import { call, count, html, millis, plural, sleep } from "./common.js";
+import { bytes, call, count, html, millis, plural, sleep } from "./common.js";
 
 const READ_EVERY_MS = 400, MAX_LINES = 300;
 
@@ -33,6 +33,7 @@ export class Trial {
     if (this.open) call("trial/close", { key: this.open.key }, { keepalive: true }).catch(() => {});
     Object.assign(this, { open: null, inForce: null });
     this.status.textContent = this.hint;
+    for (const row of this.list.querySelectorAll("button")) row.disabled = true;  // Its session is gone.
     this.showState(why);
   }
 
@@ -67,13 +68,14 @@ export class Trial {
   }
 
   /** Each attribute's name and value come as JSON text. A name is repeated for a second value, which is not shown. */
-  drawEvent({ type, publisher, number, attributes }, session) {
+  drawEvent({ type, publisher, number, attributes, payload_bytes }, session) {
     const shown = attributes.filter(([name], index) => name !== attributes[index - 1]?.[0]);
     const id = `${publisher}:${number}${type === "last_value" ? " (last value)" : ""}`;
-    const item = html("li", { class: "event" }, html("span", { class: "id" }, id),
+    const item = html("button", { class: "event" }, html("span", { class: "id" }, id),
       ...shown.map(([name, value]) => html("span", {}, html("i", {}, `${JSON.parse(name)} `), value)));
+    if (payload_bytes) item.append(html("span", {}, html("i", {}, "payload "), bytes(payload_bytes)));
     const event = `{${attributes.map((pair) => pair.join(": ")).join(", ")}}`;
-    item.onclick = () => this.explain({ session, event, publisher });
-    return item;
+    item.onclick = () => this.explain({ session, event, publisher, is_published: true });
+    return html("li", {}, item);
   }
 }

@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "protocol/client/answers.h"
 #include "tests/support/client_harness.h"
 #include "weir/client.h"
 
@@ -28,7 +29,7 @@ std::unique_ptr<Harness> stage_with_sessions(wire::Channel sessions, std::uint64
     harness->core.open_session({.on_event = [&sum](const Delivery& delivery) { sum += delivery.subscriptions[0]; }});
   }
   harness->turn();
-  harness->say("a", wire::Welcome{.broker = "a", .silence_ms = 700});
+  harness->say("a", wire::Welcome{.broker = "a", .silence_ms = 700, .version = wire::kClientVersions.newest});
   for (wire::Channel channel = 1; channel <= sessions; ++channel) harness->say("a", wire::Opened{channel});
   harness->heard("a");
   return harness;
@@ -103,7 +104,8 @@ void publish(benchmark::State& state) {
   std::uint64_t answers = 0;
   PublisherChannel& feed = harness.core.open_publisher({.on_answer = [&](const PublishAnswer&) { ++answers; }});
   harness.turn();
-  harness.say("a", wire::Welcome{.broker = "a", .silence_ms = 700}, wire::Opened{1});
+  harness.say("a", wire::Welcome{.broker = "a", .silence_ms = 700, .version = wire::kClientVersions.newest},
+              wire::Opened{1});
   const Event event = sample_event();
   for (auto _ : state) {
     for (std::size_t count = 0; count < kPerTurn; ++count) feed.publish(event.bytes());

@@ -11,7 +11,7 @@
 
 #include "bench/generator/workload/recipe.h"
 #include "bench/matching/workloads.h"
-#include "core/edge/delivery/dispatcher.h"
+#include "core/edge/rounds/dispatcher.h"
 #include "core/edge/sessions/metrics.h"
 #include "runtime/workers/pool.h"
 
@@ -46,7 +46,8 @@ struct Subscribers {
         CompiledFilter compiled;
         const Error error = FilterCompiler(nullptr).compile(change.selector, compiled);
         WEIR_CHECK(error.code == Code::ok);
-        filters.add_in_force(session, change.id, compiled);
+        filters.prepare_to_add();
+        filters.set_phase(filters.add(session, change.id, compiled), FilterTable::Phase::steady);
       }
     }
   }
@@ -97,8 +98,7 @@ void run(const std::string& shape, int edges, std::size_t threads, std::size_t e
       const bool is_due = dispatcher.gathered().events() >= events_in_a_round || dispatcher.is_next_round_full();
       if (!is_due && &batch != &batches.back()) continue;
       const Instant began = Instant::clock::now();
-      dispatcher.start_round();
-      const bool is_complete = dispatcher.finish_round();
+      const bool is_complete = dispatcher.run_round();
       WEIR_CHECK(is_complete);
       const Duration taken = Instant::clock::now() - began;
       Duration& least = quickest[&batch - batches.data()];

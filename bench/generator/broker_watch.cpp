@@ -109,7 +109,7 @@ void BrokerWatch::take_report(Broker& broker, const std::string& text_of_report,
   }
   const json::value& runtime = member(report, "runtime");
   for (const char* name :
-       {"turns", "busy_us", "input_us", "output_us", "reads", "writes", "bytes_written", "io_busy_us"})
+       {"turns", "busy_us", "input_us", "output_us", "reads", "writes", "bytes_written", "io_busy_us", "lock_wait_us"})
     broker.counters[name].observe(number(member(runtime, name)), first);
   for (const auto& written : admin::table(report, "timings")) {
     const DurationHistogram durations = admin::histogram(report, written.key());

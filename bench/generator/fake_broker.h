@@ -10,7 +10,11 @@
 #include "bench/generator/drive/assignment.h"
 #include "bench/generator/shards/socket.h"
 #include "matching/filter/filter.h"
-#include "protocol/client_messages.h"
+#include "protocol/client/answers.h"
+#include "protocol/client/changes.h"
+#include "protocol/client/connection.h"
+#include "protocol/client/opening.h"
+#include "protocol/client/publishing.h"
 #include "protocol/delta_encoding.h"
 
 namespace weir::bench {

@@ -5,18 +5,24 @@
 #include <set>
 
 #include "bench/generator/workload/shape.h"
-#include "core/edge/delivery/form_counts.h"
-#include "core/edge/delivery/key_counts.h"
+#include "bench/generator/workload/template_load.h"
+#include "core/edge/filters/form_counts.h"
+#include "core/edge/filters/key_counts.h"
 #include "core/tenant/tenant.h"
 #include "matching/filter/filter.h"
 
 namespace weir::bench {
 namespace {
 
+/// Random loads may be of any cost, and those from templates are meant to be expensive.
+bool is_left_out(const std::string& shape) {
+  return shape == kRandomShape || shape == templates::kWideShape || templates::find_load(shape);
+}
+
 TEST(DefaultQuotas, AdmitFarMoreThanATenantHasOfEveryShape) {
   constexpr int kSample = 20'000;
   for (const std::string& shape : shape_names()) {
-    if (shape == kRandomShape) continue;
+    if (is_left_out(shape)) continue;
     const auto workload = make_workload({.shape = shape, .subscribers = 300, .subscriptions = kSample, .recorders = 0});
     ASSERT_TRUE(workload);
     Cost total;
@@ -43,7 +49,7 @@ TEST(DefaultQuotas, AdmitFarMoreThanATenantHasOfEveryShape) {
 
 TEST(DefaultQuotas, AdmitAsManyWithWhatTheyTakeInSummaries) {
   for (const std::string& shape : shape_names()) {
-    if (shape == kRandomShape) continue;
+    if (is_left_out(shape)) continue;
     // Filters share fewer values in a sample than in the whole, so scaling it up can only overstate the charge.
     const double wanted = shape == "tidewater" ? 450'000 : 100'000, count = shape == "tidewater" ? 225'000 : 20'000;
     const auto workload = make_workload({.shape = shape, .subscribers = 300, .subscriptions = count, .recorders = 0});

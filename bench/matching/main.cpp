@@ -7,6 +7,8 @@
 #include <deque>
 
 #include "base/check.h"
+#include "dearest.h"
+#include "filter_bitmaps.h"
 #include "hash_then_scan.h"
 #include "matching/filter/event.h"
 #include "matching/index/index.h"
@@ -19,11 +21,12 @@ namespace weir::matching {
 namespace {
 
 struct Options {
-  std::string shape = "tidewater", kernels = match::usable_kernels().front().name;
+  std::string shape = "tidewater", trace, kernels = match::usable_kernels().front().name;
   std::size_t filters = 2'000'000, events = 1'000'000, runs = 3, batch = 1, lag = 0, turn = 0, copies = 1, pulled = 0;
   double matches = 20, changes_per_event = 0.3;
   std::uint64_t seed = 1;
-  bool yardstick = false, cpu_clock = false, warm_up = false, blind = false, explain = false, verify = false;
+  bool yardstick = false, bitmaps = false;
+  bool cpu_clock = false, warm_up = false, blind = false, explain = false, verify = false;
 };
 
 /// Made beforehand, so that every run does just the same and nothing but the index is timed.
@@ -34,6 +37,7 @@ struct Script {
     Filter filter;
     bool fresh;
   };
+  std::vector<std::string> selectors;  ///< Of the standing filters.
   std::vector<Filter> standing;
   std::vector<Change> changes;
   /// A modify is one change, while an unsubscribe and the subscribe that takes its place are two.
@@ -52,7 +56,7 @@ double now_ns(clockid_t clock = CLOCK_MONOTONIC) {
 double heap_bytes() { return os::allocated_bytes(); }
 
 void write_standing(Script& script, Workload& workload, std::size_t count) {
-  std::vector<std::string> selectors;
+  std::vector<std::string>& selectors = script.selectors;
   for (std::size_t place = 0; place < count; ++place) selectors.push_back(workload.selector(place, false));
   script.standing.reserve(count);
   const double before = heap_bytes(), start = now_ns();
@@ -72,16 +76,25 @@ Index loose_summary(Workload& workload, const Script& script, std::size_t filter
 
 Event next_event(Workload& workload, Index& summary) {
   for (std::vector<std::uint32_t> tags;;) {
-    const Event event = workload.event();
+    Event event = workload.event();
     summary.match(event.bytes(), tags);
     if (summary.size() == 0 || !tags.empty()) return event;
   }
 }
 
+std::unique_ptr<Workload> workload_for(const Options& options) {
+  if (options.trace.empty())
+    return make_workload(options.shape, options.filters * std::max<std::size_t>(1, options.pulled), options.matches,
+                         options.seed);
+  auto load = read_trace_load(options.trace);
+  if (load) return std::move(*load);
+  fmt::print(stderr, "{}\n", load.error().message);
+  std::exit(1);
+}
+
 Script write_script(const Options& options) {
   constexpr std::size_t kUnchanging = 20;
-  const auto workload = make_workload(options.shape, options.filters * std::max<std::size_t>(1, options.pulled),
-                                      options.matches, options.seed);
+  const auto workload = workload_for(options);
   Script script;
   write_standing(script, *workload, options.filters);
   Index summary = loose_summary(*workload, script, options.filters * options.pulled);
@@ -243,6 +256,9 @@ Totals run_index(const Options& options, const Script& script, Stopwatch& watch)
   if (options.warm_up)
     for (Holder& holder : holders) holder.warm_up(script.events);
 
+  if (Index& index = holders.front().index; options.explain)
+    fmt::print(stderr, "{}{}", index.describe_plan(), Dearest().describe(index, script.events, script.selectors));
+
   auto change = script.changes.begin();
   for (std::size_t first = 0; first < options.events; first += options.batch) {
     const auto events = std::span(script.events).subspan(first, std::min(options.batch, options.events - first));
@@ -259,17 +275,15 @@ Totals run_index(const Options& options, const Script& script, Stopwatch& watch)
     if (change != due) holder.apply({due, change});
   }
   totals.counts = holders.front().scratch.counts();
-  if (options.explain) fmt::print(stderr, "{}", holders.front().index.describe_plan());
   totals.bytes = (heap_bytes() - before) / options.copies - options.filters * sizeof(Index::Handle);
   totals.load.ns /= options.copies;
   totals.load.least_ns /= options.copies;
   return totals;
 }
 
-Totals run_yardstick(const Script& script) {
+Totals run_yardstick(const Script& script, clockid_t clock, auto scan) {
   Totals totals;
-  Stopwatch watch;
-  HashThenScan scan;
+  Stopwatch watch(clock);
   std::vector<Filter> held = script.standing;
   std::vector<std::uint32_t> tags;
   for (std::uint32_t place = 0; place < held.size(); ++place) scan.add(held[place], place);
@@ -290,7 +304,8 @@ Totals run_yardstick(const Script& script) {
 void run(const Options& options) {
   const Script script = write_script(options);
   const double events = options.events, changes = std::max<std::size_t>(1, script.change_count);
-  Stopwatch watch(options.cpu_clock ? CLOCK_THREAD_CPUTIME_ID : CLOCK_MONOTONIC);
+  const clockid_t clock = options.cpu_clock ? CLOCK_THREAD_CPUTIME_ID : CLOCK_MONOTONIC;
+  Stopwatch watch(clock);
   for (std::size_t run = 1; run <= options.runs; ++run) {
     watch.next_run();
     const Totals index = run_index(options, script, watch);
@@ -299,8 +314,9 @@ void run(const Options& options) {
         R"("matches": {:.1f}, "event_ns": {:.0f}, "change_ns": {:.0f}, "load_ns": {:.0f}, "slowest_us": {:.0f}, )"
         R"("slowest_repeatable_us": {:.0f}, "index_bytes": {:.0f}, "filter_bytes": {:.0f}, "parse_ns": {:.0f}, )"
         R"("validate_ns": {:.0f})",
-        options.shape, options.filters, options.seed, options.kernels, options.batch, options.lag, options.turn, run,
-        index.matches / events, index.match.ns / events, index.change.ns / changes, index.load.ns / options.filters,
+        options.trace.empty() ? options.shape : options.trace, options.filters, options.seed, options.kernels,
+        options.batch, options.lag, options.turn, run, index.matches / events, index.match.ns / events,
+        index.change.ns / changes, index.load.ns / options.filters,
         std::max({index.match.slowest_ns, index.change.slowest_ns, index.adapt.slowest_ns}) / 1e3,
         watch.slowest_repeatable_ns() / 1e3, index.bytes / options.filters, script.filter_bytes, script.parse_ns,
         script.validate_ns);
@@ -308,11 +324,15 @@ void run(const Options& options) {
                index.match.least_ns / events, index.change.least_ns / changes, index.load.least_ns / options.filters);
     fmt::print(R"(, "slowest_load_us": {:.0f})", index.load.slowest_ns / 1e3);
     fmt::print(R"(, "adapt_ms": {:.0f}, "warm_up_events": {:.0f})", index.adapt.ns / 1e6, index.warm_up_events);
-    const auto& [matched, lookups, visits, checks, filters_run] = index.counts;
+    const auto& [matched, found, lookups, visits, checks, filters_run, bit_programs, constant_visits, bit_checks] =
+        index.counts;
     fmt::print(R"(, "lookups": {:.1f}, "visits": {:.1f}, "checks": {:.1f}, "filters_run": {:.2f})",
                1.0 * lookups / matched, 1.0 * visits / matched, 1.0 * checks / matched, 1.0 * filters_run / matched);
-    if (options.yardstick) {
-      const Totals scan = run_yardstick(script);
+    fmt::print(R"(, "bit_programs": {:.1f}, "constant_visits": {:.1f}, "bit_checks": {:.1f})",
+               1.0 * bit_programs / matched, 1.0 * constant_visits / matched, 1.0 * bit_checks / matched);
+    if (options.yardstick || options.bitmaps) {
+      const Totals scan = options.bitmaps ? run_yardstick(script, clock, FilterBitmaps(script.standing))
+                                          : run_yardstick(script, clock, HashThenScan());
       WEIR_CHECK(scan.matches == index.matches && scan.checksum == index.checksum);
       fmt::print(R"(, "scan_event_ns": {:.0f}, "scan_change_ns": {:.0f})", scan.match.ns / events,
                  scan.change.ns / changes);
@@ -334,6 +354,7 @@ int main(int argc, char** argv) {
   CLI::App app("Times the index on one core");
   app.option_defaults()->always_capture_default()->take_last();
   app.add_option("--shape", options.shape)->check(CLI::IsMember(matching::workload_names()));
+  app.add_option("--trace", options.trace, "A folder that `weir bench --trace` would replay")->excludes("--shape");
   app.add_option("--kernels", options.kernels)->check(CLI::IsMember(kernels));
   app.add_option("--filters", options.filters)->check(CLI::Range(1000, 100'000'000));
   app.add_option("--events", options.events)->check(CLI::PositiveNumber);
@@ -352,11 +373,13 @@ int main(int argc, char** argv) {
   app.add_flag("--warm-up", options.warm_up, "Let the index adapt to the events before any is timed");
   app.add_flag("--blind", options.blind, "Never let the index learn from events, as at a backup")
       ->excludes("--warm-up");
-  app.add_flag("--explain", options.explain, "Print the index's plan");
+  app.add_flag("--explain", options.explain, "Print the index's plan, and the filters whose checks take longest");
   app.add_flag("--verify", options.verify, "Compare one event in each batch with a scan of all the filters")
       ->excludes("--copies", "--lag");
   app.add_flag("--yardstick", options.yardstick, "Also run hash-then-scan, which knows only the Tidewater shape")
       ->excludes("--lag", "--copies");
+  app.add_flag("--bitmaps", options.bitmaps, "Also run a bitmap of filters for each value, which suits many weak tests")
+      ->excludes("--lag", "--copies", "--yardstick");
   CLI11_PARSE(app, argc, argv);
   matching::run(options);
 }

@@ -1,4 +1,7 @@
+#include "base/check.h"
+#include "bench/generator/workload/attributes.h"
 #include "bench/generator/workload/recipe.h"
+#include "bench/generator/workload/trace.h"
 #include "workloads.h"
 
 namespace weir::matching {
@@ -6,10 +9,9 @@ namespace {
 
 using bench::Datum;
 
-Value value_of(const Datum& datum) {
-  if (datum.kind == Datum::Kind::text) return datum.text();
-  if (datum.kind == Datum::Kind::integer) return datum.integer();
-  return datum.kind == Datum::Kind::real ? Value(datum.real()) : Value(datum.bits != 0);
+Event event_of(const bench::Workload& load, std::span<const Datum> row) {
+  Event event;
+  return bench::set_attributes(event, load.columns, row).set_payload(std::string(32, 'p'));
 }
 
 /// Each place is a subscriber with one filter.
@@ -33,10 +35,7 @@ class SystemLoad : public Workload {
 
   Event event() override {
     (*std::ranges::min_element(publishers_, {}, &bench::EventSource::due))->take(row_);
-    Event event;
-    for (std::size_t column = 0; column < row_.size(); ++column)
-      if (row_[column].kind != Datum::Kind::absent) event.set(load_.columns[column], value_of(row_[column]));
-    return event.set_payload(std::string(32, 'p'));
+    return event_of(load_, row_);
   }
 
  private:
@@ -46,7 +45,53 @@ class SystemLoad : public Workload {
   std::vector<Datum> row_;
 };
 
+/// Takes a selector from each subscriber in turn, and an event from each publisher. One that has run out starts again.
+class TraceLoad : public Workload {
+ public:
+  explicit TraceLoad(bench::Workload load)
+      : load_(std::move(load)),
+        subscribers_(load_.subscribers.size()),
+        publishers_(load_.publishers.size()),
+        row_(load_.columns.size()) {}
+
+  std::string selector(std::size_t, bool) override {
+    bench::PlannedChange planned;
+    do next(subscribers_, load_.subscribers, &bench::SubscriberPlan::changes, selectors_).take(planned);
+    while (planned.op == bench::PlannedChange::Op::unsubscribe);
+    return planned.selector;
+  }
+  Change change(std::size_t place, bool) override { return {selector(place, true), true}; }
+
+  Event event() override {
+    next(publishers_, load_.publishers, &bench::PublisherPlan::events, events_).take(row_);
+    return event_of(load_, row_);
+  }
+
+ private:
+  template <class Source>
+  static Source& next(std::vector<std::unique_ptr<Source>>& sources, const auto& plans, auto open, std::size_t& turn) {
+    for (std::size_t left = sources.size();; --left) {
+      WEIR_CHECK(left > 0);
+      const std::size_t at = turn++ % sources.size();
+      if (!sources[at] || sources[at]->due() == bench::kEndOfTime) sources[at] = (plans[at].*open)();
+      if (sources[at]->due() != bench::kEndOfTime) return *sources[at];
+    }
+  }
+
+  bench::Workload load_;
+  std::vector<std::unique_ptr<bench::ChangeSource>> subscribers_;
+  std::vector<std::unique_ptr<bench::EventSource>> publishers_;
+  std::vector<Datum> row_;
+  std::size_t selectors_ = 0, events_ = 0;
+};
+
 }  // namespace
+
+Result<std::unique_ptr<Workload>> read_trace_load(const std::string& folder) {
+  Result<bench::Workload> load = bench::read_trace(folder);
+  if (!load) return load.error();
+  return std::unique_ptr<Workload>(std::make_unique<TraceLoad>(std::move(*load)));
+}
 
 std::unique_ptr<Workload> make_system_load(const std::string& shape, std::size_t filters, double fanout,
                                            std::uint64_t seed) {

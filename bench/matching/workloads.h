@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "weir/error.h"
 #include "weir/event.h"
 
 namespace weir::matching {
@@ -34,5 +35,7 @@ std::unique_ptr<Workload> make_workload(const std::string& name, std::size_t fil
 /// One of the shapes that `weir bench` runs. `fanout` is the matches for each event if there were two million filters.
 std::unique_ptr<Workload> make_system_load(const std::string& shape, std::size_t filters, double fanout,
                                            std::uint64_t seed);
+/// The selectors and events of a folder that `weir bench --trace` would replay. Every change is a fresh filter.
+Result<std::unique_ptr<Workload>> read_trace_load(const std::string& folder);
 
 }  // namespace weir::matching

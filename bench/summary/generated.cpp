@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "bench/generator/workload/attributes.h"
 #include "bench/generator/workload/shape.h"
 #include "workload.h"
 
@@ -14,12 +15,7 @@ using std::chrono::microseconds;
 
 std::string event_of(const bench::ColumnNames& columns, bench::Row row) {
   Event event;
-  for (std::size_t i = 0; i < row.size(); ++i) {
-    if (row[i].kind == Datum::Kind::text) event.set(columns[i], row[i].text());
-    if (row[i].kind == Datum::Kind::integer) event.set(columns[i], row[i].integer());
-    if (row[i].kind == Datum::Kind::real) event.set(columns[i], row[i].real());
-    if (row[i].kind == Datum::Kind::boolean) event.set(columns[i], row[i].bits != 0);
-  }
+  bench::set_attributes(event, columns, row);
   return std::string(event.bytes());
 }
 

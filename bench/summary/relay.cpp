@@ -86,6 +86,7 @@ void measure_relay(const Workload& workload, const std::string& name, std::size_
   BatchMatcher matcher;
   Selection selection(InlineWorkers::without_a_clock());
   const std::vector<bool> slots(edge_count, true);
+  std::vector<Work> work;
   wire::Dictionary dictionary;
   flow::EventWriter feed, output;
   flow::EventList decoded;
@@ -117,7 +118,8 @@ void measure_relay(const Workload& workload, const std::string& name, std::size_
     matcher.report_to(index);
     for (int turn = 0; turn < 100 && index.is_adapting(); ++turn) index.adapt();
     sum.selecting += time_of([&, batch = next_batch()] {
-      selection.make(index, {&batch, 1}, slots);
+      selection.start(index, {&batch, 1}, slots, /*is_worth_a_job=*/false);
+      selection.finish(index, work);
       for (std::uint32_t slot = 0; slot < edge_count; ++slot) {
         output.clear();
         selection.append(0, slot, output);

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "matching/summary/exclusions.h"
+#include "matching/summary/remainder.h"
 #include "matching/summary/unmerged.h"
 
 namespace weir::summary_bench {

@@ -4,6 +4,8 @@
 // means. It differs in these ways:
 //
 // - Only weir_delete_session() and the two functions that free wait. Callbacks tell of answers and of the end.
+// - A request returns WEIR_FULL if the window is full, and should be made again from a later `on_answer`. In a callback
+//   it is queued beyond the window instead, unless that is the same channel's `on_answer` or `on_status`.
 // - A client always has a thread of its own, which makes all its callbacks. Any thread may call it, callbacks too.
 //   The first may come before the call that opens a channel has returned.
 // - Options that are zeroed have their defaults, and any callback may be null.
@@ -33,7 +35,8 @@ typedef struct {
   weir_bytes code, message;
 } weir_outcome;
 
-typedef enum { WEIR_STRING, WEIR_INTEGER, WEIR_REAL, WEIR_BOOLEAN } weir_type;
+/// The value of a WEIR_ARRAY is in `string`, as one line of JSON.
+typedef enum { WEIR_STRING, WEIR_INTEGER, WEIR_REAL, WEIR_BOOLEAN, WEIR_ARRAY } weir_type;
 typedef enum { WEIR_QUEUED, WEIR_FULL, WEIR_ENDED } weir_queued;
 typedef enum { WEIR_SUBSCRIBE, WEIR_MODIFY, WEIR_UNSUBSCRIBE, WEIR_ENSURE } weir_change_op;
 typedef enum { WEIR_CREATE_OR_RESUME, WEIR_CREATE, WEIR_RESUME } weir_open_mode;
@@ -110,6 +113,10 @@ typedef struct {
   void (*on_snapshot_end)(void*, int64_t id, weir_outcome);
   void (*on_left)(void*, const weir_delivery*);
   void (*on_caught_up)(void*);
+  bool overflows_in_any_callback;  ///< Its own `on_answer` and `on_status` queue beyond the window too.
+  uint32_t gap_filters;
+  uint64_t sequence_epoch;  ///< For a publisher, like the next.
+  int64_t key_ttl_ms;
 } weir_channel_options;
 
 /// Returns null, and sets errno, if the system has no thread or descriptor to spare.
@@ -136,10 +143,13 @@ void weir_channel_free(weir_channel*);
 /// Frees it without waiting. A callback that is under way must not use it any more.
 void weir_channel_abandon(weir_channel*);
 
-weir_queued weir_publish(weir_channel* publisher, const weir_attribute*, size_t count, weir_bytes payload);
-weir_queued weir_change(weir_channel* session, weir_change_op, int64_t id, weir_bytes filter);
+__attribute__((warn_unused_result)) weir_queued weir_publish(weir_channel* publisher, const weir_attribute*,
+                                                             size_t count, weir_bytes payload);
+__attribute__((warn_unused_result)) weir_queued weir_change(weir_channel* session, weir_change_op, int64_t id,
+                                                            weir_bytes filter);
 enum { WEIR_SNAPSHOT = 1, WEIR_LEAVES = 2 };
-weir_queued weir_change_with(weir_channel* session, weir_change_op, int64_t id, weir_bytes filter, unsigned flags);
+__attribute__((warn_unused_result)) weir_queued weir_change_with(weir_channel* session, weir_change_op, int64_t id,
+                                                                 weir_bytes filter, unsigned flags);
 /// Asks what the session holds. `on_reply` is called once, unless the session is freed first. If the session has ended,
 /// that is before this returns.
 void weir_subscriptions(weir_channel* session, weir_context,

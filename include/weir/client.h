@@ -11,7 +11,10 @@
 //
 // A client runs in one of two ways. On a thread of its own, which makes all callbacks, it may be called from any
 // thread. On a Loop, which the application polls and any number of clients share, there are no threads and no locks.
-// Either way, a call that would wait does not do so inside a callback, even another client's: it fails instead.
+//
+// Nothing waits inside a callback, even another client's. A request that would wait for room is queued beyond the
+// window, and after such a publish() the client whose callback it was delivers nothing until there is room again.
+// flush(), close() and the like fail with `unavailable` there, though a close goes ahead.
 
 #include <chrono>
 #include <memory>
@@ -69,7 +72,8 @@ class Handle {
 
   /// Waits until a broker has accepted the name and options, and every request has been answered. Returns `unavailable`
   /// if the time ran out, or the reason if the publisher or session has failed. Otherwise returns the first refusal
-  /// since the last flush, or `ok` if there was none.
+  /// since the last flush, or `ok` if there was none. A request that a callback could not queue counts as one, unless
+  /// it came by try_publish() or try_change(). If its publisher had been closed, whatever feeds that reports it too.
   Error flush(Timeout timeout = kForever);
   /// Accepts no more requests, and ends once all have been answered. A session goes on delivering until the broker has
   /// stored how far it got. Waits for the end, and returns what flush() would. With a zero timeout it does not wait,
@@ -119,6 +123,7 @@ class Session : public Handle {
   Queued subscribe(SubscriptionId id, std::string_view filter, Tag tag = 0, ChangeOptions options = {});
   Queued modify(SubscriptionId id, std::string_view filter, Tag tag = 0, ChangeOptions options = {});
   Queued unsubscribe(SubscriptionId id, Tag tag = 0);
+  Queued change(ChangeOp op, SubscriptionId id, std::string_view filter, Tag tag = 0, ChangeOptions options = {});
   /// Like those, but returns `Queued::full` instead of waiting.
   [[nodiscard]] Queued try_change(ChangeOp op, SubscriptionId id, std::string_view filter, Tag tag = 0,
                                   ChangeOptions options = {});

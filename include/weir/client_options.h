@@ -123,6 +123,12 @@ struct PublisherOptions {
   /// Names up to seven attributes, with commas. The brokers keep the name's last event for each value of those. An
   /// event in which `$delete` is true deletes its key.
   std::string key;
+  /// Sequence numbers are compared within an epoch, such as the day 20270108. A higher epoch begins them afresh, and
+  /// every event of a lower one is then a duplicate.
+  std::uint64_t sequence_epoch = 0;
+  /// Unless it is zero, a key that has had no event for so long loses its value, and subscriptions that ask for leaves
+  /// are told. That holds for all the name's values, until another process opens the name.
+  std::chrono::milliseconds key_ttl{};
 };
 
 /// Whether a named session is expected to exist already.
@@ -160,7 +166,8 @@ struct SessionOptions {
   std::function<void(const Ending&)> on_ended;
 
   OpenMode mode = OpenMode::either;
-  /// Lets a session that was told `data_lost` go on beyond the lost events, with the same filters.
+  /// Lets a session that was told `data_lost` go on beyond the lost events. Without `gap_filters` it keeps its stored
+  /// filters, or is told `data_lost` again if those are known to be wrong.
   bool accept_gap = false;
   /// A change, or the replay of what the session has missed, has been held up for a second or two. The argument says
   /// for people what it is waiting for. Nothing need be done, and the change is answered in the end.
@@ -184,6 +191,11 @@ struct SessionOptions {
   std::size_t snapshot_bytes = SIZE_MAX;
   /// Called once, when the session has had the events that it missed or is replaying, and has reached the live ones.
   std::function<void()> on_caught_up;
+  /// With `accept_gap`: so many of the first changes give all the session's filters, and a `subscribe` among them
+  /// counts as an `ensure`. If the session is stopped at a gap, they replace the stored ones from there on, and no
+  /// later event comes until all have been made. If one is then refused, the session ends with that code, and stays
+  /// stopped.
+  std::uint32_t gap_filters = 0;
 };
 
 /// Stands for every delivery that a client had made when it was issued. Later ones are greater.

@@ -22,7 +22,7 @@ enum class Code : std::uint8_t {
   invalid_request = 9,
   protocol_error = 10,
   fenced = 11,           ///< Another process took over this session or publisher name.
-  session_expired = 12,  ///< The session was disconnected or behind for longer than a time limit or disk space allowed.
+  session_expired = 12,  ///< The session was disconnected or behind for longer than its time limit.
   session_deleted = 13,
   data_lost = 14,  ///< Both copies of something that the session needs are gone.
   disk_full = 15,

@@ -15,9 +15,13 @@
 // boolean. Then it has two: the text and that reading, in either order. The second follows the first at once, repeats
 // the name, and has 128 added to its type. Applications are shown the first, and a selector's test takes whichever is
 // of its own kind.
+//
+// An array is a string of JSON (weir/array.h) with a *mark*. The marks follow all other values. Each has the type
+// kArrayMark, an empty name, and the index of its string in its cell. A reader that skips them sees only the string.
 
 #include <algorithm>
 #include <bit>
+#include <bitset>
 #include <concepts>
 #include <cstdint>
 #include <cstring>
@@ -45,6 +49,21 @@ struct Attribute {
 inline constexpr std::size_t kMaxAttributes = 256;
 inline constexpr std::size_t kMaxAttributeNameBytes = 255;
 inline constexpr std::size_t kMaxEventBytes = (1 << 20) + (1 << 17);  ///< A payload of 1 MiB, and room for attributes.
+/// Of all of an event's arrays together. Nested arrays and objects count, and so does all that is in them.
+inline constexpr std::size_t kMaxArrayElements = 3500;
+inline constexpr std::size_t kMaxArrayDepth = 16;
+
+/// Which of an event's values are arrays, by their indexes.
+class ArrayIndexes {
+ public:
+  bool has(std::size_t index) const { return index < indexes_.size() && indexes_[index]; }
+  void add(std::uint64_t index) {
+    if (index < indexes_.size()) indexes_[index] = true;
+  }
+
+ private:
+  std::bitset<2 * kMaxAttributes> indexes_;
+};
 
 namespace event_format {
 
@@ -53,6 +72,7 @@ static_assert(std::endian::native == std::endian::little);
 inline constexpr std::size_t kHeaderBytes = 4, kCellBytes = 8;
 inline constexpr int kCountBits = 12;
 inline constexpr std::uint8_t kSecondValue = 128;
+inline constexpr std::uint8_t kArrayMark = kSecondValue | 64 | static_cast<std::uint8_t>(Type::integer);
 
 /// A string's cell has its length in the top byte and its text below, padded with zeros. If the top byte is
 /// kLongString instead, the rest is a length and, above it, an offset from the first long string.
@@ -93,7 +113,18 @@ class EventView {
   std::optional<std::string_view> find_text(std::string_view name) const;
   std::string_view payload() const;
 
-  /// For readers that test values: these include the second value of an attribute that has two.
+  /// An array's value is a string of JSON. These tell it from other strings.
+  bool is_array(std::string_view name) const;
+  bool has_arrays() const { return may_have_arrays() && first_mark() < count_; }
+  ArrayIndexes arrays() const;
+  /// Quicker than has_arrays(), and seldom true without it.
+  bool may_have_arrays() const {
+    return count_ > 1 && bytes_[cells_ - 1] == 0 &&
+           static_cast<std::uint8_t>(bytes_[cells_ - 2]) == event_format::kArrayMark;
+  }
+
+  /// For readers that test values: these include the second value of an attribute that has two. The count also
+  /// includes the marks of arrays.
   std::size_t value_count() const { return count_; }
   ValueIterator begin_values() const;
 
@@ -126,6 +157,7 @@ class EventView {
   }
 
  private:
+  std::size_t first_mark() const;
   const char* cell_address(std::size_t index) const {
     return bytes_.data() + cells_ + index * event_format::kCellBytes;
   }
@@ -161,7 +193,8 @@ class EventView::BasicIterator {
   }
   void operator++(int) { ++*this; }
   bool operator==(std::default_sentinel_t) const {
-    return index_ >= event_.count_ || at_ + 2 > event_.cells_ || at_ + 2 + name_size() > event_.cells_;
+    return index_ >= event_.count_ || at_ + 2 > event_.cells_ || at_ + 2 + name_size() > event_.cells_ ||
+           type_byte() == event_format::kArrayMark;
   }
 
  private:
@@ -179,6 +212,25 @@ inline std::size_t EventView::size() const {
   std::size_t attributes = 0;
   for (Iterator at = begin(); at != end(); ++at) ++attributes;
   return attributes;
+}
+
+inline std::size_t EventView::first_mark() const {
+  ValueIterator at = begin_values();
+  while (at != end()) ++at;
+  return at.index();
+}
+
+inline ArrayIndexes EventView::arrays() const {
+  ArrayIndexes arrays;
+  if (may_have_arrays())
+    for (std::size_t mark = first_mark(); mark < count_; ++mark) arrays.add(cell(mark));
+  return arrays;
+}
+
+inline bool EventView::is_array(std::string_view name) const {
+  for (Iterator at = begin(); at != end(); ++at)
+    if (at.name() == name) return arrays().has(at.index());
+  return false;
 }
 
 inline std::optional<Value> EventView::find(std::string_view name) const {
@@ -224,6 +276,12 @@ class Event {
   }
   /// A `char` is a string of one byte. `std::int8_t` and `std::uint8_t` are integers.
   Event& set(std::string_view name, std::same_as<char> auto letter) { return set(name, std::string_view(&letter, 1)); }
+  /// `json` is one line, such as `["halt", "late"]`. ArrayWriter (weir/array.h) can make it.
+  Event& set_array(std::string_view name, std::string_view json) {
+    const std::uint64_t index = cells_.size() / event_format::kCellBytes;
+    marks_.append(reinterpret_cast<const char*>(&index), sizeof index);
+    return set(name, json);
+  }
   /// For gateways: follows set() with the attribute's second value. See the top of this file.
   Event& set_second_value(std::string_view name, Value value) {
     const std::size_t type_at = names_.size();
@@ -238,6 +296,7 @@ class Event {
   Event& clear() {
     names_.clear();
     cells_.clear();
+    marks_.clear();
     strings_.clear();
     payload_.clear();
     return changed();
@@ -247,10 +306,12 @@ class Event {
   std::string_view bytes() const {
     using namespace event_format;
     if (!encoded_.empty()) return encoded_;
-    const std::size_t count = std::min<std::size_t>(cells_.size() / kCellBytes, (1 << kCountBits) - 1);
-    const auto header = static_cast<std::uint32_t>(count | names_.size() << kCountBits);
-    encoded_.append(reinterpret_cast<const char*>(&header), sizeof header);
-    return encoded_.append(names_).append(cells_).append(strings_).append(payload_);
+    const std::size_t marks = marks_.size() / kCellBytes;
+    const std::size_t count = std::min<std::size_t>(cells_.size() / kCellBytes + marks, (1 << kCountBits) - 1);
+    const auto header = static_cast<std::uint32_t>(count | (names_.size() + 2 * marks) << kCountBits);
+    encoded_.append(reinterpret_cast<const char*>(&header), sizeof header).append(names_);
+    for (std::size_t mark = 0; mark < marks; ++mark) encoded_ += {static_cast<char>(kArrayMark), 0};
+    return encoded_.append(cells_).append(marks_).append(strings_).append(payload_);
   }
   EventView view() const { return bytes(); }
 
@@ -275,7 +336,7 @@ class Event {
     return cell;
   }
 
-  std::string names_, cells_, strings_, payload_;
+  std::string names_, cells_, marks_, strings_, payload_;
   mutable std::string encoded_;
 };
 

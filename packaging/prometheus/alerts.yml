@@ -54,6 +54,18 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "The disk of {{ $labels.instance }} hangs or crawls"}
 
+      - alert: WeirBrokerSlow
+        expr: weir_broker_slow == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is far slower than the other brokers, and has given up roles; weir status says why"}
+
+      - alert: WeirClockWrong
+        expr: weir_clock_error_seconds >= 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from those of the other brokers"}
+
       - alert: WeirRetentionFilling
         expr: weir_retention_used_ratio >= 0.5
         for: 1m
@@ -113,3 +125,19 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has little room left for a burst or a failover"}
+
+      - alert: WeirFeedSilent
+        expr: weir_feed_idle_seconds > 60
+        labels: {severity: critical}
+        annotations: {summary: "A feed on {{ $labels.instance }} has saved no event for a minute; weir publisher list names it"}
+
+      - alert: WeirFeedHasNoStandby
+        expr: weir_feeds_without_standby > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "A feed on {{ $labels.instance }} has no standby; weir publisher list names it"}
+
+      - alert: WeirKeepCutShort
+        expr: increase(weir_notices_total{what="keep_cut_short"}[10m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} lacks the room to keep events for as long as `keep` asks"}

@@ -58,6 +58,25 @@ tests:
           - exp_labels: {severity: critical, instance: a2}
             exp_annotations: {summary: The disk of a2 hangs or crawls}
 
+  - name: a broker that stays slow is named, and so is a wrong clock
+    interval: 30s
+    input_series:
+      - {series: 'weir_broker_slow{instance="a1"}', values: 0 0 0 0 1}
+      - {series: 'weir_broker_slow{instance="a2"}', values: 0 1 1 1 1}
+      - {series: 'weir_clock_error_seconds{instance="a1"}', values: 30 30 30 30 30}
+      - {series: 'weir_clock_error_seconds{instance="a2"}', values: 0.2 0.2 0.2 0.2 0.2}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: WeirBrokerSlow
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a2}
+            exp_annotations: {summary: "a2 is far slower than the other brokers, and has given up roles; weir status says why"}
+      - eval_time: 2m
+        alertname: WeirClockWrong
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a1}
+            exp_annotations: {summary: The clock of a1 is 30s from those of the other brokers}
+
   - name: the first session to expire is noticed
     interval: 1m
     input_series:
@@ -122,3 +141,28 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: One change in a hundred takes over 50 ms}
+
+  - name: a feed may change hands, but not stay silent or alone
+    interval: 1m
+    input_series:
+      - {series: 'weir_feed_idle_seconds{instance="a1"}', values: 0 2 62 122 182}
+      - {series: 'weir_feeds_without_standby{instance="a1"}', values: 1 0 1 1 1}
+      - {series: 'weir_notices_total{instance="a1",what="keep_cut_short"}', values: 0 0 0 1 1}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: WeirFeedSilent, exp_alerts: []}
+      - {eval_time: 3m, alertname: WeirFeedHasNoStandby, exp_alerts: []}
+      - eval_time: 2m
+        alertname: WeirFeedSilent
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a1}
+            exp_annotations: {summary: A feed on a1 has saved no event for a minute; weir publisher list names it}
+      - eval_time: 4m
+        alertname: WeirFeedHasNoStandby
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a1}
+            exp_annotations: {summary: A feed on a1 has no standby; weir publisher list names it}
+      - eval_time: 4m
+        alertname: WeirKeepCutShort
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a1, what: keep_cut_short}
+            exp_annotations: {summary: "a1 lacks the room to keep events for as long as `keep` asks"}

@@ -1,2 +1,2 @@
 # What operators see of a running cluster.
-weir_folders(jsonl csv status console)
+weir_folders(csv status console)

@@ -43,6 +43,10 @@ class ProbedMap {
   void prefetch(Key key) const {
     if (slots_) prefetch_to_write(&slots_[home_of(key)], 2 * sizeof(Slot));
   }
+  /// The same, for a table that several threads read.
+  void prefetch_to_read(Key key) const {
+    if (slots_) prefetch_line(&slots_[home_of(key)]);
+  }
 
   std::size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }

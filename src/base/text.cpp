@@ -38,13 +38,16 @@ std::string as_utf8(std::string_view text) {
 }
 
 std::string printable(std::string_view text) {
+  if (std::ranges::all_of(text, [](char letter) { return letter >= ' ' && letter <= '~'; })) return std::string(text);
   constexpr std::string_view kDigits = "0123456789abcdef";
   std::string result;
   while (!text.empty()) {
     const std::size_t length = character_length(text);
     const std::string_view character = text.substr(0, std::max<std::size_t>(length, 1));
     text.remove_prefix(character.size());
-    const bool is_control = character < " " || (character >= "\x7f" && character < "\u00a0");
+    const char32_t point = length > 1 ? code_point(character) : static_cast<unsigned char>(character.front());
+    const bool is_layout = (point >= 0x2028 && point <= 0x202e) || (point >= 0x2066 && point <= 0x2069);
+    const bool is_control = point < ' ' || (point >= 0x7f && point < 0xa0) || is_layout;
     if (length != 0 && !is_control) {
       result += character;
       continue;

@@ -19,6 +19,9 @@ TEST(Text, ThatIsCutShortOrOverlongIsMended) {
 TEST(Text, IsPrintedWithoutControlCharacters) {
   EXPECT_EQ(printable("\x1b[2J\n\x7f"), R"(\x1b[2J\x0a\x7f)");
   EXPECT_EQ(printable("\xc2\x9b \x9b"), R"(\xc2\x9b \x9b)");
+  EXPECT_EQ(printable("a\u2028"
+                      "b"),
+            R"(a\xe2\x80\xa8b)");
 }
 
 }  // namespace

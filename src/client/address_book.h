@@ -16,6 +16,7 @@ class AddressBook {
  public:
   explicit AddressBook(const std::vector<std::string>& given, bool is_inside_first = false);
 
+  std::size_t size() const { return entries_.size(); }
   std::size_t given_count() const { return given_; }
   const std::string& given(std::size_t index) const { return entries_[index].address; }
   /// The broker that this client runs inside. Empty if there is none.

@@ -16,11 +16,14 @@ void AdminRequests::on_reply(const Link& link, const wire::Reply& reply) {
     finish(request, std::string(reply.json));
 }
 
-void AdminRequests::on_link_lost(const Link& link, const Error& error, bool timed_out) {
+void AdminRequests::on_link_lost(const Link& link, const Error& error, Loss how) {
   for (Request& request : requests_) {
     if (std::erase(request.links, &link) == 0) continue;
     request.is_sent = false;
-    request.failed_servers += !timed_out;  // A broker that was only slow is worth another try.
+    request.failed_servers += how != Loss::timed_out;  // A broker that was only slow is worth another try.
+    // A broker's own reason says more than that another is down, which may be the very thing that it explains.
+    if (request.was_refused && how != Loss::refused && error.code == Code::unavailable) continue;
+    request.was_refused = how == Loss::refused;
     request.failure = {error.code, link.address + ": " + error.message};
   }
 }

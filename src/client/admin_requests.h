@@ -6,6 +6,9 @@
 
 namespace weir::client {
 
+/// How a link was lost. A broker that has `refused` one has said why.
+enum class Loss { failed, timed_out, refused };
+
 /// The admin requests (wire::AdminRequest) that are waiting for replies. The Core owns it.
 ///
 /// Some requests are about the broker that receives them, so they go only to the servers that the application gave,
@@ -21,7 +24,7 @@ class AdminRequests {
   void add(std::string json, Duration timeout, Callback on_reply);
   void on_reply(const Link& link, const wire::Reply& reply);
   /// An error other than `unavailable` fails the link's requests.
-  void on_link_lost(const Link& link, const Error& error, bool timed_out);
+  void on_link_lost(const Link& link, const Error& error, Loss how);
 
   /// Sends new requests, and fails those that have timed out or have no server left to try.
   void run(Instant now);
@@ -39,6 +42,7 @@ class AdminRequests {
     Duration round_trip{};  ///< The longest that its deadline allows for.
     std::size_t tries = 0, failed_servers = 0;
     Error failure;  ///< What the callback is given if no reply comes.
+    bool was_refused = false;
   };
 
   void extend_deadline_for_round_trip(Request& request) const;

@@ -6,7 +6,7 @@
 #include <charconv>
 #include <vector>
 
-#include "protocol/client_messages.h"
+#include "protocol/client/progress.h"
 #include "protocol/publication.h"
 
 namespace weir::client {

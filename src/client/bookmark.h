@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/buffer.h"
+#include "protocol/client/opening.h"
 #include "weir/client_options.h"
 
 namespace weir::client {

@@ -3,7 +3,7 @@
 #include <functional>
 #include <list>
 
-#include "protocol/client_messages.h"
+#include "protocol/client/progress.h"
 
 namespace weir::client {
 

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "protocol/client_messages.h"
+#include "protocol/client/progress.h"
 
 namespace weir::client {
 namespace {

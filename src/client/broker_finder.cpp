@@ -56,6 +56,7 @@ void BrokerFinder::start(Channel& channel) {
 
 void BrokerFinder::stop(Channel& channel) {
   lost_addresses_.erase(channel.serial());
+  links_.parked().release(channel.serial());
   abandon_pending(channel.search);
   if (channel.search.open()) abandon(std::exchange(channel.search.current, {}));
   schedule(channel, kNever);
@@ -87,22 +88,13 @@ void BrokerFinder::on_dialled(Link& link) {
 void BrokerFinder::on_welcome(Link& link) {
   const std::map<wire::Channel, Channel*> waiting(link.channels.begin(), link.channels.end());
   for (const auto& [number, channel] : waiting) {
+    for (Attempt& attempt : channel->search.pending) {
+      if (attempt.link != &link || !attempt.is_held_back) continue;
+      link.channels.erase(number);  // Later numbers may have been used meanwhile.
+      attempt = send_open(*channel, link.address, attempt.was_redirected);
+    }
     schedule(*channel, now_ + hedge_delay(channel->search));
-    for (Attempt& attempt : channel->search.pending)
-      if (attempt.link == &link && attempt.is_held_back) send_or_hold_back(*channel, attempt);
   }
-}
-
-/// A broker is in no cluster with brokers that its own client would find too old.
-bool BrokerFinder::understands(const Link& link, const Channel& channel) const {
-  return link.version >= channel.needed_version() || !book_.host_broker().empty();
-}
-
-const Link* BrokerFinder::find_too_old(const Channel& channel) const {
-  const Search& search = channel.search;
-  for (const Attempt& attempt : search.open() ? std::span(&search.current, 1) : std::span(search.pending))
-    if (attempt.link->welcomed && !understands(*attempt.link, channel)) return attempt.link;
-  return nullptr;
 }
 
 void BrokerFinder::on_overdue(Link& link) {
@@ -153,7 +145,12 @@ void BrokerFinder::on_redirect(Channel& channel, Link& link, const wire::Redirec
   const bool was_open = search.current.link == &link;
   forget(channel, link);
   // It is destroyed when this turn ends. Another Open could take the name from the process that has replaced it.
-  if (channel.intent() == Channel::Intent::release) return;
+  if (channel.intent() == Channel::Intent::release) {
+    // A stream that asks for events again keeps the name until it hears of the channel.
+    if (was_open && channel.role() == wire::Role::publisher)
+      links_.send(link, wire::Close{.channel = redirect.channel});
+    return;
+  }
   if (redirect.log != kNoLog) search.log = redirect.log;
   search.is_lost |= redirect.is_lost;
   search.lacks_room = false;
@@ -219,8 +216,9 @@ void BrokerFinder::on_link_lost(Channel& channel, Link& link, std::string_view r
     lost_addresses_[channel.serial()] = link.address;
   }
   // If a Redirect led to the dead broker, back off: the broker that sent it would name the same one if asked at once.
-  const bool at_once =
-      was_open || (!was_redirected && !book_.all_failed_last_time() && !choose_broker(search).has_failed_recently);
+  const bool was_a_guess = search.has_tried_likely_address && link.address == search.likely_address;
+  const bool at_once = was_open || was_a_guess ||
+                       (!was_redirected && !book_.all_failed_last_time() && !choose_broker(search).has_failed_recently);
   schedule(channel, at_once ? now_ : now_ + backoff(search));
   report_loss(channel, link, reason);
 }
@@ -265,8 +263,18 @@ void BrokerFinder::try_next_broker(Channel& channel) {
   // Asking more brokers would only lengthen the queue. on_dialled() starts the timer again.
   if (std::ranges::any_of(search.pending, [](const Attempt& at) { return at.link->is_waiting_to_dial; })) return;
   search.hops = 0;
-  const std::string address = choose_broker(search).address;
+  // While no broker can be reached, each try begins with the one that had the name. If all return together, that saves
+  // a handshake with another. Of two, it has every other try anyway.
+  search.has_tried_likely_address = !search.has_tried_likely_address && search.ever_opened && !search.open() &&
+                                    search.pending.empty() && book_.size() > 2 && book_.all_failed_last_time();
+  std::string address = search.has_tried_likely_address ? search.likely_address : choose_broker(search).address;
   if (address.empty()) return schedule(channel, now_ + hedge_delay(search));
+  if (const Instant may_dial_at = links_.in_use(address) ? now_ : links_.next_spare_dial(); now_ < may_dial_at) {
+    if (std::string connected = choose_connected_broker(search); !connected.empty())
+      address = std::move(connected);
+    else if (search.open() || !search.pending.empty())
+      return schedule(channel, may_dial_at);
+  }
   attempt(channel, address, /*was_redirected=*/false);
   retry_lost_broker(channel);
 }
@@ -300,6 +308,14 @@ AddressBook::Choice BrokerFinder::choose_broker(const Search& search) const {
                       [&](std::string_view address) { return attempt_at_broker(search, address, book_) != nullptr; });
 }
 
+std::string BrokerFinder::choose_connected_broker(const Search& search) const {
+  const auto is_passed_over = [&](std::string_view address) {
+    const Link* const link = links_.in_use(address);
+    return !link || !link->welcomed || attempt_at_broker(search, address, book_);
+  };
+  return book_.choose(0, now_, is_passed_over).address;
+}
+
 void BrokerFinder::attempt(Channel& channel, const std::string& address, bool was_redirected) {
   Search& search = channel.search;
   if (search.pending.size() == kMaxPending) {
@@ -320,21 +336,17 @@ Attempt BrokerFinder::send_open(Channel& channel, const std::string& address, bo
   Link& link = links_.to(address, now_);
   Attempt attempt{&link, ++link.last_channel, was_redirected};
   link.channels.emplace(attempt.number, &channel);
-  send_or_hold_back(channel, attempt);
-  return attempt;
-}
-
-/// An older broker would act on the part of the Open that it knows, and might fence another process. Nor may an Open be
-/// sent for an application that has just given the channel up.
-void BrokerFinder::send_or_hold_back(Channel& channel, Attempt& attempt) {
-  Link& link = *attempt.link;
-  link.holds_opens = !link.welcomed && (link.holds_opens || !understands(link, channel));
-  attempt.is_held_back =
-      link.holds_opens || !understands(link, channel) || channel.intent() == Channel::Intent::release;
-  if (attempt.is_held_back) return channel.mark_dirty();
+  const bool may_be_misread = channel.needs_epochs() && !link.knows_epochs;
+  channel.search.has_met_old_broker |= may_be_misread && link.welcomed;
+  attempt.is_held_back = channel.intent() == Channel::Intent::release || may_be_misread;
+  if (attempt.is_held_back) {
+    channel.mark_dirty();
+    return attempt;
+  }
   wire::Open open = channel.open_message();
   open.channel = attempt.number;
   links_.send(link, open);
+  return attempt;
 }
 
 void BrokerFinder::abandon(const Attempt& attempt) {
@@ -352,9 +364,9 @@ void BrokerFinder::abandon_pending(Search& search) {
 Duration BrokerFinder::backoff(const Search& search) {
   if (search.open()) return hedge_delay(search);
   const Duration elapsed = now_ - search.since;
-  const Duration mean = book_.all_failed_last_time()
-                            ? std::clamp(elapsed / 3, kShortBackoff, kOutageBackoff)
-                            : std::clamp(kShortBackoff + (elapsed - kShortBackoffFor) / 5, kShortBackoff, kLongBackoff);
+  const Duration usual = std::clamp(kShortBackoff + (elapsed - kShortBackoffFor) / 5, kShortBackoff, kLongBackoff);
+  const Duration mean = book_.all_failed_last_time() ? std::clamp(elapsed / 3, kShortBackoff, kOutageBackoff)
+                                                     : std::max(usual, links_.pacer().least_backoff(now_));
   // Jitter spreads clients out. One client's channels share the jittered time, so that they retry on one connection and
   // in one write.
   if (backoff_ends_at_ < now_ + mean * 3 / 4 || backoff_ends_at_ > now_ + mean * 5 / 4)

@@ -39,9 +39,6 @@ class BrokerFinder {
   /// Another link to the same broker has taken the place of this one.
   void on_link_replaced(Channel& channel, Link& link);
 
-  /// The link to a broker that would ignore some of what the channel asks for, if the channel has come to one.
-  const Link* find_too_old(const Channel& channel) const;
-
   /// Acts on the searches that are due.
   void run();
   Instant due() const { return due_; }
@@ -53,14 +50,14 @@ class BrokerFinder {
   void on_claim(Channel& channel, const Link& link, wire::Claim claim);
   void retry_lost_broker(Channel& channel);
   Attempt send_open(Channel& channel, const std::string& address, bool was_redirected);
-  void send_or_hold_back(Channel& channel, Attempt& attempt);
-  bool understands(const Link& link, const Channel& channel) const;
   void abandon(const Attempt& attempt);
   void await_answer(Channel& channel, const Link& link);
   void abandon_pending(Search& search);
   void report_loss(Channel& channel, const Link& link, std::string_view reason);
 
   AddressBook::Choice choose_broker(const Search& search) const;
+  /// One that can be asked without a handshake. It is empty if there is none.
+  std::string choose_connected_broker(const Search& search) const;
   /// How long to wait before retrying after a failure.
   Duration backoff(const Search& search);
   /// How long to wait for a broker's answer before asking another as well.

@@ -1,5 +1,7 @@
 #include "tests/support/client_fixture.h"
 
+#include "protocol/client/answers.h"
+
 namespace weir::client {
 namespace {
 
@@ -101,7 +103,7 @@ TEST_F(Finding, APublisherGrowsNoMorePatientSinceAStandbyCouldTakeItsName) {
   open_at_a();
   for (int silences = 0; silences < 4; ++silences) {
     const Instant since = harness.now;
-    while (harness.connected("a")) harness.pass(10ms);
+    while (!harness.connected("b")) harness.pass(10ms);
     EXPECT_NEAR((harness.now - since) / 1ms, 700, 20);
     harness.say("b", welcome("b"), wire::Redirect{1, kLog, "a"});
     harness.say("a", welcome("a"), wire::Opened{1, kLog});
@@ -207,6 +209,91 @@ TEST_F(Finding, ChannelsRetryTogetherAndEverMoreSlowlyWhileNoBrokerCanBeReached)
   EXPECT_NEAR(refuse_all_for(1s), 15, 6);
   refuse_all_for(9s);
   EXPECT_NEAR(refuse_all_for(10s), 11, 3);
+}
+
+/// A session that has lost the first of nine brokers, whose hosts all accept connections at once.
+class AmongBusyBrokers : public CoreFixture {
+ protected:
+  AmongBusyBrokers() : CoreFixture({.servers = {"a", "b", "c", "d", "e", "f", "g", "h", "i"}}) {
+    harness.round_trip_to_all = 100us;
+    session();
+    open_at_a();
+    harness.hang_up("a");
+  }
+
+  /// Each broker takes so long over its Welcome, and then answers every Open by saying that it knows of no primary.
+  void play(Duration welcome_delay, Duration time) {
+    for (const Instant end = harness.now + time; harness.now < end; harness.pass(10ms)) {
+      for (const auto& [id, connection] : harness.dialled) {
+        const Instant welcome_at = dialled_at.try_emplace(id, harness.now).first->second + welcome_delay;
+        if (connection.closed || harness.now < welcome_at) continue;
+        harness.say(connection.address, welcome(connection.address));
+        for (const std::string& line : harness.heard(connection.address))
+          if (line.starts_with("open"))
+            harness.say(connection.address, wire::Redirect{wire::Channel(std::stoul(line.substr(5))), kLog});
+      }
+    }
+  }
+  std::size_t dials() const { return harness.dialled.size() - 1; }
+
+  std::map<ConnectionId, Instant> dialled_at;
+};
+
+TEST_F(AmongBusyBrokers, DialsFewWhileTheirWelcomesAreSlow) {
+  play(/*welcome_delay=*/1s, 8s);
+  EXPECT_EQ(dials(), 2u);
+}
+
+TEST_F(AmongBusyBrokers, GoesOnToOthersOnceTheyArePromptAgain) {
+  play(/*welcome_delay=*/1s, 8s);
+  play(/*welcome_delay=*/0s, 8s);
+  EXPECT_GE(dials(), 7u);
+}
+
+TEST_F(AmongBusyBrokers, DialsAnotherAtOnceIfTheLastThatItHadIsLost) {
+  play(/*welcome_delay=*/1s, 4s);
+  for (const auto& [id, connection] : harness.dialled)
+    if (!connection.closed) harness.hang_up(connection.address);
+  harness.pass(1s);
+  EXPECT_GT(dials(), 2u);
+}
+
+TEST_F(AmongBusyBrokers, BearsALongerSilenceFromOneWhoseWelcomeWasSlow) {
+  harness.pass(1s);
+  harness.say("b", welcome("b"), wire::Opened{1, kLog});
+  harness.pass(2500ms);
+  EXPECT_TRUE(harness.connected("b"));
+  harness.pass(500ms);
+  EXPECT_FALSE(harness.connected("b"));
+}
+
+TEST_F(AmongBusyBrokers, BearsALongerSilenceForAWhileFromOneThatItHasNearlyGivenUp) {
+  harness.say("b", welcome("b"), wire::Opened{1, kLog});
+  for (const Duration silence : {600ms, 1200ms, 2400ms}) {
+    harness.pass(silence);
+    ASSERT_TRUE(harness.connected("b"));
+    harness.say("b", wire::Heartbeat{});
+  }
+  pass(11s, {"b"});
+  harness.pass(710ms);
+  EXPECT_FALSE(harness.connected("b"));
+}
+
+TEST_F(AmongBusyBrokers, ComesStraightBackToItsOwnBrokerAfterAnOutageOfAll) {
+  const auto refuse_all = [this] {
+    for (const auto& [id, connection] : harness.dialled)
+      if (!connection.closed) harness.hang_up(connection.address);
+  };
+  for (const Instant end = harness.now + 3s; harness.now < end; refuse_all()) harness.pass(10ms);
+  const std::size_t before = dials();
+  harness.pass(1500ms);
+  EXPECT_EQ(dials(), before + 1);
+  EXPECT_EQ(harness.heard("a"), Lines{"open 1 s resuming"});
+}
+
+TEST_F(AmongBusyBrokers, DoesNotWaitForOneThatIsFrozen) {
+  harness.pass(150ms);
+  EXPECT_EQ(dials(), 2u);
 }
 
 TEST_F(Finding, ChecksOnASlowOpenWithoutDisturbingIt) {
@@ -355,6 +442,13 @@ TEST_F(Asking, NeverLetsANeighbourAnswerInstead) {
   harness.hang_up("a");
   harness.hang_up("b");
   EXPECT_EQ(replies, Lines{"b: cannot connect"});
+}
+
+TEST_F(Asking, FailsWithABrokersOwnReasonThoughALaterServerIsDown) {
+  ask();
+  harness.say("a", wire::Ended{0, Code::unavailable, "too few witnesses answer"});
+  harness.hang_up("b");
+  EXPECT_EQ(replies, Lines{"a: too few witnesses answer"});
 }
 
 TEST_F(Asking, AsksOnlyTheFirstOfSeveralSlowServersToAnswer) {

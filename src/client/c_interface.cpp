@@ -4,6 +4,7 @@
 #include <system_error>
 
 #include "base/per_thread.h"
+#include "client/reactor.h"
 #include "weir/c.h"
 #include "weir/client.h"
 
@@ -48,6 +49,30 @@ std::vector<std::string> servers_of(weir_bytes given) {
   for (std::string server; std::getline(list, server, ',');) servers.push_back(server);
   return servers;
 }
+
+/// No call waits, so a program sends a long feed by filling the window from its channel's `on_answer` or `on_status`.
+/// This is the channel whose such callback the thread is in.
+thread_local const weir_channel* refilled = nullptr;
+
+template <class Argument>
+void allow_refilling(std::function<void(const Argument&)>& callback, const weir_channel* channel) {
+  callback = [channel, inner = std::move(callback)](const Argument& argument) {
+    refilled = channel;
+    inner(argument);
+    refilled = nullptr;
+  };
+}
+
+template <class Options>
+Options allowing_refills(Options options, const weir_channel_options& given, const weir_channel* channel) {
+  if (given.overflows_in_any_callback) return options;
+  allow_refilling(options.on_answer, channel);
+  allow_refilling(options.on_status, channel);
+  return options;
+}
+
+/// If so, the call that would otherwise wait does not.
+bool may_overflow(const weir_channel* channel) { return client::Reactor::callers_actor() && refilled != channel; }
 
 template <class Options>
 Options common_options(const weir_channel_options& given, const std::shared_ptr<void>& context) {
@@ -143,12 +168,14 @@ extern "C" weir_channel* weir_publisher_new(weir_client* client, const weir_chan
   options.sequence = copy(given->sequence);
   options.is_standby = given->is_standby;
   options.key = copy(given->key);
+  options.sequence_epoch = given->sequence_epoch;
+  options.key_ttl = std::chrono::milliseconds(given->key_ttl_ms);
   if (given->resume_after) options.resume_after = *given->resume_after;
   options.on_answer = [context, call = given->on_answer](const PublishAnswer& answer) {
     if (call) call(context.get(), outcome(answer.code, answer.message), bytes(answer.publisher), answer.number);
   };
   auto* const channel = new weir_channel;
-  channel->publisher = client->client.publisher(std::move(options));
+  channel->publisher = client->client.publisher(allowing_refills(std::move(options), *given, channel));
   channel->handle = &channel->publisher;
   return channel;
 }
@@ -158,6 +185,7 @@ extern "C" weir_channel* weir_session_new(weir_client* client, const weir_channe
   auto options = common_options<SessionOptions>(*given, context);
   options.mode = static_cast<OpenMode>(given->mode);
   options.accept_gap = given->accept_gap;
+  options.gap_filters = given->gap_filters;
   options.on_event = delivering_to(given->on_event, context);
   options.on_snapshot = delivering_to(given->on_snapshot, context);
   options.on_left = delivering_to(given->on_left, context);
@@ -177,7 +205,7 @@ extern "C" weir_channel* weir_session_new(weir_client* client, const weir_channe
     if (call) call(context.get(), bytes(waiting_for));
   };
   auto* const channel = new weir_channel;
-  channel->session = client->client.session(std::move(options));
+  channel->session = client->client.session(allowing_refills(std::move(options), *given, channel));
   channel->handle = &channel->session;
   return channel;
 }
@@ -195,9 +223,14 @@ extern "C" weir_queued weir_publish(weir_channel* publisher, const weir_attribut
                                     weir_bytes payload) {
   auto& event = per_thread<Event>();
   event.clear().set_payload(view(payload));
-  for (const weir_attribute& attribute : std::span(attributes, count))
-    event.set(view(attribute.name), value_of(attribute));
-  return static_cast<weir_queued>(publisher->publisher.try_publish(event));
+  for (const weir_attribute& attribute : std::span(attributes, count)) {
+    if (attribute.type == WEIR_ARRAY)
+      event.set_array(view(attribute.name), view(attribute.value.string));
+    else
+      event.set(view(attribute.name), value_of(attribute));
+  }
+  Publisher& handle = publisher->publisher;
+  return static_cast<weir_queued>(may_overflow(publisher) ? handle.publish(event) : handle.try_publish(event));
 }
 
 extern "C" weir_queued weir_change(weir_channel* session, weir_change_op op, std::int64_t id, weir_bytes filter) {
@@ -207,7 +240,8 @@ extern "C" weir_queued weir_change(weir_channel* session, weir_change_op op, std
 extern "C" weir_queued weir_change_with(weir_channel* session, weir_change_op op, std::int64_t id, weir_bytes filter,
                                         unsigned flags) {
   const ChangeOptions options{.snapshot = (flags & WEIR_SNAPSHOT) != 0, .leaves = (flags & WEIR_LEAVES) != 0};
-  return static_cast<weir_queued>(session->session.try_change(static_cast<ChangeOp>(op), id, view(filter), 0, options));
+  const auto change = may_overflow(session) ? &Session::change : &Session::try_change;
+  return static_cast<weir_queued>((session->session.*change)(static_cast<ChangeOp>(op), id, view(filter), 0, options));
 }
 
 extern "C" void weir_subscriptions(weir_channel* session, weir_context given,
@@ -235,11 +269,12 @@ extern "C" std::size_t weir_read_event(weir_bytes encoded, weir_attribute* attri
                                        weir_bytes* payload) {
   const EventView event(view(encoded));
   std::size_t count = 0;
-  for (const auto [name, value] : event) {
-    if (count == room) break;
+  const ArrayIndexes arrays = event.arrays();
+  for (auto at = event.begin(); at != event.end() && count < room; ++at) {
+    const auto [name, value] = *at;
     weir_attribute& attribute = attributes[count++];
     attribute.name = bytes(name);
-    attribute.type = static_cast<weir_type>(type_of(value));
+    attribute.type = arrays.has(at.index()) ? WEIR_ARRAY : static_cast<weir_type>(type_of(value));
     std::visit([&attribute](auto held) { set_value(attribute, held); }, value);
   }
   if (payload) *payload = bytes(event.payload());

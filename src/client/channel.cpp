@@ -16,6 +16,19 @@ Queued Channel::refuse(Error error, Request request) {
   return Queued::yes;
 }
 
+Queued Channel::request_in_callback(const std::function<Queued()>& request) {
+  // Holding deliveries does not stop one callback that goes on for ever, nor a backlog of changes.
+  constexpr std::size_t kMostOverflowBytes = 1 << 30;
+  const std::size_t bytes = outbox_.bytes() + unanswered() * sizeof(Outbox::Refusal);
+  may_overflow_ = bytes - std::min(bytes, window_bytes_) < kMostOverflowBytes;
+  const Queued queued = request();
+  may_overflow_ = false;
+  if (queued == Queued::full)
+    note_dropped({Code::quota_exceeded, "a callback's request was dropped, since 1 GiB waited beyond the window"});
+  if (queued == Queued::yes && role() == wire::Role::publisher && !overflow_) overflow_ = std::make_shared<bool>();
+  return queued;
+}
+
 void Channel::push_own(Request request, Bytes body) {
   request.is_own = true;
   outbox_.push(request, body, /*sized=*/false);
@@ -86,6 +99,7 @@ void Channel::give_answer(const Request& request, std::uint64_t number, Code cod
     own_bytes_ -= request.bytes;
     return answer(request, number, code, message);
   }
+  if (overflow_ && is_within_window()) overflow_.reset();
   if (code != Code::ok && code != Code::duplicate && first_refusal_.code == Code::ok)
     first_refusal_ = {code, std::string(message)};
   is_answering_ = true;
@@ -105,6 +119,7 @@ void Channel::end(Error error) {
   const Ending ending{ending_, never_answered_};
   outbox_.clear();
   own_requests_ = own_bytes_ = 0;
+  overflow_.reset();
   is_reporting_end_ = true;
   if (intent_ != Intent::release) on_ending();
   if (on_ended_ && intent_ != Intent::release) on_ended_(ending);

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "client/outbox.h"
 #include "client/search.h"
+#include "protocol/versions.h"
 
 namespace weir::client {
 
@@ -40,7 +42,16 @@ class Channel {
   /// What a request would return if it were made now.
   Queued room() const {
     if (intent_ != Intent::run || ended()) return Queued::ended;
-    return unanswered() < window_requests_ && outbox_.bytes() - own_bytes_ < window_bytes_ ? Queued::yes : Queued::full;
+    return is_within_window() || may_overflow_ ? Queued::yes : Queued::full;
+  }
+  /// Makes a request for a callback, which cannot wait for room, and so may queue beyond the window.
+  Queued request_in_callback(const std::function<Queued()>& request);
+  /// Expires once there is room again. Only a publisher has one. A change is answered after the deliveries before it,
+  /// so holding those back would never make room.
+  std::weak_ptr<void> overflow() const { return overflow_; }
+  /// A request was not queued, and a callback may not have looked. The next take_first_refusal() says so.
+  void note_dropped(Error why) {
+    if (first_refusal_.code == Code::ok) first_refusal_ = std::move(why);
   }
   /// Queues a request that is never sent, and is answered with `error` after the requests before it.
   Queued refuse(Error error, Tag tag = 0) { return refuse(std::move(error), Request{.tag = tag}); }
@@ -80,8 +91,8 @@ class Channel {
   /// Set once the library has refused a request without which the channel cannot go on.
   const std::optional<Error>& fatal_refusal() const { return fatal_refusal_; }
   virtual wire::Open open_message() const;
-  /// The oldest version of the protocol whose brokers do all that the application has asked of the channel.
-  wire::Version needed_version() const { return needed_version_; }
+  /// See wire::Welcome::knows_epochs.
+  virtual bool needs_epochs() const { return false; }
   /// Returns false if the broker claims to have requests that were never sent.
   virtual bool on_opened(const wire::Opened& opened);
   /// Called just before the application is told of the end.
@@ -97,6 +108,7 @@ class Channel {
   /// Writes what the broker's frames would call for, in a turn that keeps those from being read.
   virtual void send_ahead(Buffer& out, wire::Channel number) = 0;
   virtual void report(ConnectionStatus status);
+  virtual void on_receipt(const wire::Receipt& receipt) { search.receipt = receipt.receipt; }
   void end(Error error);
 
   /// Has the Core look at the channel before the turn ends.
@@ -129,18 +141,22 @@ class Channel {
   void give_answer(const Request& request, std::uint64_t number, Code code, Bytes message);
 
   Outbox outbox_;
-  wire::Version needed_version_ = 1;
   std::optional<Error> instead_of_closed_, fatal_refusal_;
 
  private:
+  bool is_within_window() const {
+    return unanswered() < window_requests_ && outbox_.bytes() - own_bytes_ < window_bytes_;
+  }
+
   Intent intent_ = Intent::run;
-  bool is_answering_ = false, is_reporting_end_ = false;
+  bool may_overflow_ = false, is_answering_ = false, is_reporting_end_ = false;
   std::string name_;
   Identity identity_;
   DirtyChannels& dirty_channels_;
   std::size_t window_requests_, window_bytes_, never_answered_ = 0;
   std::size_t own_requests_ = 0, own_bytes_ = 0;
   Error ending_, first_refusal_;
+  std::shared_ptr<void> overflow_;
   std::function<void(const ConnectionStatus&)> on_status_;
   std::function<void(const Ending&)> on_ended_;
 };

@@ -41,7 +41,8 @@ class Call {
   }
 
   /// The result of flush(), close() or erase(), after a wait that either finished or `timed_out`.
-  static Error outcome(Channel& channel, bool timed_out) {
+  Error outcome(Channel& channel, bool timed_out) const {
+    if (timed_out && !driver_.reactor().may_wait()) return {Code::unavailable, "a callback cannot wait for a broker"};
     if (timed_out) return {Code::unavailable, "still waiting for a broker"};
     if (channel.ended() && channel.ending().code != Code::closed) return channel.ending();
     return channel.take_first_refusal();
@@ -62,20 +63,49 @@ void run_without_lock(Reactor& reactor, Callbacks&... callbacks) {
   (reactor.run_without_lock(callbacks), ...);
 }
 
+/// Whether a request that comes after the end is lost with nothing to say so. Any end but a close is reported, and a
+/// session that is being deleted has no use for changes.
+bool is_lost_by_closing(const Channel& channel) {
+  if (channel.ended() && channel.ending().code != Code::closed) return false;
+  const auto* session = dynamic_cast<const SessionChannel*>(&channel);
+  return !session || (!session->temporary() && session->listening());
+}
+
+template <class Request>
+Queued request_on(const std::shared_ptr<Driver>& driver, Channel& channel, bool waiting, const Request& request) {
+  std::optional<Call> call(driver);
+  if (waiting) call->wait_for_room(channel);
+  call->wake();
+  auto* const caller =
+      waiting && channel.room() != Queued::yes ? dynamic_cast<Driver*>(Reactor::callers_actor()) : nullptr;
+  if (!caller) return request();
+
+  const Queued queued = channel.request_in_callback(request);
+  const std::weak_ptr<void> overflow = channel.overflow();
+  std::optional<Error> lost;
+  if (queued == Queued::ended && is_lost_by_closing(channel)) {
+    lost = {Code::invalid_request, "a callback's request was dropped, since " + channel.name() + " had been closed"};
+    channel.note_dropped(*lost);
+    // A publisher's close() may have returned already, but whatever feeds it has yet to close.
+    if (channel.role() != wire::Role::publisher) lost.reset();
+  }
+  call.reset();  // No thread may hold the locks of two clients.
+  const Reactor::Lock lock = caller->reactor().lock();
+  if (!overflow.expired()) caller->core().hold_deliveries_during(overflow);
+  if (lost) caller->core().note_dropped_by_callback(*lost);
+  return queued;
+}
+
 Queued publish_on(const std::shared_ptr<Driver>& driver, Channel& channel, bool waiting, EventView event, Tag tag) {
-  Call call(driver);
-  if (waiting) call.wait_for_room(channel);
-  call.wake();
-  return static_cast<PublisherChannel&>(channel).publish(event.bytes(), tag);
+  return request_on(driver, channel, waiting,
+                    [&] { return static_cast<PublisherChannel&>(channel).publish(event.bytes(), tag); });
 }
 
 Queued change_on(const std::shared_ptr<Driver>& driver, Channel& channel, bool waiting, ChangeOp op, SubscriptionId id,
                  std::string_view filter, Tag tag, ChangeOptions options) {
   prefetch(&channel, sizeof(SessionChannel));  // One session among thousands is seldom in the cache.
-  Call call(driver);
-  if (waiting) call.wait_for_room(channel);
-  call.wake();
-  return static_cast<SessionChannel&>(channel).change(op, id, filter, tag, options);
+  return request_on(driver, channel, waiting,
+                    [&] { return static_cast<SessionChannel&>(channel).change(op, id, filter, tag, options); });
 }
 
 }  // namespace
@@ -125,10 +155,7 @@ bool Handle::ready() const {
 }
 
 Queued Handle::refuse(Error error, Tag tag) {
-  Call call(driver_);
-  call.wait_for_room(*channel_);
-  call.wake();
-  return channel_->refuse(std::move(error), tag);
+  return request_on(driver_, *channel_, true, [&] { return channel_->refuse(std::move(error), tag); });
 }
 
 Error Handle::flush(Timeout timeout) {
@@ -137,7 +164,7 @@ Error Handle::flush(Timeout timeout) {
     return (channel_->is_open_answered() || channel_->ended()) && call.unanswered(*channel_) == 0 &&
            !call.is_reporting_end(*channel_);
   };
-  return Call::outcome(*channel_, !call.wait(timeout, is_done));
+  return call.outcome(*channel_, !call.wait(timeout, is_done));
 }
 
 Error Handle::close(Timeout timeout) {
@@ -177,6 +204,10 @@ Queued Session::unsubscribe(SubscriptionId id, Tag tag) {
   return change_on(driver_, *channel_, true, ChangeOp::unsubscribe, id, {}, tag, {});
 }
 
+Queued Session::change(ChangeOp op, SubscriptionId id, std::string_view filter, Tag tag, ChangeOptions options) {
+  return change_on(driver_, *channel_, true, op, id, filter, tag, options);
+}
+
 Queued Session::try_change(ChangeOp op, SubscriptionId id, std::string_view filter, Tag tag, ChangeOptions options) {
   return change_on(driver_, *channel_, false, op, id, filter, tag, options);
 }
@@ -202,7 +233,7 @@ Result<HeldFilters> Session::subscriptions(Timeout timeout) {
   static_cast<SessionChannel&>(*channel_).list([reply](Result<HeldFilters> outcome) { *reply = std::move(outcome); });
   call.wake();
   if (call.wait(timeout, [&] { return reply->has_value(); })) return std::move(**reply);
-  return Call::outcome(*channel_, /*timed_out=*/true);
+  return call.outcome(*channel_, /*timed_out=*/true);
 }
 
 Error Session::stop(Timeout timeout) {

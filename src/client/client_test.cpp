@@ -11,11 +11,14 @@
 #include <sys/wait.h>
 
 #include <atomic>
+#include <csignal>
 #include <filesystem>
+#include <fstream>
 #include <latch>
 #include <thread>
 
 #include "client/forks.h"
+#include "protocol/client/answers.h"
 #include "tests/support/client_harness.h"
 #include "weir/c.h"
 
@@ -24,10 +27,10 @@ std::atomic<bool> name_server_is_silent = false;
 std::atomic<int> blocked_look_ups = 0;
 }  // namespace
 
-/// Stands in for the C library's. The host "slow.test" is this machine, once its name server answers.
+/// Stands in for the C library's. A host in "slow.test" is this machine, once its name server answers.
 extern "C" int getaddrinfo(const char* host, const char* port, const addrinfo* hints, addrinfo** found) {
   static const auto real = reinterpret_cast<decltype(&getaddrinfo)>(::dlsym(RTLD_NEXT, "getaddrinfo"));
-  if (!host || std::string_view(host) != "slow.test" || (hints->ai_flags & AI_NUMERICHOST))
+  if (!host || !std::string_view(host).ends_with("slow.test") || (hints->ai_flags & AI_NUMERICHOST))
     return real(host, port, hints, found);
   ++blocked_look_ups;
   name_server_is_silent.wait(true);
@@ -122,7 +125,7 @@ class EchoBroker {
     if (close.graceful) write(peer.out, wire::Ended{close.channel, Code::closed});
   }
   void handle(Peer& peer, const wire::SaveBookmark& save) {
-    bookmarked = std::stoull(std::string(save.bookmark.substr(2)));
+    bookmarked = std::stoull(std::string(save.bookmark.substr(save.bookmark.find(':') + 1)));
     write(peer.out, wire::BookmarkSaved{save.channel, save.number});
   }
   void handle(Peer& peer, const wire::Open& open) {
@@ -134,7 +137,7 @@ class EchoBroker {
     empty_publishes += publish.events.empty();
     std::uint64_t number = publish.first;
     for (Reader in(publish.events); !in.empty(); ++number) {
-      client::write_deliveries(peer.out, {"p", number, in.sized_bytes()}, peer.sessions);
+      client::write_deliveries(peer.out, {std::to_string(publish.channel), number, in.sized_bytes()}, peer.sessions);
     }
     write(peer.out, wire::Answered{publish.channel, number - 1});
   }
@@ -178,6 +181,140 @@ TEST_F(Api, ManyThreadsPublishThroughASmallWindow) {
   EXPECT_EQ(publisher.close().code, Code::ok);
   EXPECT_EQ(session.close().code, Code::ok);
   EXPECT_EQ(next, std::vector(kThreads, kEach));
+}
+
+/// Each event of the first round is published twice more from its callback, through a small window.
+TEST_F(Api, ACallbackPublishesBeyondTheWindowAndGetsNothingMoreUntilThereIsRoom) {
+  constexpr std::int64_t kEvents = 300;
+  constexpr std::size_t kWindow = 8;
+  for (const bool is_threaded : {false, true}) {
+    for (const bool is_same_client : {false, true}) {
+      const auto make_client = [&] { return is_threaded ? Client(options) : Client(loop, options); };
+      Client client = make_client();
+      std::atomic<std::int64_t> handled = 0;
+      std::uint64_t saved = 0;
+      std::size_t most_unanswered = 0;
+      Publisher out = (is_same_client ? client : make_client())
+                          .publisher({.window_events = kWindow, .on_answer = [&](const PublishAnswer& answer) {
+                                        EXPECT_EQ(answer.tag, saved++);
+                                      }});
+      Session in = client.session({.name = "s", .on_event = [&](const Delivery& delivery) {
+                                     if (!delivery.event.find("n")) return;
+                                     EXPECT_EQ(delivery.event.find("n"), Value(handled.load()));
+                                     for (const int copy : {0, 1})
+                                       EXPECT_EQ(out.publish(Event(), 2 * handled + copy), Queued::yes);
+                                     most_unanswered = std::max(most_unanswered, out.unanswered());
+                                     ++handled;
+                                   }});
+      Publisher source = client.publisher({.name = "source"});
+      for (std::int64_t n = 0; n < kEvents; ++n) source.publish(Event().set("n", n));
+      EXPECT_EQ(source.close().code, Code::ok);
+      EXPECT_EQ(in.close().code, Code::ok);
+      EXPECT_EQ(out.close().code, Code::ok);
+      EXPECT_EQ(saved, 2 * kEvents);
+      EXPECT_LE(most_unanswered, kWindow + 3);
+    }
+  }
+}
+
+TEST_F(Api, ACallbackChangesFiltersBeyondTheWindow) {
+  constexpr SubscriptionId kChanges = 100;
+  SubscriptionId answered = 0;
+  Session session;
+  session =
+      Client(loop, options).session({.window_changes = 2, .on_answer = [&](const ChangeAnswer& answer) {
+                                       EXPECT_EQ(answer.id, answered++);
+                                       for (SubscriptionId id = 1; id < kChanges && answer.id == 0; ++id)
+                                         session.subscribe(id, "x > 1");
+                                       if (answer.id == 0) {
+                                         EXPECT_EQ(session.try_change(ChangeOp::subscribe, -1, "x > 1"), Queued::full);
+                                       }
+                                     }});
+  session.subscribe(0, "x > 1");
+  EXPECT_EQ(session.flush().code, Code::ok);
+  EXPECT_EQ(answered, kChanges);
+}
+
+TEST_F(Api, ClosingFailsIfACallbackHasPublishedAfterThePublishersClose) {
+  Client client(loop, options);
+  Publisher out = client.publisher();
+  EXPECT_EQ(out.close().code, Code::ok);
+  Session in = client.session({.name = "s", .on_event = [&](const Delivery&) { out.publish(Event()); }});
+  Publisher source = client.publisher();
+  source.publish(Event());
+  EXPECT_EQ(source.close().code, Code::ok);
+  EXPECT_EQ(in.close().code, Code::invalid_request);
+  EXPECT_EQ(out.flush().code, Code::invalid_request);
+}
+
+TEST_F(Api, OnlyThePublisherFailsToCloseWhoseAnswerHasPublishedAfterAnothersClose) {
+  Client client(loop, options);
+  Session unrelated = client.session({.name = "s"});
+  Publisher out = client.publisher();
+  EXPECT_EQ(out.close().code, Code::ok);
+  Publisher source = client.publisher({.on_answer = [&](const PublishAnswer&) { out.publish(Event()); }});
+  source.publish(Event());
+  EXPECT_EQ(source.close().code, Code::invalid_request);
+  EXPECT_EQ(unrelated.close().code, Code::ok);
+}
+
+TEST_F(Api, ClosingFailsIfACallbacksChangeComesTooLateForASessionThatStays) {
+  for (const std::string name : {"", "s"}) {
+    Session session;
+    session = Client(loop, options).session({.name = name, .on_answer = [&](const ChangeAnswer&) {
+                                               session.unsubscribe(1);
+                                             }});
+    session.subscribe(1, "x > 1");
+    EXPECT_EQ(session.close().code, name.empty() ? Code::ok : Code::invalid_request);
+  }
+}
+
+TEST_F(Api, InCAChannelsOwnAnswersFillItsWindowAndNoMore) {
+  struct Feed {
+    void fill() {
+      while (weir_publish(channel, nullptr, 0, {payload.data(), payload.size()}) == WEIR_QUEUED) ++queued;
+      weir_channel_close(channel);
+      filled.count_down();
+    }
+    const std::string payload = std::string(500'000, 'x');
+    std::atomic<weir_channel*> channel;
+    std::size_t queued = 0;
+    std::latch filled{1};
+  } feed;
+  const weir_client_options where{.servers = {broker.address.data(), broker.address.size()}};
+  const weir_channel_options given{.context = {&feed},
+                                   .on_answer = [](void* data, weir_outcome, weir_bytes, std::uint64_t number) {
+                                     if (number == 1) static_cast<Feed*>(data)->fill();
+                                   }};
+  weir_client* const client = weir_client_new(&where);
+  feed.channel = weir_publisher_new(client, &given);
+  ASSERT_EQ(weir_publish(feed.channel, nullptr, 0, {}), WEIR_QUEUED);
+  feed.filled.wait();
+  EXPECT_EQ(feed.queued, PublisherOptions().window_bytes / feed.payload.size() + 1);
+  weir_channel_free(feed.channel);
+  weir_client_free(client);
+}
+
+TEST_F(Api, NoThreadOfTheLibraryTakesTheProcesssSignals) {
+  const auto count_open_to_sigterm = [] {
+    int count = 0;
+    for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
+      std::ifstream status(task.path() / "status");
+      for (std::string line; std::getline(status, line);)
+        if (line.starts_with("SigBlk:")) count += !(std::stoull(line.substr(7), nullptr, 16) >> (SIGTERM - 1) & 1);
+    }
+    return count;
+  };
+  ASSERT_TRUE(Client(loop, options).ask("{}", kForever));  // The broker's thread has begun.
+  const int before = count_open_to_sigterm(), look_ups = blocked_look_ups;
+  name_server_is_silent = true;
+  const Publisher looking_up = Client(loop, {.servers = {"other.slow.test:1"}}).publisher();
+  while (blocked_look_ups == look_ups) loop.poll(1ms);
+  Client client(options);
+  EXPECT_TRUE(client.ask("{}", kForever));
+  EXPECT_EQ(count_open_to_sigterm(), before);
+  name_server_is_silent = false;
+  name_server_is_silent.notify_all();
 }
 
 TEST_F(Api, OneLoopDrivesManyClients) {

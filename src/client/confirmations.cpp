@@ -110,9 +110,13 @@ void Confirmations::send() {
   send_confirmed();
 }
 
-void Confirmations::send_during_callback() {
+void Confirmations::expect_slow_progress() {
   inbox_.set_observer(this);
   if (!on_checkpoint_) observes_until_ = now_ + kObservedAfterASlowTurn;
+}
+
+void Confirmations::send_during_callback() {
+  expect_slow_progress();
   update_bookmarks();
   for (auto& [serial, unsaved] : unsaved_) unsaved.due -= kLeastWait;  // They have waited for this call already.
   due_ = now_;

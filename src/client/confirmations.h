@@ -36,8 +36,10 @@ class Confirmations final : private Inbox::Observer {
   }
   /// Sessions that have been released must have left their links first, or this would confirm their dropped events.
   void send();
-  /// The same, for an application whose callbacks are slow. Its progress is noted event by event for a while.
+  /// The same, for an application whose callbacks are slow.
   void send_during_callback();
+  /// The next of a broker's checkpoints may take long to reach, so progress is noted event by event for a while.
+  void expect_slow_progress();
   Instant due() const { return due_; }
 
  private:

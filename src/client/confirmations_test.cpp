@@ -16,8 +16,7 @@ class ConfirmingEachEvent : public CoreFixture {
   }
   void open_with(Bytes bookmark) {
     harness.turn();
-    harness.say("a", welcome("a"),
-                wire::Opened{.channel = 1, .log = kLog, .takes_bookmark = true, .bookmark = bookmark});
+    harness.say("a", welcome("a"), wire::Opened{.channel = 1, .log = kLog, .bookmark = bookmark});
     harness.heard("a");
   }
   /// So many that their lines take that many thirds of a bookmark.
@@ -27,7 +26,7 @@ class ConfirmingEachEvent : public CoreFixture {
   }
   void fail_over() {
     harness.hang_up("a");
-    harness.say("b", welcome("b"), wire::Opened{.channel = 1, .log = kLog, .takes_bookmark = true});
+    harness.say("b", welcome("b"), wire::Opened{.channel = 1, .log = kLog});
   }
   void confirm_checkpoint(Bytes broker, std::uint64_t number = 1) {
     harness.say(broker, wire::Checkpoint{number});
@@ -62,7 +61,7 @@ TEST_F(ConfirmingEachEvent, AStoppedSessionEndsOnceItsExactPositionIsStored) {
   EXPECT_EQ(told(), Lines{});
 
   harness.hang_up("a");
-  harness.say("b", welcome("b"), wire::Opened{.channel = 1, .log = kLog, .takes_bookmark = true});
+  harness.say("b", welcome("b"), wire::Opened{.channel = 1, .log = kLog});
   EXPECT_EQ(harness.heard("b"), (Lines{"open 1 s resuming", "close gracefully 1"}));
   EXPECT_EQ(harness.bookmark, "p:2\nq:2\n");
   harness.say("b", wire::Ended{1, Code::closed});

@@ -7,17 +7,22 @@
 #include "client/admin_requests.h"
 #include "client/broker_finder.h"
 #include "client/confirmations.h"
+#include "client/delivery_hold.h"
 #include "client/inbox.h"
 #include "client/round_trip_check.h"
+#include "protocol/client/answers.h"
 
 namespace weir::client {
 
 using Intent = Channel::Intent;
 
-constexpr Duration kBetweenSignsOfLife = 250ms;
-
 /// This is room for an event that matches a hundred million subscriptions.
 constexpr std::size_t kMaxJoinedFrameBytes = 1 << 30;
+
+constexpr std::size_t kHeldBytesInATurn = 256 << 10;
+
+template <class Type, class... Others>
+constexpr bool kIsOneOf = (std::is_same_v<Type, Others> || ...);
 
 struct Core::Parts {
   Parts(ClientOptions options, Network& network)
@@ -30,7 +35,7 @@ struct Core::Parts {
   }
 
   Channel::Identity new_identity() { return {++last_serial, random.next() | 1, rank}; }
-  std::string random_name(Bytes prefix) { return fmt::format("{}-{:012x}", prefix, random.next() >> 16); }
+  std::string random_name(Bytes prefix) { return fmt::format("{}{:012x}", prefix, random.next() >> 16); }
 
   template <class Kind>
   Kind& adopt(std::unique_ptr<Kind> channel) {
@@ -43,13 +48,18 @@ struct Core::Parts {
   // ---- Frames from brokers. Each returns false if the broker has broken the protocol. ----
 
   bool on_frame(Link& link, Bytes frame);
+  /// `follows_held` says that earlier frames are still held.
+  FrameOutcome take_frame(Link& link, Bytes frame, bool follows_held);
+  template <class Message>
+  bool must_be_held(const Link& link, const Message& message, bool follows_held) const;
+  void take_held_frames();
   bool handle(Link& link, const wire::Welcome& welcome);
   bool handle(Link& link, const wire::Opened& opened);
   bool handle(Link& link, const wire::StandingBy& standing_by);
   bool handle(Link& link, const wire::Redirect& redirect);
   bool handle(Link& link, const wire::Answered& answered);
   bool handle(Link& link, const wire::Receipt& receipt) {
-    if (Channel* channel = channel_at(link, receipt.channel)) channel->search.receipt = receipt.receipt;
+    if (Channel* channel = channel_at(link, receipt.channel)) channel->on_receipt(receipt);
     return true;
   }
   bool handle(Link& link, const wire::Refused& refused);
@@ -119,7 +129,6 @@ struct Core::Parts {
 
   void send_signs_of_life();
 
-  enum class Loss { failed, timed_out, refused };
   /// Closes a link. Its channels look for another broker if the error is `unavailable`, and otherwise end with that
   /// error.
   void on_link_failed(Link& link, const Error& error, Loss how = Loss::failed);
@@ -140,6 +149,7 @@ struct Core::Parts {
   Links links;
   SplitMix random;
   Inbox inbox;
+  DeliveryHold hold{links};
   BrokerFinder finder{links, book, random, now};
   AdminRequests admin_requests{links, book};
   RoundTripCheck round_trip_check{links, book};
@@ -147,7 +157,7 @@ struct Core::Parts {
   std::map<std::uint64_t, std::unique_ptr<Channel>> channels;
   std::uint64_t last_serial = 0;
   wire::Rank rank = wire::kNoRank;
-  bool pause_wanted = false;
+  bool pause_wanted = false, has_tried_held_frames = false;
   Instant next_sign_of_life = kNever;  ///< Set while some publisher answers probes.
 
   Confirmations confirmations;
@@ -160,17 +170,64 @@ bool Core::Parts::on_frame(Link& link, Bytes frame) {
   const auto type = static_cast<wire::ClientType>(frame.front());
   if (!link.welcomed && type != wire::ClientType::welcome && type != wire::ClientType::ended) return false;
   if (!link.parts.empty() && type != wire::ClientType::part) return false;
-  if (type == wire::ClientType::deliveries) {
+  has_tried_held_frames &= hold.has_frames();
+  const FrameOutcome outcome = take_frame(link, frame, hold.has_frames());
+  return outcome == FrameOutcome::handled || (outcome == FrameOutcome::held && hold.keep(link, frame));
+}
+
+FrameOutcome Core::Parts::take_frame(Link& link, Bytes frame, bool follows_held) {
+  if (static_cast<wire::ClientType>(frame.front()) == wire::ClientType::deliveries) {
+    if (follows_held) return FrameOutcome::held;
     confirmations.announce();  // Otherwise it could not be confirmed until these events had been handled too.
     return inbox.deliver(link, frame.substr(1));
   }
-  bool is_valid = false;
+  FrameOutcome outcome = FrameOutcome::malformed;
   wire::dispatch<wire::Answered, wire::Receipt, wire::Checkpoint, wire::Heartbeat, wire::Refused, wire::Welcome,
                  wire::Opened, wire::Redirect, wire::Ended, wire::Reply, wire::Part, wire::Pong, wire::StandingBy,
                  wire::SnapshotRow, wire::SnapshotIncomplete, wire::Left, wire::Existed, wire::Listed, wire::CaughtUp,
                  wire::Position, wire::BookmarkSaved, wire::SnapshotOutdated, wire::NoRoom>(
-      frame, [&](const auto& message) { is_valid = handle(link, message); });
-  return is_valid;
+      frame, [&](const auto& message) {
+        if (must_be_held(link, message, follows_held))
+          outcome = FrameOutcome::held;
+        else if (handle(link, message))
+          outcome = FrameOutcome::handled;
+      });
+  return outcome;
+}
+
+/// Whatever has its place among a session's deliveries keeps that place. All else overtakes them.
+template <class Message>
+bool Core::Parts::must_be_held(const Link& link, const Message& message, bool follows_held) const {
+  if constexpr (kIsOneOf<Message, wire::Checkpoint, wire::Position>) {
+    return follows_held;
+  } else if constexpr (kIsOneOf<Message, wire::Welcome, wire::Heartbeat, wire::Pong, wire::Reply, wire::Part,
+                                wire::Listed, wire::BookmarkSaved>) {
+    return false;
+  } else {
+    // An answer may give the application a snapshot.
+    const bool would_deliver = kIsOneOf<Message, wire::Left, wire::Answered, wire::Refused> && inbox.is_holding();
+    if (!follows_held && !would_deliver) return false;
+    const auto* session = dynamic_cast<const SessionChannel*>(channel_at(link, message.channel));
+    // A search takes several steps, and the session would count as away while each waited its turn.
+    if (std::is_same_v<Message, wire::Redirect> && session && session->search.current.link != &link) return false;
+    return session && (follows_held ? session->listening() : session->listener().listening);
+  }
+}
+
+void Core::Parts::take_held_frames() {
+  // Even during the hold, the first try notes how far a frame has been delivered, and a stopped session's frames can
+  // go.
+  if (std::exchange(has_tried_held_frames, true) && inbox.is_holding() && dirty_channels.empty()) return;
+  for (std::size_t bytes = 0; hold.has_frames() && !pause_wanted && bytes < kHeldBytesInATurn;) {
+    confirmations.expect_slow_progress();
+    const auto& [connection, frame] = hold.oldest();
+    bytes += frame.size();
+    Link* const link = links.find(connection);
+    const FrameOutcome outcome = link ? take_frame(*link, frame, /*follows_held=*/false) : FrameOutcome::handled;
+    if (outcome == FrameOutcome::held) return;
+    hold.drop_oldest();
+    if (outcome == FrameOutcome::malformed) on_link_failed(*link, {Code::unavailable, "the broker broke the protocol"});
+  }
 }
 
 bool Core::Parts::handle(Link& link, const wire::Part& part) {
@@ -182,7 +239,11 @@ bool Core::Parts::handle(Link& link, const wire::Part& part) {
 }
 
 bool Core::Parts::handle(Link& link, const wire::Welcome& welcome) {
-  if (!wire::highest_common(wire::kClientVersions, {welcome.version, welcome.version})) return false;
+  if (!wire::highest_common(wire::kClientVersions, {welcome.version, welcome.version})) {
+    on_link_failed(link, {Code::protocol_error, "the broker speaks another version of Weir's client protocol"},
+                   Loss::refused);
+    return true;
+  }
   const bool is_first = !link.welcomed;
   links.on_welcome(link, welcome, now);
   if (is_first) finder.on_welcome(link);
@@ -267,9 +328,10 @@ bool Core::Parts::handle(Link& link, const wire::Ended& ended) {
 }
 
 void Core::Parts::on_link_failed(Link& link, const Error& error, Loss how) {
-  const std::unique_ptr<Link> lost = links.remove(link);
+  const std::unique_ptr<Link> lost = how == Loss::timed_out ? links.give_up(link, now) : links.remove(link);
+  hold.forget(link);
   links.note_failure(link, error.message, how == Loss::refused, now);
-  admin_requests.on_link_lost(link, error, how == Loss::timed_out);
+  admin_requests.on_link_lost(link, error, how);
   const std::map<wire::Channel, Channel*> orphans(link.channels.begin(), link.channels.end());
   for (const auto& [number, channel] : orphans) {
     // A client that has been served waits for room, since its own lost connections may be what fills the quota.
@@ -287,13 +349,17 @@ void Core::Parts::on_link_failed(Link& link, const Error& error, Loss how) {
 
 void Core::Parts::switch_to_successful_trials() {
   for (const std::unique_ptr<Link>& replaced : links.review_trials(now)) {
-    admin_requests.on_link_lost(*replaced, {Code::unavailable, "no answer"}, /*timed_out=*/true);
+    admin_requests.on_link_lost(*replaced, {Code::unavailable, "no answer"}, Loss::timed_out);
     const std::map<wire::Channel, Channel*> orphans(replaced->channels.begin(), replaced->channels.end());
     for (const auto& [number, channel] : orphans) finder.on_link_replaced(*channel, *replaced);
   }
 }
 
 void Core::Parts::end(Channel& channel, Error error) {
+  const auto* publisher = dynamic_cast<PublisherChannel*>(&channel);
+  if (const Attempt& current = channel.search.current;
+      publisher && publisher->announces_closing() && current.link && error.code == Code::closed)
+    links.send(*current.link, wire::Close{.channel = current.number, .is_final = true});
   finder.stop(channel);
   channel.end(std::move(error));
 }
@@ -317,13 +383,10 @@ void Core::Parts::advance(Channel& channel) {
   leave_unless_listening(channel);
   if (channel.intent() == Intent::release) return destroy(channel);
   if (channel.ended()) return;
+  if (channel.search.has_met_old_broker)
+    return end(channel,
+               {Code::invalid_request, "this broker knows no sequence epochs or times to live; upgrade the brokers"});
   if (channel.fatal_refusal() && channel.listening()) return end(channel, *channel.fatal_refusal());
-  if (const Link* old = finder.find_too_old(channel)) {
-    return end(channel, {Code::protocol_error,
-                         fmt::format("what was asked for needs version {} of Weir's client protocol, and broker {} "
-                                     "speaks version {}; upgrade the brokers first",
-                                     channel.needed_version(), old->broker, old->version)});
-  }
 
   if (const Attempt& current = channel.search.current; current.link) {
     if (channel.has_to_send()) send_requests(channel, *current.link, current.number);
@@ -404,6 +467,7 @@ void Core::prefetch_for_turn(int step) const {
 void Core::begin_turn(Instant now) {
   parts_->now = now;
   parts_->inbox.set_now(now);
+  if (parts_->inbox.is_holding()) parts_->inbox.set_holding(parts_->hold.review());
 }
 
 /// A stream's probes go unread during a pause, and can wait behind a session's deliveries. It would then give our
@@ -419,11 +483,8 @@ void Core::Parts::send_signs_of_life() {
     next_sign_of_life = now + kBetweenSignsOfLife;
     const Attempt& current = channel->search.current;
     if (!current.link || !channel->listening()) continue;
-    // Only the first counts at a broker of 0.2.0. The second costs the stream no entry, since no channel has its
-    // number.
-    if (links.paused())
-      publisher->send_empty_publish(links.output(*current.link), current.number);
-    else if (has_session && served.insert(current.link).second)
+    // This costs the stream no entry, since no channel has that number.
+    if ((links.paused() || has_session) && served.insert(current.link).second)
       links.send(*current.link, wire::Publish{.channel = 0});
   }
 }
@@ -431,15 +492,16 @@ void Core::Parts::send_signs_of_life() {
 Instant Core::end_turn() {
   Parts& parts = *parts_;
   const Instant now = parts.now;
+  if (parts.hold.has_frames()) parts.take_held_frames();
   // Pause first, so that no broker is taken for silent in a turn in which its socket was not read.
   if (parts.pause_wanted) parts.links.pause(true, now);
   while (Link* link = parts.links.find_dialled(now)) parts.finder.on_dialled(*link);
   while (Link* link = parts.links.find_silent(now)) {
     parts.on_link_failed(*link, {Code::unavailable, link->welcomed ? "the broker went silent" : "no answer"},
-                         Parts::Loss::timed_out);
+                         Loss::timed_out);
   }
   while (Link* link = parts.links.find_stalled(now))
-    parts.on_link_failed(*link, {Code::unavailable, "our packets do not reach the broker"}, Parts::Loss::timed_out);
+    parts.on_link_failed(*link, {Code::unavailable, "our packets do not reach the broker"}, Loss::timed_out);
   while (Link* link = parts.links.find_overdue(now)) parts.finder.on_overdue(*link);
   parts.confirmations.announce();
   parts.admin_requests.run(now);
@@ -456,7 +518,10 @@ Instant Core::end_turn() {
   const Instant due = std::min({parts.links.end_turn(now), parts.admin_requests.due(now), parts.next_sign_of_life});
   parts.next_timeout = parts.links.paused() ? due : std::min(due, parts.finder.due());
   if (!parts.dirty_channels.empty()) return now;
-  return std::min({parts.next_timeout, parts.links.lingers_until(), parts.confirmations.due()});
+  Instant held_due = kNever;
+  if (parts.hold.has_frames() && !parts.pause_wanted)
+    held_due = parts.inbox.is_holding() ? now + DeliveryHold::kPollInterval : now;
+  return std::min({parts.next_timeout, parts.links.lingers_until(), parts.confirmations.due(), held_due});
 }
 
 void Core::work_during_callback(Instant now) {
@@ -469,10 +534,11 @@ void Core::work_during_callback(Instant now) {
   const Instant turn_began = std::exchange(parts.now, now);
   parts.confirmations.send_during_callback();
   parts.now = turn_began;
+  parts.links.parked().send_signs_of_life(now);
 
   for (const auto& [serial, channel] : parts.channels) {
     const Attempt& current = channel->search.current;
-    if (!current.link || !channel->listening() || parts.finder.find_too_old(*channel)) continue;
+    if (!current.link || !channel->listening()) continue;
     channel->send(parts.links.output(*current.link), current.number);
     channel->send_ahead(parts.links.output(*current.link), current.number);
   }
@@ -491,19 +557,22 @@ void Core::on_frame(ConnectionId connection, Bytes frame) {
 }
 
 void Core::on_closed(ConnectionId connection) {
+  parts_->links.parked().on_closed(connection);
   Link* link = parts_->links.find(connection);
   if (link)
     parts_->on_link_failed(*link, {Code::unavailable, link->welcomed ? "the connection closed" : "cannot connect"});
 }
 
 void Core::on_failed(ConnectionId connection, const Error& error) {
+  parts_->links.parked().on_closed(connection);
   if (Link* link = parts_->links.find(connection)) parts_->on_link_failed(*link, error);
 }
 
 PublisherChannel& Core::open_publisher(PublisherOptions options) {
-  if (options.name.empty()) options.name = parts_->random_name("pub");
-  PublisherChannel& publisher = parts_->adopt(
-      std::make_unique<PublisherChannel>(std::move(options), parts_->new_identity(), parts_->dirty_channels));
+  const bool is_generated = options.name.empty();
+  if (is_generated) options.name = parts_->random_name(wire::kUnnamedPublisher);
+  PublisherChannel& publisher = parts_->adopt(std::make_unique<PublisherChannel>(
+      std::move(options), parts_->new_identity(), parts_->dirty_channels, is_generated));
   if (publisher.is_probed())
     parts_->next_sign_of_life = std::min(parts_->next_sign_of_life, parts_->now + kBetweenSignsOfLife);
   return publisher;
@@ -511,7 +580,8 @@ PublisherChannel& Core::open_publisher(PublisherOptions options) {
 
 SessionChannel& Core::open_session(SessionOptions options) {
   const bool temporary = options.name.empty();
-  if (temporary) options.name = parts_->random_name(wire::kTemporaryMark + std::string("sub")) + parts_->session_suffix;
+  if (temporary)
+    options.name = parts_->random_name(wire::kTemporaryMark + std::string("sub-")) + parts_->session_suffix;
   return parts_->adopt(std::make_unique<SessionChannel>(std::move(options), temporary, parts_->inbox,
                                                         parts_->new_identity(), parts_->dirty_channels));
 }
@@ -541,6 +611,18 @@ bool Core::confirm(Checkpoint checkpoint) { return parts_->confirmations.confirm
 void Core::stop(SessionChannel& session) { parts_->confirmations.stop(session); }
 
 void Core::pause_reading(bool paused) { parts_->pause_wanted = paused; }
+
+void Core::hold_deliveries_during(std::weak_ptr<void> overflow) {
+  parts_->hold.hold_during(std::move(overflow));
+  parts_->inbox.set_holding(true);
+}
+
+void Core::note_dropped_by_callback(const Error& why) {
+  for (const auto& [serial, channel] : parts_->channels)
+    if (channel->is_answering()) return channel->note_dropped(why);
+  for (const auto& [serial, channel] : parts_->channels)
+    if (channel->role() == wire::Role::subscriber) channel->note_dropped(why);
+}
 
 bool Core::has_links() const { return !parts_->links.all().empty(); }
 

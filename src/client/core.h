@@ -63,6 +63,10 @@ class Core {
   /// See Session::stop().
   void stop(SessionChannel& session);
   void pause_reading(bool paused);
+  /// Call it from a callback. No delivery follows until that has expired. See DeliveryHold.
+  void hold_deliveries_during(std::weak_ptr<void> overflow);
+  /// Calls Channel::note_dropped() for the channel whose `on_answer` is running, or else for every session.
+  void note_dropped_by_callback(const Error& why);
   bool has_links() const;
   /// The memory that is used to drop duplicates, which grows with the number of publishers whose events have arrived.
   std::size_t dedup_table_bytes() const;

@@ -5,8 +5,8 @@
 
 #include <system_error>
 
+#include "client/servers.h"
 #include "client/tls_config.h"
-#include "protocol/client_messages.h"
 
 namespace weir::client {
 namespace {
@@ -31,10 +31,17 @@ std::shared_ptr<Driver> Driver::make(std::shared_ptr<Reactor> reactor, ClientOpt
           }};
 }
 
+/// An error is given to every request, in place of an attempt to connect.
+static Result<tls::Context> configure(ClientOptions& options) {
+  if (Error error = check_servers(options.servers); error.code != Code::ok) return error;
+  return configure_tls(options);
+}
+
 Driver::Driver(Reactor& reactor, ClientOptions options)
     : reactor_(reactor),
       source_host_(options.source_host),
-      tls_(configure_tls(options)),
+      tls_(configure(options)),
+      authority_(options.ca),
       core_(std::move(options), *this) {}
 
 Driver::~Driver() {
@@ -198,6 +205,9 @@ Driver::Connection* Driver::find(ConnectionId id) const {
 }
 
 ConnectionId Driver::dial(std::string_view address) {
+  // A pipe can be read only once.
+  if (std::error_code ignored; tls_ && *tls_ && std::filesystem::is_regular_file(authority_, ignored))
+    if (Result<tls::Context> latest = context_for(authority_)) tls_ = std::move(latest);
   // If TLS could not be configured, we dial an empty address. That fails at once, and reports the TLS error.
   ++last_id_;
   auto made = std::make_unique<Connection>(ConnectionId{last_id_}, tls_ ? address : "", tls_ ? *tls_ : tls::Context(),

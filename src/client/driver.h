@@ -91,7 +91,8 @@ class Driver final : public Reactor::Actor, private Network {
   std::function<bool()> may_read_;
   bool has_trusted_ = false;  ///< Whether some broker's certificate has been accepted.
   const std::string source_host_;
-  const Result<tls::Context> tls_;
+  Result<tls::Context> tls_;
+  const std::string authority_;  ///< Its file, which may be renewed while the client runs.
   Core core_;
 };
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <memory>
 #include <string>
 
@@ -8,8 +7,7 @@ namespace weir::client {
 
 /// Finds a numeric address of a host without blocking, since many clients may share the caller's thread.
 ///
-/// The process remembers each name's last address. That is used at once, while a thread of its own looks the name up
-/// again, so only the first use of a name has to wait for a name server.
+/// All clients of a process share one dns::Resolver, so only the first use of a name has to wait for a name server.
 class HostLookup {
  public:
   explicit HostLookup(const std::string& host);
@@ -20,13 +18,11 @@ class HostLookup {
   /// Nobody answered at that address, so later look-ups of the name give its next one.
   void pass_over() const;
 
+ private:
   struct Outcome;
 
- private:
-  std::shared_ptr<const Outcome> outcome_;
-  /// How many of the name's addresses have been passed over, and how many had been when this began.
-  std::shared_ptr<std::atomic<std::size_t>> passed_over_;
-  std::size_t position_ = 0;
+  std::string host_;
+  std::shared_ptr<Outcome> outcome_;
 };
 
 }  // namespace weir::client

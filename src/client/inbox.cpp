@@ -109,7 +109,7 @@ struct Inbox::Batch {
   Scratch<SubscriptionId, 512> ids;
 };
 
-bool Inbox::deliver(Link& link, Bytes body) {
+FrameOutcome Inbox::deliver(Link& link, Bytes body) {
   Batch batch;
   dedup_table_.widen(columns_);
   // A long frame will need most of both tables.
@@ -117,11 +117,11 @@ bool Inbox::deliver(Link& link, Bytes body) {
   link.sessions.prefetch(/*most_bytes=*/4 * body.size());
   for (Reader in(body); !in.empty();) {
     const bool well_formed = read(link, in, batch);
-    dispatch(batch);
+    if (!dispatch(batch)) return FrameOutcome::held;
     if (between_deliveries_) between_deliveries_();
-    if (!well_formed) return false;
+    if (!well_formed) return FrameOutcome::malformed;
   }
-  return true;
+  return FrameOutcome::handled;
 }
 
 /// The events' own bytes are not validated, because an EventView is safe on any bytes.
@@ -167,7 +167,7 @@ bool Inbox::deliver(Link& link, Bytes body) {
 }
 
 /// Callbacks only queue work, so neither the table nor the link's sessions change meanwhile.
-[[gnu::flatten]] void Inbox::dispatch(Batch& batch) {
+[[gnu::flatten]] bool Inbox::dispatch(Batch& batch) {
   const Batch::Recipient *const first = batch.recipients.data(), *recipient = first;
   std::uint64_t* const highest = dedup_table_.cells();
   // A prefetch that misses the TLB holds up what follows it, so they are issued together, and their page walks overlap.
@@ -190,12 +190,15 @@ bool Inbox::deliver(Link& link, Bytes body) {
         if (event.number == highest[recipient->cell]) note_repeat(listener, delivery, /*is_leave=*/false);
         continue;
       }
+      if (is_holding_) [[unlikely]]
+        return false;
       highest[recipient->cell] = event.number;
       delivery.subscriptions = {batch.ids.data() + recipient->first_id, recipient->ids};
       tell_observer(listener, delivery, /*is_leave=*/false);
       if (listener.on_event) listener.on_event(delivery);
     }
   }
+  return true;
 }
 
 }  // namespace weir::client

@@ -17,6 +17,8 @@ struct alignas(64) Listener {
   SessionChannel* bookmarked = nullptr;  ///< The session, if the library keeps a bookmark for it.
 };
 
+enum class FrameOutcome : std::uint8_t { handled, held, malformed };
+
 /// Decodes deliveries, drops duplicates, and passes the rest to sessions. The Core owns it.
 ///
 /// Each delivery reads a route, a row and a cell of the DedupTable, and a listener, and on a busy machine none of those
@@ -52,8 +54,13 @@ class Inbox {
   Listener& add(std::function<void(const Delivery&)> on_event);
   void remove(Listener& listener);
 
-  /// Takes the body of a `deliveries` frame. Returns false if it is malformed.
-  bool deliver(Link& link, Bytes body);
+  /// While it is holding, the application is given nothing. A callback may begin that.
+  bool is_holding() const { return is_holding_; }
+  void set_holding(bool is_holding) { is_holding_ = is_holding; }
+
+  /// Takes the body of a `deliveries` frame. If it is held, give it again later: what has been delivered of it then
+  /// counts as duplicates.
+  FrameOutcome deliver(Link& link, Bytes body);
   /// The highest number that the session has had from the publisher, in the series of that number.
   std::uint64_t& highest(const Listener& listener, Bytes publisher, std::uint64_t number) {
     return cell_of(dedup_table_, listener, publisher, number);
@@ -78,10 +85,12 @@ class Inbox {
   struct Batch;
 
   bool read(Link& link, Reader& in, Batch& batch);
-  void dispatch(Batch& batch);
+  /// Returns false if it has stopped at a delivery that is held.
+  bool dispatch(Batch& batch);
 
   Instant now_;
   std::uint32_t columns_ = 0;
+  bool is_holding_ = false;
   Observer* observer_ = nullptr;
   std::function<void()> between_deliveries_;
   DedupTable dedup_table_;

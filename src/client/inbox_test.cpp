@@ -53,7 +53,7 @@ TEST(Inbox, AgreesWithAPlainTableOfHighestNumbers) {
       }
       body.append_varint(0);
     }
-    ASSERT_TRUE(inbox.deliver(link, body.view()));
+    ASSERT_EQ(inbox.deliver(link, body.view()), FrameOutcome::handled);
     ASSERT_TRUE(std::exchange(got, {}) == std::exchange(expected, {})) << round;
   }
 }

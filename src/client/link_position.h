@@ -2,7 +2,7 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
-#include "protocol/client_messages.h"
+#include "protocol/client/progress.h"
 
 namespace weir::client {
 

@@ -1,6 +1,7 @@
 #include "client/links.h"
 
 #include "client/channel.h"
+#include "protocol/client/publishing.h"
 
 namespace weir::client {
 
@@ -9,6 +10,7 @@ namespace weir::client {
 constexpr Duration kIdleTimeout = 1s;
 /// A broker that has not sent Welcome is overdue after the first of these, and is given up after the second.
 constexpr Duration kWelcomeOverdueAfter = 500ms, kWelcomeTimeout = 8 * kLongestRoundTrip;
+constexpr Duration kWaitForBusyBrokers = 6s;
 /// A proxied link takes seconds to make again, so it is kept for longer.
 constexpr Duration kProxiedIdleTimeout = 5s;
 constexpr Duration kSparingAfterRefusal = 2s;
@@ -20,7 +22,6 @@ constexpr std::size_t kMostWaitingBytes = 16 << 10;
 /// A busy publisher sends this many packets in the time that an answer takes. More would hardly make its events
 /// earlier, and a broker that is slow to answer is often short of time.
 constexpr int kPacketsForAnAnswer = 5;
-constexpr Duration kLongestLinger = 3ms;
 /// A change whose answer is slow to come holds up no others beyond this. A busy edge's checkpoints come more often.
 constexpr Duration kLongestWaitForAnAnswer = 14ms;
 /// Its own session's later changes could not be answered before it anyway.
@@ -39,6 +40,19 @@ Link* Links::in_use(std::string_view address) const {
 Link& Links::to(const std::string& address, Instant now) {
   if (Link* link = in_use(address)) return *link;
   return dial(address, /*via=*/{}, /*is_trial=*/false, now);
+}
+
+/// A host that has accepted the connection is up, so its broker is frozen or busy. Several are hardly ever frozen, and
+/// nor is the first to accept after an outage. If this thread's own clients queue to dial, the brokers are busy too.
+Instant Links::next_spare_dial() const {
+  int unanswered = book_.all_failed_last_time() ? 1 : 0;
+  Instant latest = Instant::min();
+  for (const auto& link : links_) {
+    if (link->welcomed || link->is_trial || round_trip(*link) == 0s) continue;
+    unanswered += link->has_waited_to_dial() ? 2 : 1;
+    latest = std::max(latest, link->dialled_at);
+  }
+  return std::max(pacer_.busy_until(), unanswered > 1 ? latest + kWaitForBusyBrokers : Instant::min());
 }
 
 void Links::start_timers(Link& link, Instant now) {
@@ -62,17 +76,27 @@ Link& Links::dial(std::string_view address, std::string_view via, bool is_trial,
   link.address = address;
   link.via = via;
   link.is_trial = is_trial;
-  link.connection = network_.dial(via.empty() ? address : via);
+  link.connection = network_.dial(wire::part_to_dial(via.empty() ? address : via));
+  link.wanted_at = now;
   link.is_waiting_to_dial = network_.is_waiting_to_dial(link.connection);
   start_timers(link, now);
   if (paused_) network_.pause_input(link.connection, true);
-  const auto hello = wire::Hello::offering(wire::kClientVersions, credential_);
+  auto hello = wire::Hello::offering(wire::kClientVersions, credential_);
+  hello.dialled = link.address;
   if (is_trial || book_.failed_last_time(address)) {
     send_padded(link, hello);
   } else {
-    send(link, hello);
+    greet(link, hello);
   }
   return link;
+}
+
+void Links::greet(Link& link, const wire::Hello& hello) {
+  if (link.via.empty() && !wire::is_advertised(link.address)) {
+    send(link, hello);
+  } else {
+    send(link, wire::Forward::of(hello, link.address));
+  }
 }
 
 void Links::send_padded(Link& link, wire::Hello hello) {
@@ -80,11 +104,7 @@ void Links::send_padded(Link& link, wire::Hello hello) {
   const std::string padding(kPaddedHelloBytes - std::min(other_bytes, kPaddedHelloBytes), '\0');
   hello.padding = padding;
   hello.wanted_padding = wire::kMaxWelcomePadding;
-  if (link.via.empty()) {
-    send(link, hello);
-  } else {
-    send(link, wire::Forward::of(hello, link.address));
-  }
+  greet(link, hello);
   if (!link.is_trial && !ever_stalled_.contains(link.address)) return;
   // This fills the rest of a jumbo packet. A broker ignores it, since no channel has the number 0.
   const std::string filler(wire::kMaxWelcomePadding - kPaddedHelloBytes, '\0');
@@ -132,7 +152,7 @@ Links::List Links::review_trials(Instant now) {
   List replaced;
   if (!may_have_trials_) return replaced;
   while (Link* trial = find_successful_trial(now)) {
-    if (Link* current = in_use(trial->address)) replaced.push_back(remove(*current));
+    if (Link* current = in_use(trial->address)) replaced.push_back(give_up(*current, now));
     trial->is_trial = false;
     trial->next_direct_trial = now + kBetweenDirectTrials;
     end_trials(trial->address);
@@ -157,6 +177,7 @@ void Links::note_failure(const Link& link, std::string_view reason, bool was_ref
   } else if (was_refused) {
     // The tenant's quota may be full, and a connection that is kept only to ask the way would then keep this one out.
     keeps_no_idle_links_until_ = now + kSparingAfterRefusal;
+    parked_.close_all();
     proxy_policy_.note_answer(link.address);
   }
 }
@@ -182,11 +203,12 @@ Buffer& Links::output_by(Link& link, Instant deadline, Instant now) {
 
 Buffer& Links::output_for_events(Link& link, Instant now) {
   if (!network_.output(link.connection).empty()) return output(link);
-  const Duration linger = std::max(link.time_to_answer / kPacketsForAnAnswer, Link::kLeastLinger);
+  const Duration linger = std::max(link.time_to_answer / kPacketsForAnAnswer, waits::least_of_a_publisher);
   // The last packet may have filled and left before its deadline. The time that it saved must not be added to this one.
-  const Instant deadline = std::clamp(link.events.next(), now, now + linger);
+  const Instant deadline = std::clamp(link.next_events, now, now + linger);
   const bool begins_a_packet = link.waiting_until > deadline;
-  if (begins_a_packet) link.events.on_batch(deadline, std::pow(1.0 * linger / Link::kLeastLinger, 2));
+  if (begins_a_packet)
+    link.next_events = std::clamp(link.next_events, deadline - waits::saved_by_a_publisher, deadline) + linger;
   return output_by(link, deadline, now);
 }
 
@@ -209,7 +231,8 @@ void Links::on_events_added(Link& link, Link::SentRequest last) {
 void Links::on_answered(Link& link, wire::Channel channel, std::uint64_t through, Instant now) {
   if (channel == link.timed_event.channel && through >= link.timed_event.number) {
     const Duration taken = now - std::exchange(link.timed_event, {}).at;
-    link.time_to_answer += (std::min(taken, kPacketsForAnAnswer * kLongestLinger) - link.time_to_answer) / 4;
+    link.time_to_answer +=
+        (std::min(taken, kPacketsForAnAnswer * waits::most_of_a_publisher) - link.time_to_answer) / 4;
   }
   if (channel != link.unanswered_change.channel || through < link.unanswered_change.number) return;
   link.unanswered_change = {};
@@ -220,13 +243,19 @@ void Links::on_welcome(Link& link, const wire::Welcome& welcome, Instant now) {
   if (!link.welcomed) {
     link.welcomed = true;
     link.welcomed_at = now;
-    link.version = welcome.version;
     proxy_policy_.note_answer(link.address);
+    constexpr int kRoundTripsToConnect = 3;
+    if (link.via.empty()) {
+      const Duration on_the_way = kRoundTripsToConnect * round_trip(link);
+      pacer_.on_welcome(now - link.wanted_at - on_the_way, now);
+      patience_[link.address].on_late(now - link.dialled_at - on_the_way, welcome.silence_ms * 1ms, now);
+    }
     if (!link.is_trial) end_trials(link.address);
   }
   link.is_overdue = false;
   link.overdue_at = kNever;
   link.broker = welcome.broker;
+  link.knows_epochs = welcome.knows_epochs;
   const Duration silence = std::max<Duration>(welcome.silence_ms * 1ms, kLeastSilence);
   // The kernel measures only the first leg of a proxied link. Connecting took at least two round trips of the whole
   // path.
@@ -250,6 +279,25 @@ std::unique_ptr<Link> Links::remove(Link& link) {
     if (channel->role() == wire::Role::subscriber)
       wire::write(network_.output(link.connection), wire::Close{.channel = number});
   network_.close(link.connection);
+  return take_out(link);
+}
+
+std::unique_ptr<Link> Links::give_up(Link& link, Instant now) {
+  const std::map<wire::Channel, Channel*> channels(link.channels.begin(), link.channels.end());
+  ParkedLinks::Publishers publishers;
+  for (const auto& [number, channel] : channels)
+    if (channel->role() == wire::Role::publisher && channel->search.ever_opened &&
+        (!channel->search.open() || channel->search.current.link == &link))
+      publishers.emplace(channel->serial(), number);
+  if (publishers.empty() || !link.welcomed) return remove(link);
+  for (const auto& [number, channel] : channels)
+    if (!publishers.contains(channel->serial()))
+      wire::write(network_.output(link.connection), wire::Close{.channel = number});
+  parked_.add(link.connection, std::move(publishers), now);
+  return take_out(link);
+}
+
+std::unique_ptr<Link> Links::take_out(Link& link) {
   const auto place = std::ranges::find(links_, &link, &std::unique_ptr<Link>::get);
   std::unique_ptr<Link> removed = std::move(*place);
   links_.erase(place);
@@ -276,6 +324,9 @@ Link* Links::find_silent(Instant now) {
     if (partial_bytes != 0 && partial_bytes != link->partial_bytes) link->liveness_timer.heard(now);
     link->partial_bytes = partial_bytes;
     if (!link->liveness_timer.expired(now)) continue;
+    // Dialling again would only put it at the end of the broker's queue.
+    const bool is_queued = !link->welcomed && now < pacer_.busy_until() && round_trip(*link) > 0s;
+    if (is_queued && now < link->dialled_at + 4 * kWelcomeTimeout) continue;
     if (link->welcomed) patience_[link->address].on_silence(now);
     return link.get();
   }
@@ -298,6 +349,10 @@ Link* Links::find_stalled(Instant now) {
 
 Instant Links::end_turn(Instant now) {
   Instant due = kNever;
+  if (!parked_.empty()) {
+    parked_.close_the_old(now);
+    due = parked_.send_signs_of_life(now);
+  }
   for (std::size_t index = links_.size(); index-- > 0;) {
     Link& link = *links_[index];
     if (now >= link.waiting_until || link.waiting.size() > kMostWaitingBytes) output(link);
@@ -329,6 +384,7 @@ Instant Links::lingers_until() const {
 void Links::pause(bool paused, Instant now) {
   if (paused == paused_) return;
   paused_ = paused;
+  parked_.pause(paused);
   for (const auto& link : links_) {
     network_.pause_input(link->connection, paused);
     link->liveness_timer.heard(now);

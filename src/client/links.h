@@ -7,14 +7,16 @@
 #include <set>
 #include <vector>
 
-#include "base/linger.h"
+#include "base/waits.h"
 #include "client/address_book.h"
+#include "client/dial_pacer.h"
 #include "client/link_position.h"
 #include "client/liveness_timer.h"
+#include "client/parked_links.h"
 #include "client/proxy_policy.h"
 #include "client/routes.h"
 #include "ports/network.h"
-#include "protocol/client_messages.h"
+#include "protocol/client/connection.h"
 #include "weir/client_options.h"
 
 namespace weir::client {
@@ -36,9 +38,7 @@ struct Link {
 
   ConnectionId connection{};
   LivenessTimer liveness_timer;
-  bool welcomed = false;
-  bool holds_opens = false;  ///< An Open waits for the Welcome. So do later ones, since channels' numbers must rise.
-  wire::Version version = wire::kClientVersions.oldest;  ///< Until it is welcomed, no later one may be relied on.
+  bool welcomed = false, knows_epochs = false;
   bool is_waiting_to_dial = false;  ///< See Network. Its timers do not run yet, since the broker is not to blame.
   /// Welcome has not come as soon as a nearby broker would have sent it. The broker may be dead, overloaded or far
   /// away, so the connection stays open while others are tried too.
@@ -52,14 +52,15 @@ struct Link {
   std::size_t admin_requests = 0;  ///< How many are using it.
   std::size_t partial_bytes = 0;   ///< How much of a frame had arrived at the liveness timer's last check.
   std::vector<Unconfirmed> unconfirmed;
-  std::string parts;         ///< What has arrived of a frame that the broker has split.
+  std::string parts;           ///< What has arrived of a frame that the broker has split.
+  std::size_t held_bytes = 0;  ///< This and the next belong to the DeliveryHold.
+  bool has_asked_to_stop = false;
   Instant next_stall_check;  ///< When to ask again whether TCP is getting our own bytes through.
   Instant unused_since = kNever;
 
   Buffer waiting;  ///< Lingering requests. They go with whatever is written next, or else at `waiting_until`.
   Instant waiting_until = kNever;
-  static constexpr Duration kLeastLinger = 250us;
-  Linger events{kLeastLinger};
+  Instant next_events;        ///< When the next packet of events may leave.
   SentRequest timed_event;    ///< One event at a time, until it is answered.
   Duration time_to_answer{};  ///< The recent mean of those.
   wire::Channel last_to_publish = 0;
@@ -68,10 +69,12 @@ struct Link {
 
   LinkPosition position;
   std::string address, broker;
-  std::string via;  ///< The address of the broker that proxies it. Empty if it is direct.
-  Instant dialled_at, welcomed_at;
+  std::string via;                             ///< The address of the broker that proxies it. Empty if it is direct.
+  Instant wanted_at, dialled_at, welcomed_at;  ///< It may wait between the first two for its turn to dial.
   std::uint64_t last_ping = 0, last_pong = 0;
   Instant next_direct_trial;  ///< Only for a proxied link.
+
+  bool has_waited_to_dial() const { return dialled_at > wanted_at; }
 };
 
 /// A client's connections to brokers. The Core owns it. At most one is in use for each address. It is dialled on
@@ -101,6 +104,11 @@ class Links {
 
   /// Dials if there is no link yet.
   Link& to(const std::string& address, Instant now);
+  /// Null if there is none.
+  Link* in_use(std::string_view address) const;
+  /// When a broker may next be dialled on the chance that it can do better than one that is being waited for.
+  Instant next_spare_dial() const;
+  const DialPacer& pacer() const { return pacer_; }
   /// Notes that no other broker will do. If that goes on while this one does not answer, proxies are tried.
   void note_needed(std::string_view address, Instant now);
   Buffer& output(Link& link);
@@ -124,6 +132,9 @@ class Links {
   List review_trials(Instant now);
   /// Closes the link, and hands it over so that whatever used it can be told.
   std::unique_ptr<Link> remove(Link& link);
+  /// The same for a link that may still work. If it has publishers open, its connection joins the ParkedLinks.
+  std::unique_ptr<Link> give_up(Link& link, Instant now);
+  ParkedLinks& parked() { return parked_; }
 
   Duration round_trip(const Link& link) const { return network_.round_trip(link.connection); }
   /// A link that was waiting to dial and has now begun, if there is one.
@@ -145,9 +156,10 @@ class Links {
 
  private:
   Buffer& output_by(Link& link, Instant deadline, Instant now);
-  Link* in_use(std::string_view address) const;
+  std::unique_ptr<Link> take_out(Link& link);
   Link& dial(std::string_view address, std::string_view via, bool is_trial, Instant now);
   static void start_timers(Link& link, Instant now);
+  void greet(Link& link, const wire::Hello& hello);
   void send_padded(Link& link, wire::Hello hello);
   std::size_t count_trials(std::string_view address) const;
   void end_trials(std::string_view address);
@@ -156,6 +168,7 @@ class Links {
   Network& network_;
   AddressBook& book_;
   List links_;
+  ParkedLinks parked_{network_};
   Instant keeps_no_idle_links_until_;
   bool paused_ = false;
   bool may_have_trials_ = false;  ///< False if every link is direct and in use, which lets a turn skip review_trials().
@@ -163,6 +176,7 @@ class Links {
   std::set<std::string> ever_stalled_;        ///< The addresses of the links that find_stalled() has returned.
   std::map<std::string, Patience> patience_;  ///< By address.
   ProxyPolicy proxy_policy_;
+  DialPacer pacer_;
 };
 
 }  // namespace weir::client

@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "protocol/client_messages.h"
+#include "protocol/client/changes.h"
 #include "weir/client_options.h"
 
 namespace weir::client {

@@ -6,14 +6,23 @@
 
 namespace weir::client {
 
-/// How much longer than usual a client waits for a broker that it has lately given up for silence. If that broker is
-/// only short of time, each client that leaves and returns costs it a handshake and a replay, which makes others leave.
+/// How much longer than usual a client waits for a broker that it has lately given up for silence, or nearly so. If
+/// that broker is only short of time, each client that leaves and returns costs it a handshake and a replay, which
+/// makes others leave.
 struct Patience {
+  static constexpr int kMostFactor = 8;
+
   int factor = 1;
   Instant until;
 
+  /// The broker has kept the client waiting so long, and then turned out to be alive. `usual` is the usual limit.
+  void on_late(Duration delay, Duration usual, Instant now) {
+    constexpr Duration kRememberedFor = 10s;
+    if (delay <= usual * 2 / 3) return;
+    factor = std::clamp<std::int64_t>(3 * delay / std::max<Duration>(usual, 1ms), factor_at(now), kMostFactor);
+    until = std::max(until, now + kRememberedFor);
+  }
   void on_silence(Instant now) {
-    constexpr int kMostFactor = 8;
     factor = std::min(2 * factor_at(now), kMostFactor);
     until = now + 1min;
   }
@@ -27,12 +36,15 @@ class LivenessTimer {
   /// `after_steady_traffic` is zero if the limit is always the same.
   void restart(Instant now, Duration limit, Duration after_steady_traffic = {}, Patience patience = {}) {
     patience_ = patience;
+    checks_ = 0;
     limit_ = limit;
     after_steady_traffic_ = after_steady_traffic > 0s ? std::min(after_steady_traffic, limit) : limit;
     traffic_ = {};
     heard(now);
   }
   void heard(Instant now) {
+    if (checks_ > 0 && is_patient_) patience_.on_late(now - heard_at_, limit_, now);
+    heard_at_ = now;
     traffic_.on_heard(now, limit_);
     checks_ = 0;
     due_ = now + present_limit(now) / 2;
@@ -40,6 +52,7 @@ class LivenessTimer {
   /// Call it when the broker has just been heard.
   void drop_patience(Instant now) {
     patience_ = {};
+    is_patient_ = false;
     due_ = std::min(due_, now + present_limit(now) / 2);
   }
   Instant due() const { return due_; }
@@ -61,7 +74,8 @@ class LivenessTimer {
   Duration limit_{}, after_steady_traffic_{};
   SteadyTraffic traffic_;
   Patience patience_;
-  Instant due_;
+  bool is_patient_ = true;
+  Instant heard_at_, due_;
   int checks_ = 0;
 };
 

@@ -6,15 +6,18 @@ namespace weir::client {
 
 constexpr std::size_t kBatchBytes = 64 << 10;
 
-PublisherChannel::PublisherChannel(PublisherOptions options, Identity identity, DirtyChannels& dirty_channels)
+PublisherChannel::PublisherChannel(PublisherOptions options, Identity identity, DirtyChannels& dirty_channels,
+                                   bool is_generated)
     : Channel(options, options.window_events, identity, dirty_channels),
       advertisement_(std::move(options.advertisement)),
       sequence_(std::move(options.sequence)),
       key_(std::move(options.key)),
+      is_generated_(is_generated),
       is_standby_(options.is_standby),
       resume_after_{options.resume_after.has_value(), options.resume_after.value_or(0)},
+      sequence_epoch_(options.sequence_epoch),
+      key_ttl_ms_(options.key_ttl.count()),
       on_answer_(std::move(options.on_answer)) {
-  if (!sequence_.empty() || !key_.empty() || is_standby_ || options.resume_after) needed_version_ = 2;
   if (!is_standby_) return;
   // If it is malformed, the broker ends the channel before any event is answered.
   if (Result<Filter> parsed = Filter::parse(advertisement_)) standby_advertisement_ = std::move(*parsed);
@@ -49,7 +52,8 @@ void PublisherChannel::on_standing_by(const wire::StandingBy& standing_by) {
 }
 
 Error PublisherChannel::answer_of_standby(EventView event) const {
-  if (!standby_entitlement_.accepts(event)) return {Code::forbidden, "the event is outside the tenant's entitlement"};
+  if (!standby_entitlement_.accepts(event))
+    return {Code::forbidden, "the event is outside the tenant's entitlement to publish"};
   if (!standby_advertisement_.accepts(event))
     return {Code::outside_advertisement, "the event does not satisfy the publisher's advertisement"};
   return {Code::duplicate};
@@ -81,9 +85,12 @@ wire::Open PublisherChannel::open_message() const {
   wire::Open open = Channel::open_message();
   open.advertisement = advertisement_;
   open.sequence = sequence_;
+  open.sequence_epoch = sequence_epoch_;
   open.key = key_;
+  open.key_ttl_ms = key_ttl_ms_;
   open.id_name = id_name_;
   open.is_standby = is_standby_;
+  open.is_generated = is_generated_;
   // It does not cover a loss that comes later.
   if (!search.ever_opened) open.resume_after = resume_after_;
   return open;

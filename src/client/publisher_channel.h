@@ -2,13 +2,14 @@
 
 #include "client/channel.h"
 #include "matching/filter/restriction.h"
+#include "protocol/client/publishing.h"
 
 namespace weir::client {
 
 /// The Core's state for one publisher. Its requests are events.
 class PublisherChannel final : public Channel {
  public:
-  PublisherChannel(PublisherOptions options, Identity identity, DirtyChannels& dirty_channels);
+  PublisherChannel(PublisherOptions options, Identity identity, DirtyChannels& dirty_channels, bool is_generated);
 
   /// Copies an encoded event. One that is malformed or too large is not sent, and is refused after the events before it
   /// are answered.
@@ -26,6 +27,13 @@ class PublisherChannel final : public Channel {
 
   /// The highest sequence number that is known to be saved under the name.
   wire::LastSequence last_sequence() const { return last_sequence_; }
+  /// Whether its stream does anything when it closes.
+  bool announces_closing() const { return !sequence_.empty() || is_generated_; }
+  bool needs_epochs() const override { return sequence_epoch_ != 0 || key_ttl_ms_ != 0; }
+  void on_receipt(const wire::Receipt& receipt) override {
+    Channel::on_receipt(receipt);
+    if (receipt.has_id_base) id_base_ = receipt.id_base;
+  }
   /// A standby's `resume_after` is saved only when it gets the name, unless the holder has got beyond it. A full stream
   /// has answered only once the application has been told of it, or success would be reported for nothing.
   bool is_open_answered() const override {
@@ -63,11 +71,13 @@ class PublisherChannel final : public Channel {
   void answer(const Request& request, std::uint64_t number, Code code, Bytes message) override;
 
   std::string advertisement_, sequence_, key_, id_name_;
+  const bool is_generated_;
   bool is_standby_, has_stood_by_ = false, needs_open_answered_ = true, has_refused_for_room_ = false;
   /// These two are for the events that a standby answers by itself.
   Filter standby_advertisement_;
   Restriction standby_entitlement_;
   wire::LastSequence last_sequence_, resume_after_;
+  const std::uint64_t sequence_epoch_, key_ttl_ms_;
   std::uint64_t id_base_ = 0;
   std::uint64_t last_refused_ = 0, reported_ = 0;  ///< The latter is the `answered` of the last Publish.
   bool wants_keep_alive_ = false;

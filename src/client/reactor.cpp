@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "base/prefetch.h"
+#include "client/threads.h"
 
 namespace weir::client {
 namespace {
@@ -22,8 +23,8 @@ constexpr Duration kLongestSleep = 1h;
 
 /// The reactor whose own thread this is, if any.
 thread_local Reactor* own_reactor = nullptr;
-/// How many turns this thread is inside, of any reactor.
-thread_local int turns_entered = 0;
+/// A callback may poll another Loop, so turns can be nested. This is the innermost.
+thread_local Reactor::Actor* actor_in_turn = nullptr;
 
 Instant now() { return std::chrono::steady_clock::now(); }
 
@@ -63,25 +64,42 @@ Reactor::~Reactor() {
   ::close(epoll_);
 }
 
+/// exit() destroys its caller's thread-local objects before it runs any handler, so this learns of it in time.
+struct Reactor::ExitWatch {
+  ~ExitWatch() {
+    if (!reactor || reactor->is_inherited()) return;
+    const Lock held = reactor->lock();
+    reactor->has_exited_ = true;
+    reactor->progress_.notify_all();
+  }
+
+  std::shared_ptr<Reactor> reactor;
+};
+
 void Reactor::start_thread(const std::shared_ptr<Reactor>& reactor) {
   reactor->wakeup_fd_ = checked(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd");
   epoll_event event{EPOLLIN | EPOLLET,
                     {.fd = reactor->wakeup_fd_}};  // Each write is an edge, so it need never be read.
   checked(::epoll_ctl(reactor->epoll_, EPOLL_CTL_ADD, reactor->wakeup_fd_, &event), "epoll_ctl");
-  const auto run = [reactor](std::jthread watcher) {
+  const auto watcher = std::make_shared<std::jthread>();
+  const auto run = [reactor, watcher](const std::stop_token&) {
     own_reactor = reactor.get();
+    thread_local ExitWatch exit_watch;
+    exit_watch.reactor = reactor;
     const auto stopping = [&] {
       const Lock held = reactor->lock();
       return reactor->stopping_;
     };
     while (!stopping()) reactor->poll(kLongestSleep);
     own_reactor = nullptr;
-    watcher = {};  // This joins it.
+    exit_watch.reactor.reset();
+    *watcher = {};  // This joins it.
     free_threads_tls_state();
   };
   reactor->threaded_ = true;
   try {
-    reactor->thread_ = std::thread(run, std::jthread(std::bind_front(&Reactor::watch_for_long_turns, reactor.get())));
+    *watcher = start_library_thread(std::bind_front(&Reactor::watch_for_long_turns, reactor.get()));
+    reactor->thread_ = start_library_thread(run);
   } catch (const std::system_error&) {
     reactor->threaded_ = false;  // There is no thread to stop.
     throw;
@@ -91,7 +109,7 @@ void Reactor::start_thread(const std::shared_ptr<Reactor>& reactor) {
 void Reactor::watch_for_long_turns(const std::stop_token& stop) {
   std::condition_variable_any alarm;
   for (Lock held(mutex_); !alarm.wait_for(held, stop, kLongTurn, [&stop] { return stop.stop_requested(); });)
-    if (in_turn_ && now() - turn_began_ >= kLongTurn) running_->work_during_callback(now());
+    if (in_turn_ && !has_exited_ && now() - turn_began_ >= kLongTurn) running_->work_during_callback(now());
   free_threads_tls_state();
 }
 
@@ -100,7 +118,7 @@ void Reactor::stop_thread() {
   Lock held = lock();
   stopping_ = true;
   wake_thread();
-  const bool must_not_wait = leaves_callbacks_running_ && in_callback_;
+  const bool must_not_wait = (leaves_callbacks_running_ && in_callback_) || has_exited_;
   held.unlock();
   const WaitEdge edge(callers_wait_node(), wait_node_);
   if (edge.may_wait() && !must_not_wait)
@@ -133,7 +151,7 @@ void Reactor::wait_for_callback(Lock& lock) {
   const WaitEdge edge(callers_wait_node(), wait_node_);
   if (!edge.may_wait()) return;
   ++waiting_for_callback_;
-  progress_.wait(lock, [this, before = callbacks_finished_] { return callbacks_finished_ != before; });
+  progress_.wait(lock, [this, before = callbacks_finished_] { return callbacks_finished_ != before || has_exited_; });
   --waiting_for_callback_;
 }
 
@@ -142,13 +160,16 @@ void Reactor::wake_thread() {
   ::eventfd_write(wakeup_fd_, 1);
 }
 
+Reactor::Actor* Reactor::callers_actor() { return actor_in_turn; }
+
+/// A callback must not wait for another client's thread either, whose own callback might be waiting for this one.
+bool Reactor::may_wait() const { return threaded_ ? !actor_in_turn && !is_inherited() && !has_exited_ : !in_turn_; }
+
 bool Reactor::wait(Lock& lock, Duration timeout, const std::function<bool()>& done) {
   const Instant start = now();
   while (!done()) {
     const Duration left = std::min(timeout - (now() - start), kLongestSleep);
-    // A callback must not wait for another client's thread either, whose own callback might be waiting for this one.
-    const bool may_wait = threaded_ ? turns_entered == 0 && !is_inherited() : !in_turn_;
-    if (left <= 0s || !may_wait) return false;
+    if (left <= 0s || !may_wait()) return false;
     if (threaded_)
       progress_.wait_for(lock, left);
     else
@@ -238,12 +259,12 @@ void Reactor::run(Actor& actor) {
   Supervisor* const supervisor = actor.supervisor_;
   if (actor.retired_ || (supervisor && !supervisor->may_run(actor))) return;
   in_turn_ = true;
-  ++turns_entered;
+  Actor* const outer = std::exchange(actor_in_turn, &actor);
   running_ = &actor;
   turn_began_ = now();
   actor.due_ = actor.turn(turn_began_, std::exchange(actor.readable_fd_, -1));
   if (supervisor) supervisor->on_ran(now() - turn_began_);
-  --turns_entered;
+  actor_in_turn = outer;
   in_turn_ = false;
   // An alarm that is too early is moved only when it fires, which is cheaper than moving it after every frame.
   if (actor.due_ < actor.alarm_) set_alarm(actor);

@@ -80,7 +80,11 @@ class Reactor {
   using Lock = std::unique_lock<std::recursive_mutex>;
   /// Every method below needs this lock, except poll() and retire().
   Lock lock() { return threaded_ && !is_inherited() ? Lock(mutex_) : Lock(); }
-  /// Lets the loop run until `done`, and returns false if time ran out first. Inside a callback it does not wait.
+  /// The actor, of any reactor, whose turn the calling thread is in. It needs no lock.
+  static Actor* callers_actor();
+  /// False inside a callback, and if the reactor's thread will never take another turn.
+  bool may_wait() const;
+  /// Lets the loop run until `done`, and returns false if time ran out first, or unless it may_wait().
   bool wait(Lock& lock, Duration timeout, const std::function<bool()>& done);
 
   /// Makes the thread let go of the lock whenever it runs or destroys `callback`. A callback may call the library
@@ -153,6 +157,8 @@ class Reactor {
     Reactor* reactor_;  ///< Null if the caller is another thread, or has let go of the lock already.
   };
 
+  struct ExitWatch;
+
   struct Watcher {
     Actor* actor = nullptr;
     std::uint32_t events = 0;
@@ -183,12 +189,14 @@ class Reactor {
   unsigned fork_depth_ = fork_depth();
 
   bool threaded_ = false, asleep_ = false, stopping_ = false, in_callback_ = false, leaves_callbacks_running_ = false;
+  /// A callback has called exit(). Nobody waits for it, and nothing says any more that the client is alive.
+  bool has_exited_ = false;
   std::uint64_t callbacks_finished_ = 0;
   int waiting_for_callback_ = 0;  ///< How many threads are in wait_for_callback().
   WaitNode wait_node_;
   std::recursive_mutex mutex_;
   std::condition_variable_any progress_;
-  std::thread thread_;
+  std::jthread thread_;
 };
 
 }  // namespace weir::client

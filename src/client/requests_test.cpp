@@ -1,6 +1,7 @@
 #include <map>
 #include <random>
 
+#include "protocol/client/answers.h"
 #include "tests/support/client_fixture.h"
 
 namespace weir::client {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/prefetch.h"
-#include "protocol/client_messages.h"
+#include "protocol/client/frames.h"
 
 namespace weir::client {
 

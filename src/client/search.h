@@ -5,7 +5,7 @@
 
 #include "base/time.h"
 #include "client/link_position.h"
-#include "protocol/client_messages.h"
+#include "protocol/client/opening.h"
 
 namespace weir::client {
 
@@ -16,7 +16,8 @@ struct Attempt {
   Link* link = nullptr;
   wire::Channel number = 0;
   bool was_redirected = false;  ///< A Redirect named this broker.
-  bool is_held_back = false;    ///< It has not been sent after all, since the broker may not understand it.
+  /// It has not been sent, since the application has given the channel up, or the broker may not understand it.
+  bool is_held_back = false;
 };
 
 /// Where a channel is open, and the state of the search for its broker. Each Channel has one, which the BrokerFinder
@@ -37,7 +38,9 @@ struct Search {
   bool is_awaited = false;      ///< The stream has said that a higher rank is waiting for the name.
   bool is_standing_by = false;  ///< That has been reported, and nothing else since.
   bool has_stood_by = false;
-  int hops = 0;               ///< Redirects followed since the last backoff.
+  bool has_tried_likely_address = false;  ///< The last attempt was made there because of an outage.
+  bool has_met_old_broker = false;        ///< One that would not understand the Open.
+  int hops = 0;                           ///< Redirects followed since the last backoff.
   int host_answers_left = 0;  ///< Only the client's host broker is asked, until it has answered this many more times.
   Instant since;              ///< When the search began, or an open channel last made progress.
   Instant due = kNever;       ///< When to try another broker, or to check an open channel's progress.

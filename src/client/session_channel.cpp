@@ -19,21 +19,24 @@ Delivery delivery_of(Bytes source, std::uint64_t number, Bytes event, std::span<
   return {wire::Source(source).name(), number, event, ids, Time(wire::Source(source).time() * 1ns), /*has_key=*/true};
 }
 
-Error no_bookmarks() {
-  return {Code::protocol_error, "confirmed events may come again, since the broker is too old to store which they are"};
+/// The broker answers none of the first batch until it has them all. Returns the window for changes.
+std::size_t widen_for_gap_filters(SessionOptions& options) {
+  if (options.gap_filters > 1) options.window_bytes = std::max(options.window_bytes, wire::kMaxReplayedBytes);
+  return std::max<std::size_t>(options.window_changes, std::min(options.gap_filters, wire::kMaxReplayedChanges));
 }
 
 }  // namespace
 
 SessionChannel::SessionChannel(SessionOptions options, bool temporary, Inbox& inbox, Identity identity,
                                DirtyChannels& dirty_channels)
-    : Channel(options, options.window_changes, identity, dirty_channels),
+    : Channel(options, widen_for_gap_filters(options), identity, dirty_channels),
       listener_(inbox.add(with_conflation(options.conflate > 0s, std::move(options.on_event)))),
       temporary_(temporary),
       mode_(options.from && !options.from->or_resume && options.mode == OpenMode::either ? OpenMode::create
                                                                                          : options.mode),
       insists_on_new_(options.from && options.mode == OpenMode::create),
       accept_gap_(options.accept_gap),
+      gap_filters_(options.gap_filters),
       on_answer_(std::move(options.on_answer)),
       on_waiting_(std::move(options.on_waiting)),
       on_caught_up_(std::move(options.on_caught_up)),
@@ -46,11 +49,9 @@ SessionChannel::SessionChannel(SessionOptions options, bool temporary, Inbox& in
       on_left_(std::move(options.on_left)),
       on_snapshot_end_(std::move(options.on_snapshot_end)) {
   if (!temporary && identity.rank == wire::kNoRank) listener_.bookmarked = this;
-  if (mode_ != OpenMode::either || accept_gap_ || conflate_ > 0s || from_ || on_caught_up_) needed_version_ = 2;
 }
 
 void SessionChannel::list(Listings::OnReply on_reply) {
-  needed_version_ = 2;
   listings_.add(std::move(on_reply));
   mark_dirty();
 }
@@ -162,6 +163,8 @@ void SessionChannel::report_wait(Bytes waiting_for) {
 Queued SessionChannel::change(ChangeOp op, SubscriptionId id, Bytes filter, Tag tag, ChangeOptions options) {
   if (room() != Queued::yes) return room();
   if (op == ChangeOp::unsubscribe) options = {};
+  // The session may turn out to have no gap, or to have stored this change before it is sent again.
+  if (op == ChangeOp::subscribe && lacks_gap_filters()) op = ChangeOp::ensure;
   const Request request{.tag = tag, .id = id, .op = op, .options = options};
   if (options.snapshot && !on_snapshot_)
     return refuse({Code::invalid_request, "a snapshot needs on_snapshot"}, request);
@@ -171,7 +174,6 @@ Queued SessionChannel::change(ChangeOp op, SubscriptionId id, Bytes filter, Tag 
   if (filter.size() > kMaxFilterBytes) {
     return refuse({Code::filter_too_large, "the filter has " + std::to_string(filter.size()) + " bytes"}, request);
   }
-  if (options.snapshot || options.leaves) needed_version_ = 2;
   outbox_.push(request, filter, /*sized=*/false);
   mark_dirty();
   return Queued::yes;
@@ -197,10 +199,13 @@ void SessionChannel::complete_local_refusals() {
       refusal && from_ && refusal->after < from_->subscriptions)
     fatal_refusal_ = {refusal->error.code,
                       "the replay has not begun, because one of its filters was refused: " + refusal->error.message};
+  if (const Outbox::Refusal* refusal = outbox_.first_refusal(); refusal && refusal->after < gap_filters_)
+    fatal_refusal_ = {refusal->error.code, "the gap has not been accepted, because one of its filters was refused: " +
+                                               refusal->error.message};
+  else if (intent() == Intent::close && lacks_gap_filters() && outbox_.has_requests() && !is_stopped_)
+    fatal_refusal_ = {Code::invalid_request, "the session was closed before all of its gap_filters had been given"};
   Channel::complete_local_refusals();
-  if (!saver_.has_to_send()) return;
-  if (ended() || (search.open() && search.current.link->version < 2))
-    saver_.fail_all(ended() ? ending() : no_bookmarks(), [this] { return listening(); });
+  if (ended() && saver_.has_to_send()) saver_.fail_all(ending(), [this] { return listening(); });
 }
 
 void SessionChannel::on_ending() {
@@ -254,9 +259,8 @@ void SessionChannel::close_at_handled() {
 }
 
 std::optional<Error> SessionChannel::ending_without_bookmark() const {
-  if (!is_stopped_ || !is_ready_to_close_ || !search.ever_opened) return std::nullopt;
-  if (!has_handled_any_) return Error{Code::closed, "closed"};
-  return takes_bookmark_ ? std::nullopt : std::optional(no_bookmarks());
+  if (!is_stopped_ || !is_ready_to_close_ || !search.ever_opened || has_handled_any_) return std::nullopt;
+  return Error{Code::closed, "closed"};
 }
 
 void SessionChannel::set_intent(Intent intent) {
@@ -271,6 +275,7 @@ std::optional<Error> SessionChannel::check_options() const {
     return Error{Code::invalid_name, "only generated names may begin with ~"};
   if (conflate_ < 0s || conflate_ > 1h) return Error{Code::invalid_request, "conflate may be at most an hour"};
   if (from_ && from_->subscriptions == 0) return Error{Code::invalid_request, "a replay needs at least one filter"};
+  if (gap_filters_ > 0 && !accept_gap_) return Error{Code::invalid_request, "gap_filters needs accept_gap"};
   return Channel::check_options();
 }
 
@@ -279,7 +284,10 @@ wire::Open SessionChannel::open_message() const {
   open.erase = search.erasing;
   open.is_own_name = open.erase && is_own_name_ && open.name.find('/') != open.name.npos;
   open.mode = wire::OpenMode{raw(mode_)};
-  open.accept_gap = accept_gap_ && !search.ever_opened;  // It does not cover a gap that comes later.
+  if (!search.ever_opened) {  // It does not cover a gap that comes later.
+    open.accept_gap = accept_gap_ && gap_filters_ == 0;
+    open.gap_filters = gap_filters_;
+  }
   open.takes_leaves = on_left_ != nullptr;
   // CaughtUp settles old marks. But it would also cut short an interval of conflation.
   const bool settles_marks = listener_.bookmarked && (conflate_ == 0s || interval_ends_at_ <= inbox_.now());
@@ -291,10 +299,11 @@ wire::Open SessionChannel::open_message() const {
   if (interval_ends_at_ > inbox_.now())
     open.conflate_left_ms = std::chrono::ceil<std::chrono::milliseconds>(interval_ends_at_ - inbox_.now()).count();
   open.wants_sources = wants_times_ || open.takes_leaves || open.conflate_ms > 0 || from_;
+  // Both begin with a redirect. The broker must not take that for a failover, after which a close waits.
+  if (from_ || gap_filters_ > 0)
+    open.has_had_no_events = !search.open() && listener_.listening && inbox_.has_had_no_events(listener_);
   if (from_) {
     open.insists_on_new = insists_on_new_;
-    // A replay begins with a redirect. Its broker must not take that for a failover, after which a close waits.
-    open.has_had_no_events = !search.open() && listener_.listening && inbox_.has_had_no_events(listener_);
     open.replayed_changes = from_->subscriptions;
     open.from_time = std::max<wire::EventTime>(from_->time.time_since_epoch() / 1ns, 1);
     open.from_publisher = from_->publisher;
@@ -305,7 +314,6 @@ wire::Open SessionChannel::open_message() const {
 
 bool SessionChannel::on_opened(const wire::Opened& opened) {
   close_sent_ = false;
-  takes_bookmark_ = opened.takes_bookmark;
   for (auto next = snapshots_.upper_bound(opened.taken); next != snapshots_.end(); next = snapshots_.erase(next))
     snapshot_bytes_ -= next->second.rows.size();
   existed_.erase(existed_.upper_bound(opened.taken), existed_.end());
@@ -322,7 +330,7 @@ bool SessionChannel::on_opened(const wire::Opened& opened) {
 void SessionChannel::send(Buffer& out, wire::Channel number) {
   if (!is_ready_to_close_) return;
   listings_.send(out, number);
-  if (may_save_bookmarks()) saver_.send(out, number);
+  if (bookmark_.empty()) saver_.send(out, number);
   while (bookmark_.empty() && outbox_.can_send(wire::kMaxUnansweredChanges)) {
     const Outbox::Run run = outbox_.take_one();
     const Request& request = outbox_.request(run.first);

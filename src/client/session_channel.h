@@ -8,6 +8,7 @@
 #include "client/channel.h"
 #include "client/inbox.h"
 #include "client/listings.h"
+#include "protocol/client/deliveries.h"
 
 namespace weir::client {
 
@@ -30,13 +31,12 @@ class SessionChannel final : public Channel {
     erase();
   }
   /// Closes without waiting for answers or confirmations, once the broker has saved the bookmark (see wire::Close).
-  /// It needs takes_bookmark(), and a bookmark that is not empty. One that is not whole makes the ending an error.
+  /// The session must have been open, and the bookmark not be empty. One that is not whole makes the ending an error.
   void close_at(Bookmark::Encoded bookmark);
   /// Has the broker save a bookmark while the session stays open, also across a failover. `on_saved` is told the
   /// outcome of this one or of a later one that has replaced it, or else why the session has ended.
   void save_bookmark(std::string bookmark, BookmarkSaver::OnSaved on_saved = {});
   bool has_bookmark_to_send() const { return saver_.has_to_send(); }
-  bool takes_bookmark() const { return takes_bookmark_; }
   /// What an earlier process left, or nothing if it has been taken already. It is known before the first event. Only a
   /// session with a rank has any: for others the library skips those events itself.
   std::string take_earlier_bookmark() { return std::exchange(earlier_bookmark_, {}); }
@@ -88,7 +88,7 @@ class SessionChannel final : public Channel {
   }
   void send(Buffer& out, wire::Channel number) override;
   void send_ahead(Buffer& out, wire::Channel number) override {
-    if (may_save_bookmarks()) saver_.send_ahead(out, number);
+    if (bookmark_.empty()) saver_.send_ahead(out, number);
   }
 
  private:
@@ -97,7 +97,7 @@ class SessionChannel final : public Channel {
     Error incomplete;
   };
 
-  bool may_save_bookmarks() const { return bookmark_.empty() && search.current.link->version >= 2; }
+  bool lacks_gap_filters() const { return outbox_.answered() + outbox_.size() < gap_filters_; }
   void skip_what_was_handled(Bytes bookmark);
   bool is_of_an_older_series(const Delivery& delivery);
   std::function<void(const Delivery&)> with_conflation(bool conflates, std::function<void(const Delivery&)> on_event);
@@ -110,8 +110,9 @@ class SessionChannel final : public Channel {
   OpenMode mode_;
   const bool insists_on_new_;  ///< See wire::Open.
   bool accept_gap_;
+  const std::uint32_t gap_filters_;
   bool is_own_name_ = true;
-  bool close_sent_ = false, takes_bookmark_ = false;
+  bool close_sent_ = false;
   std::string earlier_bookmark_, bookmark_;
   Bookmark handled_;
   BookmarkSaver saver_;

@@ -9,4 +9,7 @@ namespace weir::client {
 /// returns the TLS context for dialling brokers. Clients that use the same CA file share one context.
 Result<tls::Context> configure_tls(ClientOptions& options);
 
+/// The context for that CA file as it is now. It fails if the file is unusable.
+Result<tls::Context> context_for(const std::string& authority);
+
 }  // namespace weir::client

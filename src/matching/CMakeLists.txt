@@ -1,2 +1,2 @@
 # Filters, the index that matches events against them, and the summaries that cover them.
-weir_folders(filter index summary)
+weir_folders(filter pieces constants index summary)

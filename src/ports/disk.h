@@ -25,6 +25,10 @@ class Disk {
   /// The segments found at start, in rising order. They are never appended to again.
   virtual std::vector<std::uint64_t> segments() = 0;
 
+  /// It is zero until the files are found to be copies, as after a restore, and is a new number each time that they
+  /// are. Copies may be old, though nothing in them says so. A rollback of the device's blocks does not change it.
+  virtual std::uint64_t copy_id() const = 0;
+
   /// Returns up to `length` bytes, and fewer at the segment's end. Use it only for bytes found at start or flushed
   /// since. Zeros may follow the last byte written, or old contents if an earlier release made the file, and any byte
   /// may be damaged. After an I/O error it returns nothing, which says nothing about what the segment holds.

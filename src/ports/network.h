@@ -41,8 +41,8 @@ class Network {
   virtual bool is_waiting_to_dial(ConnectionId) const { return false; }
 
   /// The connection's unsent bytes, to append frames to. They leave when the turn ends, or may linger
-  /// (base/linger.h). The reference is good until the turn ends or the connection closes. For a closed connection it is
-  /// a buffer that is thrown away.
+  /// (base/waits.h). The reference is good until the turn ends, the StateLock is let go or the connection closes. For a
+  /// closed connection it is a buffer that is thrown away.
   virtual Buffer& output(ConnectionId connection) = 0;
 
   /// Appends bytes to the output, if possible without copying them. They must not change while `owner` lives,
@@ -63,6 +63,10 @@ class Network {
   /// How many bytes are waiting because the other side has not taken them.
   virtual std::size_t backlog(ConnectionId connection) const = 0;
 
+  /// How many bytes of output have yet to be offered to that port's sockets. They are waiting for this
+  /// process, so they drain whatever the other sides do.
+  virtual std::size_t awaiting_write(Port) const { return 0; }
+
   /// The host that an accepted connection came from, for a line of the log.
   virtual std::string caller(ConnectionId) const { return "an unknown host"; }
 
@@ -81,6 +85,9 @@ class Network {
   /// For how long TCP has been resending without an acknowledgement. It is zero for a process that merely does not
   /// read, and where it is not known. It takes a system call.
   virtual Duration unacknowledged_for(ConnectionId) const { return {}; }
+
+  /// Whether its socket would take more now, so that any backlog() is waiting for this process. It takes a system call.
+  virtual bool is_writable(ConnectionId) const { return false; }
 
   /// Stops or resumes reporting the connection's frames, from the next one on. This applies back-pressure to the
   /// sender.
@@ -101,6 +108,11 @@ class Network {
   /// Sends the peers' output as the end of the turn would, so that it need not wait for the rest of the turn's work.
   /// References to that output are no longer good.
   virtual void send_to_peers() {}
+  /// Does the same for clients' output, which has lingered already. It may let go of the StateLock meanwhile.
+  virtual void send_to_clients() { end_batch(Port::client); }
+
+  /// Has transit serve a client's connection, until it brings a frame that is not for transit, or closes.
+  virtual void move_to_transit(ConnectionId) {}
 
   /// Sends what it can without waiting, and closes. Nothing more is reported of the connection, not even the close.
   virtual void close(ConnectionId connection) = 0;

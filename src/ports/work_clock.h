@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <utility>
 
 #include "base/time.h"
@@ -15,6 +16,8 @@ class WorkClock {
   virtual ~WorkClock() = default;
   /// Never goes back. It is cheap enough to call for each filter that is compiled.
   virtual Duration read() = 0;
+  /// The present, as a turn that began now would be told it, if this clock knows that.
+  virtual std::optional<Instant> now() { return std::nullopt; }
 };
 
 /// Measures pieces of work that follow one another, in nanoseconds. Without a clock they all measure zero.

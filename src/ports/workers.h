@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cstdlib>
 #include <functional>
 #include <memory>
 
@@ -11,7 +10,7 @@ namespace weir {
 /// The thread that is running a part of a job.
 struct Worker {
   /// Less than Workers::count(). No two parts run at the same time under one index, so it can choose their scratch
-  /// memory. Zero is the broker's own thread.
+  /// memory. Zero is the thread that started the job.
   std::size_t index = 0;
   WorkClock* clock = nullptr;  ///< That thread's processor time. It is null wherever Context::work_clock is.
 };
@@ -20,37 +19,21 @@ struct Worker {
 /// declare it after everything that its parts use.
 class Job {
  public:
-  /// How many parts a job has. Those of a second stage are numbered after the others, and begin when all of those have
-  /// ended. That spares the job a wait for the broker's thread.
-  struct Stages {
-    Stages(std::size_t first, std::size_t second = 0)  // NOLINT(google-explicit-constructor)
-        : first(first ? first : second), second(first ? second : 0) {}
-    /// Some parts of the first stage. The job is not done until extend() has given it the rest.
-    static Stages open(std::size_t parts) {
-      Stages stages(parts);
-      stages.is_open = true;
-      return stages;
-    }
-    std::size_t parts() const { return first + second; }
-
-    std::size_t first, second;
-    bool is_open = false;
-  };
-
   virtual ~Job() = default;
   /// Once this is true, the caller sees all that the parts wrote. If it is false, the job's end will cause a turn.
   virtual bool is_done() const = 0;
   /// Runs the parts that have not begun on the caller's thread, and returns when the job is done.
   virtual void wait() = 0;
+  /// The same, but it returns once that part has ended, and the caller sees what that part wrote.
+  virtual void wait_for(std::size_t /*part*/) { wait(); }
   /// If no part has begun, this makes the job done without any, and returns true. It never waits.
   virtual bool cancel_unless_begun() { return false; }
-  /// Adds at least one part to a job that is open. Such a job needs a count() above 1, and must not be waited for.
-  virtual void extend(Stages) { std::abort(); }
 };
 
-/// Computes on other threads, for the broker's thread, which alone may call it and its jobs. Until a job is done, its
-/// parts may touch only what they own and what nobody writes: no Context, no port, no counter, and no reference count
-/// that is not atomic. They must not throw, block or start jobs. They run in any order, and at the same time.
+/// Computes on other threads, for the broker's own threads. Only one of those at a time may call a job. Until a job is
+/// done, its parts may touch only what they own and what nobody writes: no Context, no port, no counter, and no
+/// reference count that is not atomic. They must not throw, block or start jobs. They begin in order, but may end in
+/// any order.
 class Workers {
  public:
   /// A part is never interrupted, so keep each to about a millisecond.
@@ -59,7 +42,6 @@ class Workers {
     live,        ///< Events are waiting for it. Its parts begin before those of any background job.
     background,  ///< Parsing, loading and replays. Such jobs take turns, part by part.
   };
-  using Stages = Job::Stages;
   using Task = std::function<void(std::size_t part, Worker worker)>;
 
   virtual ~Workers() = default;
@@ -68,12 +50,10 @@ class Workers {
   virtual std::size_t count() const = 0;
   /// Calls `task` once for each part, numbered from 0. The job may be done when this returns, and with a count() of 1
   /// it always is. No turn follows then, so ask is_done() in the same turn.
-  [[nodiscard]] virtual std::unique_ptr<Job> start(Priority priority, Stages stages, Task task) = 0;
+  [[nodiscard]] virtual std::unique_ptr<Job> start(Priority priority, std::size_t parts, Task task) = 0;
   /// Less work than this is not worth waking a thread for, so call the task yourself, with own_thread().
   virtual Duration least_part() const { return 100us; }
   virtual Worker own_thread() const = 0;
-  /// Causes a turn before a job has ended. A part may call this.
-  virtual void wake_loop() {}
 };
 
 /// Runs each job in start(). It has no state that changes.
@@ -87,8 +67,8 @@ class InlineWorkers final : public Workers {
   }
 
   std::size_t count() const override { return 1; }
-  std::unique_ptr<Job> start(Priority, Stages stages, Task task) override {
-    for (std::size_t part = 0; part < stages.parts(); ++part) task(part, own_thread());
+  std::unique_ptr<Job> start(Priority, std::size_t parts, Task task) override {
+    for (std::size_t part = 0; part < parts; ++part) task(part, own_thread());
     return std::make_unique<Done>();
   }
   Worker own_thread() const override { return {0, clock_}; }

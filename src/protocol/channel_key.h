@@ -6,7 +6,7 @@
 
 #include "base/keyed_hash.h"
 #include "ports/network.h"
-#include "protocol/client_messages.h"
+#include "protocol/client/answers.h"
 
 namespace weir {
 

@@ -44,7 +44,7 @@ class Dictionary {
 
  private:
   static void note(Bytes next, std::string& last, std::uint64_t& id) {
-    if (id != 0 && next == last) return;
+    if (id != 0 && same_bytes(next, last)) return;
     last = next;
     ++id;
   }
@@ -65,6 +65,11 @@ struct SplitPublication {
   }
   /// The same as Publication::size().
   std::size_t size() const { return 1 + publisher.size() + sizeof number + shape.size() + values.size(); }
+  /// The same as Publication::write().
+  void write_whole(Buffer& out) const {
+    Publication{publisher, number, shape}.write(out);
+    out.append(values);
+  }
   /// In a run it takes no more than its size() and this, which is for two lengths and a longer number.
   static constexpr std::size_t kMostExtraBytes = 2 * 5 + kMaxVarintBytes - sizeof number;
 };

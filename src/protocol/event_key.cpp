@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cmath>
 #include <set>
 
@@ -117,12 +118,6 @@ Error find_key(EventView event, Bytes attributes, std::string& positions) {
   return error;
 }
 
-bool is_deletion(EventView event) {
-  for (auto at = event.begin_values(); at != event.end(); ++at)
-    if (at.type() == Type::boolean && at.name() == kDeleteAttribute) return event.cell(at.index()) != 0;
-  return false;
-}
-
 Key key_prefix(const Value& value) {
   const Value exact = as_integer_if_whole(value);
   if (const bool* boolean = std::get_if<bool>(&exact)) return text_key(*boolean ? "true" : "false");
@@ -167,6 +162,15 @@ bool are_same_key(Bytes one, Bytes other) {
   for (Bytes ours = forms_of(one), theirs = forms_of(other); !ours.empty();)
     if (!are_equal_forms(take_form(ours), take_form(theirs))) return false;
   return true;
+}
+
+bool do_keys_look_alike(EventView one, Bytes positions, EventView other, Bytes other_positions) {
+  const auto shown_by = [](EventView event) {
+    return [event](char position) {
+      return as_integer_if_whole(attribute_at(event, position).value_or(Attribute{}).value);
+    };
+  };
+  return std::ranges::equal(positions, other_positions, {}, shown_by(one), shown_by(other));
 }
 
 std::string key_attributes(EventView event, Bytes positions) {

@@ -4,6 +4,7 @@
 // last event for each value of that.
 
 #include "matching/filter/dimension.h"
+#include "matching/filter/event.h"
 #include "protocol/publication.h"
 #include "protocol/source.h"
 #include "weir/error.h"
@@ -12,14 +13,11 @@
 namespace weir::wire {
 
 inline constexpr std::size_t kMaxKeyBytes = 1024;
-/// A keyed event in which this is true deletes its key.
-inline constexpr Bytes kDeleteAttribute = "$delete";
 
 /// Checks a list of names with commas. An empty list is no key.
 Error check_key_attributes(Bytes attributes);
 /// Sets `positions` as a Source has them, or fails with `invalid_event`.
 Error find_key(EventView event, Bytes attributes, std::string& positions);
-bool is_deletion(EventView event);
 
 /// Sets `key` to the bytes under which the event's value is kept. They begin with key_prefix() of its first attribute.
 ///
@@ -33,6 +31,9 @@ bool has_other_forms(Bytes key);
 /// its string and to its number, though those differ from each other, and 1.0 is equal to 1. But a code such as 007 is
 /// only text, and two texts are equal only if they are spelled alike, since 250 and 250.0 may be different codes.
 bool are_same_key(Bytes one, Bytes other);
+/// Whether applications are shown equal values for the keys of these two events, as they are for the cells 1.1
+/// and 1.10.
+bool do_keys_look_alike(EventView one, Bytes positions, EventView other, Bytes other_positions);
 /// The first eight bytes of the keys that begin with this number or boolean. For a small whole number or a boolean it
 /// is the matching Key of its usual spelling, so that a filter on either finds all forms.
 Key key_prefix(const Value& value);

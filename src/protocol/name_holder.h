@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/client_messages.h"
+#include "protocol/client/opening.h"
 
 namespace weir {
 

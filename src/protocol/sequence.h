@@ -1,7 +1,9 @@
 #pragma once
 
 // A publisher may name an integer attribute that rises with each event, such as an exchange's sequence number. Its
-// stream then drops what the name has already got beyond, whichever process sent that.
+// stream then drops what the name has already got beyond, whichever process sent that. Numbers that begin again, as at
+// each day's open, do so in a higher *sequence epoch*. Each process has one, and is told only of the numbers in its
+// own.
 
 #include <optional>
 #include <string>
@@ -20,6 +22,11 @@ struct LastSequence {
   bool covers(std::int64_t sequence) const { return is_known && sequence <= number; }
   void raise_to(LastSequence other) {
     if (other.is_known && !covers(other.number)) *this = other;
+  }
+  /// What this, which is of the epoch `own`, means in another. All the numbers of an earlier epoch are used up.
+  LastSequence seen_from(std::uint64_t epoch, std::uint64_t own) const {
+    if (epoch == own || !is_known) return *this;
+    return epoch < own ? LastSequence{true, INT64_MAX} : LastSequence{};
   }
   std::optional<std::int64_t> value() const { return is_known ? std::optional(number) : std::nullopt; }
   bool operator==(const LastSequence&) const = default;

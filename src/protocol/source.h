@@ -28,6 +28,7 @@ class Source {
     deletion,  ///< The key now has none.
     /// Nobody published this. It comes directly after a `value` or a `deletion`, has the same number, and holds the
     /// attributes of the key's previous value. Filters that accept it, but not the new value, have been left.
+    /// A value that has expired comes so too, alone and with a number of its own.
     replaced,
   };
 

@@ -9,11 +9,11 @@
 
 namespace weir::wire {
 
-using Version = std::uint32_t;
+using ProtocolVersion = std::uint32_t;
 
 /// All versions from `oldest` to `newest`.
 struct VersionRange {
-  Version oldest = 0, newest = 0;
+  ProtocolVersion oldest = 0, newest = 0;
 
   /// "version 1" or "versions 1 to 3".
   std::string text() const {
@@ -24,13 +24,12 @@ struct VersionRange {
   friend bool operator==(const VersionRange&, const VersionRange&) = default;
 };
 
-/// A broker of version 1 may skip every field of an Open after `log_start`, and of a Change after `selector`.
-inline constexpr VersionRange kClientVersions{1, 2};
-inline constexpr VersionRange kPeerVersions{4, 4};
+inline constexpr VersionRange kClientVersions{2, 2};
+inline constexpr VersionRange kPeerVersions{5, 5};
 
 /// The version that two parties use: the highest that both speak. Each can work it out from the two ranges.
-constexpr std::optional<Version> highest_common(VersionRange one, VersionRange other) {
-  const Version highest = std::min(one.newest, other.newest);
+constexpr std::optional<ProtocolVersion> highest_common(VersionRange one, VersionRange other) {
+  const ProtocolVersion highest = std::min(one.newest, other.newest);
   if (highest < std::max(one.oldest, other.oldest)) return std::nullopt;
   return highest;
 }

@@ -31,7 +31,8 @@ bool is_loopback(Bytes host) {
 
 bool WebPolicy::admits(Bytes host, Bytes origin) const {
   const std::string asked = host_in(host), own = in_lower_case(own_host_);
-  if (!is_address(asked) && !is_loopback(asked) && asked != own) return false;
+  if (!is_address(asked) && !is_loopback(asked) && asked != own && asked != in_lower_case(advertised_host_))
+    return false;
   if (origin.empty()) return true;
   const std::size_t scheme_end = origin.find("://");
   if (scheme_end == Bytes::npos) return false;  // Any page can make its origin "null".

@@ -11,8 +11,10 @@ namespace weir {
 /// under which name it found the server (Host). A page's owner can make any name of theirs lead to our address.
 class WebPolicy {
  public:
-  /// `own_host` is the name or address that the broker is configured with.
-  explicit WebPolicy(std::string own_host) : own_host_(std::move(own_host)) {}
+  /// Takes the names or addresses that the broker is configured with.
+  explicit WebPolicy(const std::string& own_host) : WebPolicy(own_host, own_host) {}
+  WebPolicy(std::string own_host, std::string advertised_host)
+      : own_host_(std::move(own_host)), advertised_host_(std::move(advertised_host)) {}
 
   /// Takes the values of the two header fields. One that is absent is empty.
   bool admits(Bytes host, Bytes origin) const;
@@ -21,7 +23,7 @@ class WebPolicy {
       "A cluster without security serves only requests for its own address, from no web page or a local one.\n";
 
  private:
-  std::string own_host_;
+  std::string own_host_, advertised_host_;
 };
 
 }  // namespace weir

@@ -14,7 +14,9 @@ void add_certificate_expiry(std::chrono::seconds left, boost::json::object& repo
   const auto days = std::chrono::floor<std::chrono::days>(left).count();
   const std::string when = days < 0 ? "has expired" : fmt::format("expires in less than {} hours", 24 * (days + 1));
   warnings->as_array().emplace_back(fmt::format(
-      "its certificate, or the authority's, {}, and nobody can connect after that; renew them with weir plan",
+      "its certificate, or the authority's, {}, and nobody can connect after that; weir plan renews its own, but the "
+      "authority's must first be signed again in the plan's private/ca.pem. That of [client_tls], if there is one, "
+      "counts too",
       days < 2 ? when : fmt::format("expires in {} days", days)));
 }
 

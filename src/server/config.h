@@ -25,7 +25,16 @@ struct BrokerSpec {
   os::Address address{"127.0.0.1", kDefaultPort};  ///< Where clients reach it.
   std::string machine;  ///< The name of the machine that it runs on, if that is not the address's host.
   std::string site_name = {};
+  std::optional<os::Address> advertised = {};  ///< See Member::advertised_address.
 
+  /// A client names no IP address in its handshake, and brokers dial each other's own hosts.
+  std::optional<Error> check_advertised_for_client_tls() const {
+    if (!advertised || (!os::Endpoint::numeric(*advertised) && advertised->host != address.host)) return std::nullopt;
+    return Error{Code::invalid_config,
+                 "[client_tls] is shown only to clients that dial a name other than the broker's own host, so "
+                 "'advertise' cannot be " +
+                     advertised->text()};
+  }
   Member member() const {
     return {.name = name,
             .site = site,
@@ -33,13 +42,16 @@ struct BrokerSpec {
             .client_address = address.text(),
             .http_address = address_of(Service::http, address).text(),
             .machine = machine.empty() ? address.host : machine,
-            .site_name = site_name};
+            .site_name = site_name,
+            .advertised_address = advertised ? advertised->text() : ""};
   }
 };
 
 struct Security {
   tls::Files files;
   std::string operator_hash;
+  std::optional<tls::Files> client_files =
+      {};  ///< From another authority, for clients outside. See tls::SecondCertificate.
 };
 
 /// The whole configuration of one broker process.

@@ -50,7 +50,7 @@ CrashReporter::CrashReporter(Options options) : options_(std::move(options)), wa
   WEIR_CHECK(the_reporter.exchange(this) == nullptr);
   for (const std::string& target : options_.likely_targets) {
     const auto address = os::Address::parse(target);
-    if (address && !resolver_.known(*address)) resolver_.resolve(*address, [](auto) {});
+    if (address && resolver_.known(address->host).empty()) resolver_.resolve(address->host, [](auto) {});
   }
   sem_init(&wake_, 0, 0);
   sender_ = std::thread([this] { send_reports(); });
@@ -205,9 +205,9 @@ std::optional<os::Endpoint> CrashReporter::look_up(const os::Address& address, I
   if (const auto endpoint = os::Endpoint::numeric(address)) return endpoint;
   const auto answered = std::make_shared<std::promise<void>>();
   const std::future<void> answer = answered->get_future();
-  resolver_.resolve(address, [answered](auto) { answered->set_value(); });
-  answer.wait_until(resolver_.known(address) ? Instant::clock::now() + kAtOnce : deadline);
-  return resolver_.known(address);
+  resolver_.resolve(address.host, [answered](auto) { answered->set_value(); });
+  answer.wait_until(resolver_.known(address.host).empty() ? deadline : Instant::clock::now() + kAtOnce);
+  return os::Endpoint::numeric({resolver_.known(address.host), address.port});
 }
 
 void CrashReporter::send(const PendingReport& pending, CrashReport::Kind kind) {

@@ -14,8 +14,9 @@
 
 #include "base/time.h"
 #include "core/cluster/crash_report.h"
-#include "runtime/os/resolver.h"
+#include "runtime/dns/resolver.h"
 #include "runtime/os/signal_stack.h"
+#include "runtime/os/socket.h"
 #include "runtime/os/thread_id.h"
 #include "runtime/tls/context.h"
 
@@ -87,7 +88,7 @@ class CrashReporter {
   std::optional<os::Endpoint> look_up(const os::Address& address, Instant deadline);
 
   const Options options_;
-  os::Resolver resolver_;
+  dns::Resolver resolver_;
   std::vector<Watched> watched_;
   PendingReport crash_, hang_;
   std::atomic<bool> is_out_of_memory_ = false, is_stopping_ = false;

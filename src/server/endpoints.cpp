@@ -32,7 +32,10 @@ json::object object_in(std::string_view text) {
 void Endpoints::answer(std::shared_ptr<const http::Server::Request> request, http::Server::Respond respond) {
   if (request->path == "/healthz" || request->path == "/readyz") return route(*request, std::move(respond));
   authenticate_(request->credential, [this, request, respond](Result<Rights> rights) {
-    if (!rights) return respond({rights.error().code == Code::unavailable ? 503 : 401, rights.error().message + '\n'});
+    // A browser answers 401 with a prompt, and never shows the console's script why its credential was refused.
+    const int denied = request->path.starts_with("/api/") && !request->credential.empty() ? 403 : 401;
+    if (!rights)
+      return respond({rights.error().code == Code::unavailable ? 503 : denied, rights.error().message + '\n'});
     if (!rights->may_monitor()) return respond({403, "that takes the right to administer or to monitor\n"});
     request->on_authenticated();
     route(*request, respond);
@@ -69,7 +72,7 @@ void Endpoints::route(const http::Server::Request& request, http::Server::Respon
 
 void add_runtime_metrics(const loop::EventLoop& loop, const accept::Metrics& acceptor, const gateway::Metrics& stomp,
                          json::object& report) {
-  const DurationHistogram& turns = loop.turns();
+  const DurationHistogram& turns = loop.times().turns;
   const net::TcpNetwork::Counters& counters = loop.network().counters();
   report["version"] = WEIR_VERSION;
   report["runtime"] =
@@ -80,8 +83,9 @@ void add_runtime_metrics(const loop::EventLoop& loop, const accept::Metrics& acc
                    {"turns", turns.count},
                    {"slowdown_percent", std::lround(100 * loop.slowdown())},
                    {"busy_us", std::llround(turns.total / 1us)},
-                   {"input_us", loop.time_on_input() / 1us},
-                   {"output_us", loop.time_on_output() / 1us},
+                   {"input_us", loop.times().on_input / 1us},
+                   {"output_us", loop.times().on_output / 1us},
+                   {"lock_wait_us", loop.times().on_lock / 1us},
                    {"turn_p50_us", turns.quantile(0.5) / 1us},
                    {"turn_p99_us", turns.quantile(0.99) / 1us},
                    {"turn_max_us", turns.longest / 1us},
@@ -93,6 +97,7 @@ void add_runtime_metrics(const loop::EventLoop& loop, const accept::Metrics& acc
                    {"sent_at_once", counters.sent_at_once},
                    {"sent_when_full", counters.sent_when_full},
                    {"sent_at_deadline", counters.sent_at_deadline},
+                   {"writes_paced", counters.paced},
                    {"io_busy_us", counters.busy / 1us},
                    {"accepted", counters.accepted},
                    {"refused", counters.refused},
@@ -103,7 +108,7 @@ void add_runtime_metrics(const loop::EventLoop& loop, const accept::Metrics& acc
                    {"dropped_for_bad_input", counters.dropped_for_bad_input + acceptor.dropped_for_bad_input},
                    {"dropped_for_timeout", acceptor.dropped_for_timeout.load()}};
   if (json::value* timings = report.if_contains("timings")) {
-    timings->as_object()[metric::turn.key] = histogram_of(loop.turns_by_time());
+    timings->as_object()[metric::turn.key] = histogram_of(loop.times().turns_by_time);
     for (const metric::Timing* timing : {&metric::peer_socket, &metric::peer_input, &metric::peer_output,
                                          &metric::client_socket, &metric::client_input, &metric::client_output})
       timings->as_object()[timing->key] = histogram_of(loop.network().timings()[*timing]);

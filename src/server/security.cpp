@@ -5,13 +5,18 @@
 namespace weir::server {
 namespace {
 
-Result<net::TlsContexts> load(const tls::Files& files) {
+Result<net::TlsContexts> load(const BrokerSpec& broker, const Security& security) {
   using Side = tls::Context::Side;
+  std::optional<tls::SecondCertificate> second;
+  if (const std::optional<tls::Files>& files = security.client_files) {
+    if (auto error = broker.check_advertised_for_client_tls()) return *error;
+    second = {files->certificate, files->key, broker.address.host, broker.advertised ? broker.advertised->host : ""};
+  }
   net::TlsContexts tls;
   for (const auto& [side, context] : {std::pair(Side::server, &tls.for_clients),
                                       {Side::mutual_server, &tls.for_peers},
                                       {Side::client, &tls.as_client}}) {
-    const auto loaded = tls::Context::load(side, files);
+    const auto loaded = tls::Context::load(side, security.files, side == Side::server ? second : std::nullopt);
     if (!loaded) return loaded.error();
     *context = *loaded;
   }
@@ -19,7 +24,7 @@ Result<net::TlsContexts> load(const tls::Files& files) {
 }
 
 Result<net::TlsContexts> tls_for_network(const Config& config) {
-  if (config.security) return load(config.security->files);
+  if (config.security) return load(config.broker, *config.security);
   if (config.insecure) return net::TlsContexts{};
   const auto endpoint = os::Endpoint::resolve({config.listen_host, config.broker.address.port});
   if (!endpoint) return endpoint.error();
@@ -33,10 +38,15 @@ Result<net::TlsContexts> tls_for_network(const Config& config) {
 }  // namespace
 
 void Tls::reload() const {
-  // The first reads every file that the next two do, so a bad one changes none of them.
+  // The first reads all the cluster's own files, so a bad one changes none of the contexts.
   for (const tls::Context* context : {&network.as_client, &network.for_peers, &network.for_clients, &etcd})
     if (const auto error = context->reload()) return os::log("certificates_not_reloaded", error->message);
   os::log("certificates_reloaded", "");
+}
+
+std::vector<tls::Context> Tls::with_certificates() const {
+  if (network.as_client) return {network.as_client, network.for_clients};
+  return etcd ? std::vector{etcd} : std::vector<tls::Context>();
 }
 
 Result<Tls> prepare_security(const Config& config) {

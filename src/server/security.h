@@ -11,6 +11,8 @@ struct Tls {
 
   /// Reads the certificates again, for later connections, and logs the outcome.
   void reload() const;
+  /// Between them these have every certificate whose end matters.
+  std::vector<tls::Context> with_certificates() const;
 };
 
 /// Loads the TLS contexts. Fails if a broker without security would listen beyond loopback, unless `insecure` is set.

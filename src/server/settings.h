@@ -4,13 +4,17 @@
 
 namespace weir::setting {
 
-inline const Time io_offload("io_offload", 250us, {0s, 1s},
-                             "Reads and writes that would take the event loop this long go to workers.",
-                             Audience::tests);
+inline const Time io_offload(
+    "io_offload", 1ms, {0s, 1s},
+    "A batch of reads or writes is given one worker for each time that it would take this long.", Audience::tests);
 
 inline const Size stomp_bytes("stomp_bytes", kGiB, {32 * kMiB, kMaxMemory},
                               "Memory for STOMP connections, subscriptions and buffers, which tenants share. It is "
                               "besides `memory_limit`, and is lowered to a quarter of that, but not below 32MiB.");
+
+inline const Flag stomp_json_bodies("stomp_json_bodies", false,
+                                    "The fields of a STOMP message's JSON body are attributes too, unless its "
+                                    "connection says `json-bodies:false`. Give all brokers the same.");
 
 /// Every flush goes through the disk's thread, in place of the kernel's asynchronous writes. Beside programs that
 /// kept busy the processor that takes the disk's interrupts, a lone writer's flush then took 0.4 ms against 4.0. It

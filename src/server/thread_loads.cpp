@@ -18,6 +18,7 @@ struct ThreadKind {
 
 constexpr std::string_view kMoreBrokers = "add brokers to its site", kMoreThreads = "give it more cores and threads";
 constexpr ThreadKind kThreadKinds[] = {{"loop", "", kMoreBrokers},
+                                       {"transit", "weir-transit", kMoreBrokers},
                                        {"workers", "weir-worker", kMoreThreads, /*shares_its_work=*/true},
                                        {"handshakes", "weir-accept", "spread its clients over more brokers"},
                                        {"stomp", "weir-stomp", "spread its STOMP clients over more brokers"}};

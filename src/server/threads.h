@@ -1,9 +1,10 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 
 #include "core/cluster/settings.h"
-#include "core/transit/relay/settings.h"
+#include "core/edge/sessions/settings.h"
 #include "runtime/os/control_groups.h"
 #include "runtime/os/memory.h"
 #include "server/settings.h"
@@ -28,9 +29,14 @@ inline double cores_of(const Settings& tuning) {
 
 /// A turn and a write cost the same however few cores a broker has, so one that has few must take them less often.
 inline Duration linger_of(const Settings& tuning) {
-  constexpr double kEnoughCores = 3, kMostFactor = 8;
+  constexpr double kEnoughCores = 3, kMostFactor = 4;
   return std::chrono::duration_cast<Duration>(tuning[setting::linger] *
-                                              std::clamp(kEnoughCores / cores_of(tuning), 1.0, kMostFactor));
+                                              std::clamp(std::sqrt(kEnoughCores / cores_of(tuning)), 1.0, kMostFactor));
+}
+
+/// The setting is the work that a broker can do without batching on half a core.
+inline std::uint64_t idle_work_of(const Settings& tuning) {
+  return std::llround(tuning[setting::idle_work] * std::min(2 * cores_of(tuning), 1.0));
 }
 
 /// A small write and the reply to it take about 30 µs, so at this pace they take a third of the broker's cores.
@@ -46,11 +52,12 @@ inline Duration checkpoint_of(const Settings& tuning) {
                                               std::clamp(kEnoughCores / cores_of(tuning), 1.0, kMostFactor));
 }
 
-/// Where brokers outnumber their machine's cores, another relay brings no processor with it, and repeats the upkeep of
-/// every summary. So a relay there sheds streams only when it needs a whole core (journal/relays-follow-the-load.md).
-inline Duration relay_work_of(const Settings& tuning) {
-  const bool is_default = tuning[setting::relay_work] == Settings()[setting::relay_work];
-  return is_default && cores_of(tuning) < 1 ? Duration(1s) : tuning[setting::relay_work];
+/// Where brokers outnumber their machine's cores, another relay brings no processor with it, and costs its edges
+/// another link (journal/lanes-and-blocks.md).
+inline std::uint32_t relay_percent_of(const Settings& tuning) {
+  const std::uint32_t percent = tuning[setting::relay_percent];
+  if (percent != Settings()[setting::relay_percent]) return percent;
+  return percent * std::min(cores_of(tuning), 1.0);
 }
 
 }  // namespace weir::server

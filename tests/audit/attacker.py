@@ -148,7 +148,7 @@ def flood_handshakes():
                     plain.sendall(rng.randbytes(2000))
             else:
                 with wire.context_for(CA).wrap_socket(plain, server_hostname=address[0]) as secured:
-                    secured.sendall(wire.frame(wire.HELLO, b"weir", 1, CREDENTIAL[:-8].encode() + rng.randbytes(4).hex().encode()))
+                    secured.sendall(wire.frame(wire.HELLO, b"weir", 2, CREDENTIAL[:-8].encode() + rng.randbytes(4).hex().encode()))
 
     for _ in range(6):
         keep_doing(flood)

@@ -459,7 +459,8 @@ def etcd_series(rng, is_long):
     return [*((etcd_goes_back, *pair) for pair in pairs), (lone_member, "old"), (lone_member, "empty"),
             (empty_member_beside_one_that_is_behind,),
             *((outvoted_member_returns, down) for down in ([1, 2] if is_long else [rng.randint(1, 2)])),
-            (rebuild_command, "on_demand"), (rebuild_command, "without")]
+            (rebuild_command, "on_demand"), (rebuild_command, "without"),
+            (numeric_headers,)]  # Two of its listeners stay away throughout, which the session limit of `stalls` does not allow.
 
 
 def stalls_series(rng, is_long):
@@ -468,7 +469,7 @@ def stalls_series(rng, is_long):
             (disk_hangs_and_its_partner_dies,),
             *((broken_link, kind, one_way) for kind in LINKS for one_way in some([True, False], 1)),
             *((long_etcd_outage, variant) for variant in some(["calm"], 0) + some(["crash", "restart"], 1)),
-            (host_is_lost, "rack-a"), (host_is_lost, "rack-b"), (numeric_headers,)]
+            (host_is_lost, "rack-a"), (host_is_lost, "rack-b")]
 
 
 def room_series(rng, is_long):

@@ -1,4 +1,4 @@
-"""Just enough of docs/internals/wire.md to speak to a secure broker without a client library."""
+"""Just enough of docs/internals/wire.md to speak to a broker without a client library."""
 
 import functools
 import socket
@@ -45,7 +45,7 @@ def context_for(ca):
 def dial(address, ca, timeout):
     host, port = address.split(":")
     plain = socket.create_connection((host, int(port)), timeout=timeout)
-    return context_for(ca).wrap_socket(plain, server_hostname=host)
+    return context_for(ca).wrap_socket(plain, server_hostname=host) if ca else plain
 
 
 class Connection:
@@ -54,7 +54,7 @@ class Connection:
     def __init__(self, address, ca, credential, timeout):
         self.socket = dial(address, ca, timeout)
         self.input = self.socket.makefile("rb")
-        self.send(frame(HELLO, b"weir", 1, credential.encode()))
+        self.send(frame(HELLO, b"weir", 2, credential.encode()))
 
     def __enter__(self):
         return self

@@ -23,3 +23,9 @@ weir_snippet(client_snippet docs/client.md)
 add_executable(weir_later later_build.cpp $<TARGET_OBJECTS:weir_program>)
 target_link_libraries(weir_later PRIVATE $<TARGET_PROPERTY:weir_program,LINK_LIBRARIES>)
 set_target_properties(weir_later PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
+# All that the cases run, so that they can start before the unit tests are built.
+add_custom_target(end_to_end_programs)
+get_directory_property(programs BUILDSYSTEM_TARGETS)
+list(REMOVE_ITEM programs end_to_end_programs)
+add_dependencies(end_to_end_programs weir_program weir_package ${programs})

@@ -67,6 +67,7 @@ class Backups(WeirTest):
         self.assertEqual(stop(self.process), 0)
         shutil.rmtree(self.folder / "cluster")
         shutil.copytree(self.folder / "backup", self.folder / "cluster")
+        self.pass_for_a_power_cut()
         self.start()
         self.assertEqual(witness.next().get("code"), "data_lost")
 
@@ -81,7 +82,7 @@ class Backups(WeirTest):
             pass
         self.assertEqual([held["id"] for held in line["subscriptions"]], [1])
 
-    def test_ids_rise_though_the_whole_cluster_is_restored(self):
+    def check_that_ids_rise(self, is_noticed):
         self.start()
         self.assertEqual(self.publish_one("known"), 1)
         self.back_up()
@@ -90,12 +91,23 @@ class Backups(WeirTest):
 
         shutil.rmtree(self.folder / "cluster")
         shutil.copytree(self.folder / "backup", self.folder / "cluster")
+        if not is_noticed:
+            self.pass_for_a_power_cut()
         self.start()
-        desk = self.subscribe("a1", "desk", "n = 1")
+        if is_noticed:
+            self.assertEqual(self.resume("a1", "desk").next().get("code"), "data_lost")  # It may have been made since.
+        desk = self.resume("a1", "desk", *["--create"] * is_noticed)
+        self.assertEqual(desk.change("subscribe", 1, "n = 1")["type"], "ack")
         for name, earlier in forgotten.items():
             number = self.publish_one(name)
             self.assertTrue(earlier < number < 2**63, (earlier, number))
             self.assertEqual(desk.next()["id"], f"{name}:{number}")
+
+    def test_ids_rise_though_the_whole_cluster_is_restored(self):
+        self.check_that_ids_rise(is_noticed=True)
+
+    def test_they_do_though_nothing_shows_the_restore(self):
+        self.check_that_ids_rise(is_noticed=False)
 
 
 if __name__ == "__main__":

@@ -66,6 +66,9 @@ class Browser:
     def click(self, selector):
         self._send(self._element(selector) + "/click", {})
 
+    def press(self, selector, key):
+        self._send(self._element(selector) + "/value", {"text": key})
+
     def enter(self, selector, text):
         """Replaces what is in a field, and presses Enter."""
         self._send(self._element(selector) + "/clear", {})

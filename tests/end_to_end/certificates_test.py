@@ -4,17 +4,12 @@ import contextlib
 import json
 import signal
 import ssl
-import subprocess
 import unittest
 
-from harness import WEIR, connect, stop, wait_until, weir
-from secure_harness import SecureTest
+from harness import WEIR, connect, is_listening, stop, wait_until, weir
+from secure_harness import SecureTest, openssl
 
 HOSTS = ["127.5.0.1", "127.5.0.2", "127.5.0.3"]
-
-
-def openssl(*arguments, stdin=b""):
-    return subprocess.run(["openssl", *map(str, arguments)], input=stdin, check=True, capture_output=True).stdout
 
 
 class Certificates(SecureTest):
@@ -122,6 +117,52 @@ class Certificates(SecureTest):
                 stop(self.nodes[index])
                 self.nodes[index] = self.spawn(WEIR, "node", "--plan", self.plan, "--host", host)
                 self.await_health()
+
+    def await_restarts_of_etcd(self, count):
+        wait_until(lambda: (self.folder / "processes.log").read_text().count("etcd_authority_changed") == count, "etcd to restart")
+        self.await_health()
+
+    def test_a_new_authority_is_brought_in_without_a_restart_by_hand_and_a_running_client_follows(self):
+        self.start()
+        subscriber = self.subscribe("a1", "desk", "n > 0")
+        weir("plan", self.folder / "sites.toml", "--out", self.folder / "scratch")
+        private, scratch = self.plan / "private", self.folder / "scratch" / "private"
+        old, new = (private / "ca.pem").read_text(), (scratch / "ca.pem").read_text()
+        for step, (authorities, signer) in enumerate([(old + new, private), (new + old, scratch), (new, scratch)], 1):
+            (private / "ca.pem").write_text(authorities)
+            (private / "ca.key").write_text((signer / "ca.key").read_text())
+            self.make_plan()
+            for node in self.nodes:
+                node.send_signal(signal.SIGHUP)
+            self.await_restarts_of_etcd(3 * step)
+        # Both the broker and the subscriber must connect anew.
+        stop(self.nodes[0])
+        self.spawn(WEIR, "node", "--plan", self.plan, "--host", HOSTS[0])
+        self.await_health()
+        self.publish("a1", [{"n": 1}])
+        self.assertEqual(subscriber.events(1), [{"n": 1}])
+
+    def test_etcd_takes_up_a_renewed_authority_one_member_at_a_time(self):
+        self.start()
+        private = self.plan / "private"
+        (private / "ca.pem").write_bytes(openssl("x509", "-in", private / "ca.pem", "-key", private / "ca.key", "-days", 3650))
+        self.make_plan()
+
+        def have_all_restarted():
+            restarts = (self.folder / "processes.log").read_text().count("etcd_authority_changed")
+            self.assertLessEqual(sum(not is_listening(member["client"]) for member in self.etcd), 1)
+            return restarts == 3
+        wait_until(have_all_restarted, "etcd to restart")
+        self.await_restarts_of_etcd(3)
+
+    def test_etcd_takes_up_a_renewed_authority_though_a_member_is_down(self):
+        self.start()
+        stop(self.nodes[2])
+        private = self.plan / "private"
+        (private / "ca.pem").write_bytes(openssl("x509", "-in", private / "ca.pem", "-key", private / "ca.key", "-days", 3650))
+        self.make_plan()
+        wait_until(lambda: (self.folder / "processes.log").read_text().count("etcd_authority_changed") == 2, "etcd to restart")
+        wait_until(lambda: weir("tenant", "add", "later", "--server", self.brokers["a1"]["client"]).returncode == 0, "a write to etcd")
 
     def test_a_key_that_does_not_fit_is_refused_at_a_check_and_at_a_reload(self):
         self.start()

@@ -277,7 +277,7 @@ class ClientLink(SecureTest):
         def forward(credential, address):
             """Returns the connection, and the first frame that comes back."""
             sized = lambda text: bytes([len(text)]) + text.encode()
-            body = b"\x08" + sized("weir") + b"\x01" + sized(credential) + sized(address)
+            body = b"\x08" + sized("weir") + b"\x02" + sized(credential) + sized(address)
             wire = self.dial(self.brokers["a2"]["client"])
             wire.sendall(struct.pack("<I", len(body)) + body)
             frames = wire.makefile("rb")
@@ -285,8 +285,11 @@ class ClientLink(SecureTest):
 
         b1 = self.brokers["b1"]
         with socket.create_server((ELSEWHERE, 0)) as bystander:
-            for address in ("%s:%d" % bystander.getsockname(), b1["http"], self.brokers["a2"]["client"]):
+            for address in ("%s:%d" % bystander.getsockname(), b1["http"], "%s:%d#nobody" % bystander.getsockname()):
                 self.assertIn(b"no other broker at that address", forward(self.passcode, address)[1])
+            # A broker serves a client that wants it by any address, and dials nothing for it.
+            for address in (self.brokers["a2"]["client"], "%s:%d#a2" % bystander.getsockname()):
+                self.assertEqual(forward(self.passcode, address)[1][:4], bytes([welcome, 2]) + b"a2")
             bystander.setblocking(False)
             self.assertRaises(BlockingIOError, bystander.accept)
         # A stranger is told the same whether or not the address is a broker's.

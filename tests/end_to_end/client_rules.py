@@ -5,7 +5,10 @@ Each client has a program in drivers/, which is given STEP NAME NUMBER, and prin
     raise    Opens a publisher with that `resume_after`, and closes it.
     resume   Resumes a session, and waits for success.
     take     Prints and confirms the `n` of at least so many of a session's events, and closes it cleanly.
+    accept   Does the same, having accepted its gap with the filter `n < 0`.
     relay    Publishes so many of a session's events again, under the session's name.
+    enrich   For each of so many of a session's events, its handler publishes the `n` as `copy`, with 16 kB.
+    exit     Exits from a handler, while an exit handler waits for the session to be closed.
     send     Publishes the events of its input, which drivers/event_lines.py describes.
     flush    Publishes an event, and waits for all answers. Only Java has it, since Python's close does the same.
     show     Prints so many of a session's events in that form.
@@ -25,6 +28,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from drivers.event_lines import event_of, line_of, text_of
+import gap_harness
 from harness import PATIENCE, WEIR, stop
 from random_events import events_for, is_same
 
@@ -121,6 +125,22 @@ class ClientRules:
                 self.assertEqual(self.drive(client, "raise", 41), [])
                 with self.library.Publisher(self.server, client.removesuffix(":s"), sequence="n") as successor:
                     self.assertEqual(successor.wait_for_name(timeout=PATIENCE), 41)
+                    successor.publish({"n": 42})
+                self.assertEqual(self.drive(client, "raise", 41), [])
+                if client not in GATEWAYS:  # STOMP has no such option, so its driver publishes the number.
+                    self.assertEqual(self.drive(client, "raise", 40), ["invalid_request"])
+
+    def test_filters_that_are_given_with_accept_gap_apply_from_the_gap(self):
+        self.up_secure(brokers=6, sites=3)
+        self.server = self.brokers["b1"]["client"]
+        for client in LIBRARIES:
+            stop(self.subscribe("b1", client, "n > 0").process)
+        gap_harness.GapTest.lose_event_1_and_publish_2(self)
+        self.publish("a1", [{"n": -3}])
+        for client in LIBRARIES:
+            with self.subTest(client):
+                self.assert_fatal(self.resume("b1", client), "data_lost")
+                self.assertEqual(self.drive(client, "accept", 2), ["-1", "-3"])
 
     def test_after_a_clean_close_the_next_process_gets_exactly_the_rest(self):
         self.use_plain_cluster()
@@ -153,6 +173,30 @@ class ClientRules:
             with self.subTest(client):
                 self.assertEqual(self.drive(client, "greet"), [])
                 self.assertEqual(listener.events(2), [{"state": "the feed handler is here for a moment"}] * 2)
+
+    def test_a_handler_may_publish_more_than_a_window_holds(self):
+        self.use_plain_cluster()
+        count = 4000
+        for client in LIBRARIES:
+            stop(self.subscribe("a1", client, "n >= 0").process)
+        self.publish("a1", [{"n": n} for n in range(count)])
+        for client in LIBRARIES:
+            with self.subTest(client), self.library.Session(self.server) as sink:
+                sink.subscribe(1, "copy >= 0")
+                sink.flush(self.fail, timeout=PATIENCE)
+                self.assertEqual(self.drive(client, "enrich", count), [])
+                for n in range(count):
+                    self.assertEqual(sink.next_event(timeout=PATIENCE)["copy"], n)
+
+    def test_a_handler_may_exit_while_an_exit_handler_closes(self):
+        self.use_plain_cluster()
+        for client in LIBRARIES:
+            stop(self.subscribe("a1", client, "n >= 0").process)
+        self.publish("a1", [{"n": 7}])
+        for client in LIBRARIES:
+            with self.subTest(client):
+                self.output_of(self.begin(client, "exit"))
+                self.assertEqual(self.drive(client, "take", 1), ["7"])
 
     def test_values_go_through_unaltered(self):
         self.use_plain_cluster()
@@ -193,7 +237,7 @@ class ClientRules:
                         self.assertTrue(is_same(value, expected, through_stomp), (door, name, value, expected))
                 self.assertEqual(len(owed), 0)
 
-    def test_what_an_older_broker_would_ignore_is_refused_and_never_sent(self):
+    def test_a_broker_of_protocol_1_is_refused_and_is_offered_only_what_it_refuses(self):
         for client in *LIBRARIES, "commands":
             for step in "raise", "resume":
                 with self.subTest((client, step)):
@@ -202,7 +246,7 @@ class ClientRules:
                         self.welcome(connection, version=1)
                         self.assertEqual(self.words_of(driver), ["protocol_error"])
                         sent = read_until_hang_up(connection)
-                    self.assertEqual(struct.unpack_from("<IB", sent), (len(sent) - 4, HELLO))
+                    self.assertEqual(sent[4:11], bytes([HELLO, 4, *b"weir", 2]))
 
     def test_a_new_publisher_is_told_that_its_stream_is_full(self):
         """C has no call that waits, and tells of each refusal by `on_answer`."""

@@ -6,7 +6,7 @@ import signal
 import subprocess
 import unittest
 
-from browser import Browser
+from browser import ENTER, Browser
 from harness import WEIR, WeirTest, connect, stop, wait_until, weir
 from secure_harness import SecureTest
 
@@ -40,6 +40,7 @@ class Console(WeirTest):
         page.click("#trial .event")
         page.await_text("#explain output", "would be delivered")
         self.assertIn("accepted by subscription 1: n > 5", page.texts("#explain li")[-1])
+        self.assertIn("it is looked up by n, in 1 row", page.texts("#explain li")[-1])
         page.enter("#explain [name=event]", '{"n": 5}')
         page.await_text("#explain li", "which needs: n > 5")
 
@@ -59,6 +60,77 @@ class Console(WeirTest):
         page.await_text("#trial .event", 'symbol 7203destination "d"')
         page.click("#trial .event")
         page.await_text("#explain output", "would be delivered")
+
+    def test_a_row_is_explained_by_keyboard_though_its_number_is_used_until_the_trial_stops(self):
+        self.up("--brokers", 3)
+        page = self.visit("a1")
+        page.enter(FILTER, "n > 0")
+        page.await_text("#trial li", "subscribed")
+        feed = self.spawn(WEIR, "pub", "--server", self.brokers["a1"]["client"], "--name", "feed", "--sequence", "n",
+                          stdin=subprocess.PIPE, stdout=subprocess.DEVNULL)
+        with feed.stdin:
+            print('{"n": 1, "$payload": "hello"}', file=feed.stdin, flush=True)
+            page.await_text("#trial .event", "payload 5 B")
+            page.press("#trial .event", ENTER)
+            page.await_text("#explain output", "would be delivered")
+            page.click("#explain .primary")
+            page.await_text("#explain output", "its sequence number has been used")
+        page.click("[aria-controls=trial]")
+        page.click("#trial [name=stop]")
+        self.assertEqual(len(page.texts("#trial .event:disabled")), 1)
+
+    def test_a_mistyped_session_leaves_the_overview_alone(self):
+        self.up("--brokers", 3)
+        page = self.visit("a1")
+        overviews = page.run("""
+            const post = (path, body) => fetch(`api/${path}`, {method: "POST", body: JSON.stringify(body)}).then((r) => r.json());
+            const mistype = () => post("explain", {session: "nobody", event: "{}"});
+            return (async () => {
+              const seen = [];
+              for (let n = 0; n < 20; ++n) {
+                await mistype();
+                await new Promise((resolve) => setTimeout(resolve, 100));
+                seen.push(await post("overview", {}));
+              }
+              return seen;
+            })();""")
+        self.assertEqual({broker["http"] for overview in overviews for broker in overview["brokers"]},
+                         {broker["http"] for broker in self.brokers.values()})
+        self.assertEqual([text for overview in overviews for text in overview["problems"] if "membership" in text], [])
+
+    def test_an_absent_session_is_explained_with_no_stop_and_is_counted_alike_everywhere(self):
+        self.up("--brokers", 3, "--sites", 1)
+        stop(self.subscribe("a1", "desk", "n > 0").process)
+        self.kill("a1")
+        page = Browser(self)
+        page.open(f"http://{self.brokers['a2']['http']}/")
+        page.await_text("#totals div", "filters1")
+        page.click("[aria-controls=explain]")
+        page.enter("#explain [name=session]", "desk")
+
+        def is_kept():
+            page.enter("#explain [name=event]", '{"n": 1}')
+            return "would be kept" in page.texts("#explain output")[0]
+
+        wait_until(is_kept, "the session to be explained")
+        self.assertEqual((len(page.texts("#explain li")), len(page.texts("#explain li.passes"))), (2, 2))
+        (holder,) = page.run("return [...document.querySelectorAll('#brokers tr')].filter((row) => row.cells[6]?.textContent === '1')"
+                             ".map((row) => row.cells[0].textContent)")
+        page.click(f".broker[data-name={holder}] .core")
+        page.await_text("#map aside", "filters1")
+
+    def test_nothing_is_covered_or_cut_off_on_small_screens(self):
+        self.up("--brokers", 9)
+        page = self.visit("a1")
+        for width, height in (1280, 800), (390, 844):
+            page.resize(width, height)
+            wait_until(lambda: page.run("""
+                const all = (selector) => [...document.querySelectorAll(selector)];
+                const meet = (a, b) => a.left < b.right && b.left < a.right && a.top < b.bottom && b.top < a.bottom;
+                const boxes = (selector) => all(selector).map((each) => each.getBoundingClientRect());
+                const isCovered = boxes(".caption").some((caption) => boxes(".broker .track, .broker text, .trunk rect").some((box) => meet(caption, box)));
+                const isCut = all("html, .plot, .plot h2, .plot .legend").some((each) => each.scrollWidth > each.clientWidth);
+                return !isCovered && !isCut;"""), f"a whole page at {width} pixels")
 
     def test_traffic_and_latency_are_plotted(self):
         self.up("--brokers", 3)
@@ -85,6 +157,14 @@ class Console(WeirTest):
         page.await_text("#lost a", "a4")
         self.assertEqual(page.texts("#health b"), ["Unknown"])
         self.assertEqual(page.texts("#totals dd, #findings li, .trunk .rate"), [])
+
+    def test_a_page_whose_broker_dies_shows_no_rate_between_sites(self):
+        self.up("--brokers", 6)
+        page = self.visit("a1")
+        page.await_text(".trunk .rate", "/s")
+        self.kill("a1")
+        page.await_text("#lost", "No answer")
+        self.assertEqual(page.texts(".trunk"), [])
 
     def test_an_event_outside_its_publishers_advertisement_is_explained_as_refused(self):
         self.up("--brokers", 3)
@@ -135,6 +215,8 @@ class Console(WeirTest):
     def test_a_subscribe_that_is_held_up_says_why(self):
         self.up("--brokers", 9)
         page = self.visit("a1")
+        for name in "c1", "c2", "c3":  # Or the first ones' logs could leave the site.
+            os.kill(self.brokers[name]["pid"], signal.SIGSTOP)
         for name in "c1", "c2", "c3":
             self.kill(name)
         page.enter(FILTER, "n < 2")
@@ -180,6 +262,30 @@ class SecureConsole(SecureTest):
         self.listen(self.operator, "all")
         answer = self.post(self.operator, "/api/explain", session="operator/all", publisher="acme/feed", event='{"n": 7}')[1]
         self.assertEqual(answer["outcome"], "refused")
+
+    def test_a_tenant_is_not_told_that_an_event_would_be_delivered_whose_publisher_it_cannot_ask(self):
+        self.up_secure()
+        acme = self.tenant("add", "acme", "--rights", "publish,subscribe,monitor")
+        self.listen(acme, "desk")
+        answer = self.post(acme, "/api/explain", session="desk", publisher="hall", event='{"n": 1}')[1]
+        self.assertEqual(answer["code"], "forbidden")
+        self.assertEqual(self.post(acme, "/api/explain", session="desk", event='{"n": 1}')[1]["outcome"], "delivered")
+
+    def test_an_entitlement_that_stops_an_event_is_named(self):
+        self.up_secure()
+        self.listen(self.tenant("add", "acme", "--entitlement", "n < 5"), "desk")
+        answer = self.post(self.operator, "/api/explain", session="acme/desk", event='{"n": 7}')[1]
+        self.assertEqual((answer["outcome"], answer["hops"][-1]["reasons"]),
+                         ("stopped", ["the entitlement of the session's tenant does not accept it"]))
+
+    def test_a_revoked_visitor_is_told_so(self):
+        self.up_secure()
+        watcher = self.tenant("add", "watcher", "--rights", "monitor")
+        page = Browser(self)
+        page.open(f"https://watcher:{watcher}@{self.brokers['a1']['http']}/")
+        page.await_text("#health", "Healthy")
+        self.tenant("revoke", "watcher")
+        page.await_text("#lost", "refuses your credential: the credential is wrong, or has been revoked")
 
     def test_it_gives_nobody_more_rights_than_they_have(self):
         self.up_secure()

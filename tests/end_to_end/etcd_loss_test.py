@@ -4,18 +4,15 @@ import json
 import os
 import shutil
 import signal
+import sys
 import unittest
+from pathlib import Path
 
 from harness import PATIENCE, WEIR, WeirTest, is_running, stop, wait_until, weir
 from secure_harness import SecureTest
 
-
-def holds_its_ports(pid):
-    """A killed process looks dead while its other threads still have its sockets."""
-    try:
-        return is_running(pid) or len(os.listdir(f"/proc/{pid}/task")) > 1
-    except (FileNotFoundError, ProcessLookupError):
-        return False
+sys.path.append(str(Path(__file__).resolve().parents[1] / "audit"))
+import wire  # noqa: E402
 
 
 class EtcdDisks:
@@ -28,7 +25,7 @@ class EtcdDisks:
         running = [member["pid"] for member in self.etcd if is_running(member["pid"])]
         for pid in running:
             os.kill(pid, signal.SIGKILL)
-        wait_until(lambda: not any(map(holds_its_ports, running)), "etcd to die")
+        wait_until(lambda: not any(map(is_running, running)), "etcd to die")
 
     def start(self, processes):
         for process in processes:
@@ -115,7 +112,7 @@ class EtcdLoss(EtcdDisks, WeirTest):
         for emptied in (lost, [last]):
             for member in emptied:
                 os.kill(member["pid"], signal.SIGKILL)
-                wait_until(lambda: not holds_its_ports(member["pid"]), "the member to die")
+                wait_until(lambda: not is_running(member["pid"]), "the member to die")
                 shutil.rmtree(self.data_of(member))
             self.start(emptied)
             if emptied is lost:
@@ -227,6 +224,58 @@ class ASiteIsLostWithEtcd(EtcdDisks, WeirTest):
         self.assertNotIn("names_lost", self.order("status").stdout)
 
 
+class FoldersThatMissedARestore(EtcdDisks, WeirTest):
+    def stop_all(self, brokers):
+        self.stop_etcd()
+        for broker in brokers:
+            os.kill(broker["pid"], signal.SIGKILL)
+        wait_until(lambda: not any(is_running(broker["pid"]) for broker in brokers), "the brokers to die")
+
+    def record_the_streams_start(self, brokers):
+        """A broker may be healthy for a second before it hears of that. Until then its folder has missed nothing, and is rightly taken."""
+        for broker in brokers:
+            with wire.Connection(broker["client"], None, "", PATIENCE) as connection:
+                connection.send(wire.frame(wire.ASK, 1, json.dumps({"op": "placement", "log": "stream-0"}).encode()))
+                self.assertIn(b'"holders"', connection.next(wire.REPLY)[1])
+        self.await_health()  # Its check flushes each journal.
+
+    def test_are_refused_though_they_are_half_of_the_cluster_and_come_first(self):
+        self.up("--brokers", 6, "--sites", 1, "--streams", 1)
+        self.await_health()
+        everyone = list(self.brokers.values())
+        restored, stale = everyone[:3], everyone[3:]
+        server = ("--server", restored[0]["client"])
+        self.stop_all(everyone)
+        self.back_up_etcd()
+        for broker in restored:
+            shutil.copytree(broker["data"], self.folder / broker["name"])
+        self.start(self.etcd + everyone)
+        self.await_health()
+        self.record_the_streams_start(stale)
+        self.stop_all(everyone)
+
+        self.restore(self.etcd + restored)
+        self.brokers = {broker["name"]: broker for broker in restored}
+        self.start(self.etcd + restored)
+        without = [word for broker in stale for word in ("--without", broker["name"])]
+        wait_until(lambda: weir("rebuild-etcd", *server, *without).returncode == 0, "the rebuild")
+        wait_until(lambda: weir("recover", "--all", "--empty", *server).returncode == 0, "the recovery")
+        self.await_health()
+        subscriber = self.resume("a1", "later", "--create")
+        self.assertEqual(subscriber.change("subscribe", 1, "n > 0")["type"], "ack")
+        stop(subscriber.process)
+        self.publish("a1", [{"n": 1}])
+
+        self.stop_all(restored)
+        self.wipe_etcd()
+        self.start(self.etcd + stale)
+        wait_until(lambda: "waiting for a1, a2" in weir("status", "--server", stale[0]["client"]).stdout, "the wait")
+        self.start(restored)
+        wait_until(lambda: (self.folder / "processes.log").read_text().count("folder_missed_a_restore") >= 3, "the refusals")
+        self.await_health()
+        self.assertEqual(self.resume("a1", "later").events(1), [{"n": 1}])
+
+
 class EtcdLossWithSecurity(EtcdDisks, SecureTest):
     def test_tenants_and_revocations_outlive_a_restore_and_a_restart_of_every_broker(self):
         self.up_secure(brokers=3)
@@ -254,6 +303,20 @@ class EtcdLossWithSecurity(EtcdDisks, SecureTest):
         self.assert_fatal(self.session(revoked, "s"), "unauthenticated")
         self.assertEqual(self.session(newcomer, "away").events(1), [{"n": 1}])
 
+    def test_an_order_goes_without_a_broker_though_etcd_is_of_an_earlier_generation(self):
+        self.up_secure(brokers=3)
+        self.back_up_etcd()
+        self.start(self.etcd)
+        self.await_health()
+        self.assertIn("at generation 1", weir("rebuild-etcd", "--server", self.server).stdout)
+        self.stop_etcd()
+        for name in self.brokers:
+            self.kill(name)
+        self.restore(self.etcd)
+        self.start(self.etcd + [self.brokers["a1"], self.brokers["a2"]])
+        wait_until(lambda: "waiting for a3" in weir("status", "--server", self.server).stdout, "the wait")
+        self.assertIn("at generation 2", weir("rebuild-etcd", "--plan", self.plan, "--without", "a3").stdout)
+
     def test_a_broker_that_is_alone_with_an_empty_etcd_waits_until_all_others_are_given_up(self):
         self.up_secure(brokers=3)
         self.await_health()
@@ -264,12 +327,13 @@ class EtcdLossWithSecurity(EtcdDisks, SecureTest):
         self.start(self.etcd + [self.brokers["a1"]])
         wait_until(lambda: "awaiting_brokers" in (self.folder / "processes.log").read_text(), "the wait to be logged")
         order = ["rebuild-etcd", "--plan", self.plan, "--without", "a2"]
+        self.assert_refused(weir(*order, "--without", "a4"), 'no broker "a4"')
         self.assert_refused(weir(*order, "--timeout", 1), "only a1 reached etcd")
         self.assert_refused(weir(*order, "--timeout", 1), "a rebuild may still begin without a2")
         self.assertIn("at generation 1", weir(*order, "--without", "a3").stdout)
         self.assertIn("operator", self.tenant("list"))
 
-    def test_status_does_not_yet_say_that_a_lone_broker_awaits_the_others(self):
+    def test_status_says_that_a_lone_broker_awaits_the_others(self):
         self.up_secure(brokers=3)
         self.await_health()
         self.stop_etcd()
@@ -279,8 +343,7 @@ class EtcdLossWithSecurity(EtcdDisks, SecureTest):
         self.start(self.etcd + [self.brokers["a1"]])
         wait_until(lambda: "awaiting_brokers" in (self.folder / "processes.log").read_text(), "the wait to be logged")
         status = weir("status", "--server", self.server)
-        with self.expected_to_fail("has not reached etcd yet"):
-            self.assertIn("weir rebuild-etcd --plan", status.stdout + status.stderr)
+        self.assertIn("weir rebuild-etcd --plan", status.stdout + status.stderr)
 
     def test_an_order_in_etcd_begins_a_rebuild_only_without_every_broker_that_is_down(self):
         self.up_secure(brokers=3)

@@ -17,7 +17,7 @@ OPEN_FILES = 1024  # For each broker.
 
 def hello_frame(credential):
     """docs/internals/wire.md: Hello."""
-    body = b"\x01\x04weir\x01" + bytes([len(credential)]) + credential.encode()
+    body = b"\x01\x04weir\x02" + bytes([len(credential)]) + credential.encode()
     return len(body).to_bytes(4, "little") + body
 
 

@@ -6,6 +6,7 @@ import os
 import queue
 import random
 import re
+import shutil
 import signal
 import socket
 import subprocess
@@ -103,6 +104,7 @@ class WeirTest(unittest.TestCase):
     def setUp(self):
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="weir-test-")))
         self.port = self.reserve_ports()
+        self.addCleanup(self.keep_logs)
         self.addCleanup(self.check_logs)
 
     def reserve_ports(self):
@@ -117,7 +119,7 @@ class WeirTest(unittest.TestCase):
 
     @contextlib.contextmanager
     def expected_to_fail(self, message):
-        """Marks the check that shows one of the README's known issues. It must fail, and with a message that matches."""
+        """Marks the check that shows a bug in docs/known-issues.md. It must fail, and with a message that matches."""
         try:
             yield
         except AssertionError as failure:
@@ -125,6 +127,19 @@ class WeirTest(unittest.TestCase):
                 raise
         else:
             self.fail("This known issue did not show. If it is fixed, make its check an ordinary one.")
+
+    def pass_for_a_power_cut(self):
+        """Reseals the copied folders of a stopped `weir up`, so that only its clients can reveal a loss, as after a rollback of blocks."""
+        result = weir("restore", "--plan", self.folder / "cluster", "--moved")
+        self.assertEqual(result.returncode, 0, result.stderr)
+
+    def keep_logs(self):
+        """Copies the logs to the folder that WEIR_TEST_LOGS names. CI keeps that if the case fails."""
+        if "WEIR_TEST_LOGS" in os.environ:
+            for log in [*self.folder.rglob("*.log"), *self.folder.glob("etcd-*.txt")]:
+                copy = Path(os.environ["WEIR_TEST_LOGS"]) / self._testMethodName / log.relative_to(self.folder)
+                copy.parent.mkdir(parents=True, exist_ok=True)
+                shutil.copyfile(log, copy)
 
     def check_logs(self):
         for log in self.folder.rglob("*.log"):

@@ -6,7 +6,7 @@ from pathlib import Path
 
 SOURCES = Path(__file__).resolve().parents[2] / "src"
 # The process numbers these itself, or they are already values of the keyed hash.
-OWN_KEYS = {"ConnectionId", "Id", "flow::Id", "Number", "Version"}
+OWN_KEYS = {"ConnectionId", "Id", "flow::Id", "Number", "FilterVersion", "LongText"}
 ALREADY_HASHED = {"form_counts.h", "key_counts.h"}
 
 

@@ -51,7 +51,7 @@ class RawClient(WeirTest):
         self.await_health()
         self.wire = self.enterContext(connect(self.brokers["a1"]["client"]))
         self.input = self.enterContext(self.wire.makefile("rb"))
-        self.wire.sendall(frame(HELLO, b"weir", 1, b""))
+        self.wire.sendall(frame(HELLO, b"weir", 2, b""))
 
     def next(self, *kinds, source=None):
         """The next frame of one of those kinds, and its body."""
@@ -70,7 +70,7 @@ class RawClient(WeirTest):
     def invitation(self, name):
         """Asks on another connection, so that no channel of the test's is used up."""
         with connect(self.brokers["a1"]["client"]) as link, link.makefile("rb") as replies:
-            link.sendall(frame(HELLO, b"weir", 1, b"") + opening(1, SUBSCRIBER, name))
+            link.sendall(frame(HELLO, b"weir", 2, b"") + opening(1, SUBSCRIBER, name))
             return self.next(REDIRECT, source=replies)[1]
 
 
@@ -181,7 +181,7 @@ class HostileTenant(RawClient, SecureTest):
     def greet(self, credential):
         self.wire = self.enterContext(self.tls().wrap_socket(connect(self.server), server_hostname=self.server.split(":")[0]))
         self.input = self.enterContext(self.wire.makefile("rb"))
-        self.wire.sendall(frame(HELLO, b"weir", 1, credential.encode()))
+        self.wire.sendall(frame(HELLO, b"weir", 2, credential.encode()))
         self.next(WELCOME)
 
     def test_the_largest_of_its_unfinished_frames_is_cut_off_once_together_they_are_too_much(self):

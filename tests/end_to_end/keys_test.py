@@ -4,7 +4,7 @@ import json
 import unittest
 from datetime import UTC, datetime
 
-from harness import PATIENCE, Subscriber, WeirTest, stop, wait_until, weir
+from harness import PATIENCE, Subscriber, WeirTest, connect, stop, wait_until, weir
 from secure_harness import SecureTest
 from stomp_socket import StompSocket, frame
 
@@ -56,22 +56,48 @@ class Keys(WeirTest):
         self.start()
         desk = self.resume("a4", "desk", "--leaves", "price > 100")
         self.assertEqual(desk.next()["type"], "ack")
-        table = "symbol,price\n" + "".join(f"{symbol},101\n" for symbol in ("700", "8.0", "TRUE", "7203", "007", "1.1", "1.10"))
+        table = "symbol,price\n" + "".join(f"{symbol},101\n" for symbol in ("700", "8.0", "TRUE", "7203", "007"))
         weir("pub", "--server", self.servers, "--name", "feed", "--key", "symbol", "--csv", stdin=table)
-        *answers, ambiguous = self.quote({"symbol": 700, "$delete": True}, *({"symbol": symbol, "price": 5} for symbol in (8, True, "7203", 7, 1.1)))
-        self.assertEqual(ambiguous.get("code"), "invalid_event")
+        self.quote({"symbol": 9, "price": 101}, {"symbol": "9", "price": 101})
+        ambiguous = weir("pub", "--server", self.servers, "--name", "feed", "--csv", "--json", stdin="symbol,price\n9,5\n")
+        self.assertEqual(json.loads(ambiguous.stdout).get("code"), "invalid_event")
+        answers = self.quote({"symbol": 700, "$delete": True}, *({"symbol": symbol, "price": 5} for symbol in (8, True, "7203", 7)))
         leaves = [desk.next() for _ in range(7 + 4)][7:]
         self.assertEqual([(line["type"], line["id"]) for line in leaves], [("left", answer["id"]) for answer in answers[:4]])
         rows = self.snapshot(self.resume("a4", "later", "--snapshot", "price > 0"), 1)
         self.assertCountEqual([(row["symbol"], row["price"]) for row in rows.values()],
-                              [(8, 5), (True, 5), ("7203", 5), (7, 5), ("007", 101), (1.1, 101), (1.1, 101)])
+                              [(8, 5), (True, 5), ("7203", 5), (7, 5), ("007", 101), (9, 101), ("9", 101)])
 
-    def test_two_spellings_of_a_number_do_not_yet_look_like_two_keys(self) -> None:
+    def load(self, table: str, *options: str) -> list[str | None]:
+        """Returns the code of each row's refusal, or None."""
+        result = weir("pub", "--server", self.servers, "--name", "feed", "--key", "venue,symbol", "--csv", "--json", *options, stdin=table)
+        return [json.loads(line).get("code") for line in result.stdout.splitlines()]
+
+    def keys_shown(self) -> list[str]:
+        rows = self.snapshot(self.resume("a4", "screen", "--snapshot", "TRUE"), 1)
+        return [json.dumps([row["venue"], row["symbol"]]) for row in rows.values()]
+
+    def test_a_key_that_would_look_like_another_is_refused(self) -> None:
         self.start()
-        weir("pub", "--server", self.servers, "--name", "feed", "--key", "symbol", "--csv", stdin="symbol,price\n1.1,5\n1.10,7\n")
-        first, second = self.snapshot(self.resume("a4", "screen", "--snapshot", "price > 0"), 1).values()
-        with self.expected_to_fail("1.1 == 1.1"):
-            self.assertNotEqual(first["symbol"], second["symbol"])
+        for first, second in ("x,1.1", "x,1.10"), ("x,2.0", "x,2"), ("x,TRUE", "x,true"), ("1.5,7", "1.50,7"):
+            self.assertEqual(self.load(f"venue,symbol\n{first}\n{second}\n{first}\n"), [None, "invalid_event", None], second)
+            self.assertEqual(self.load(f"venue,symbol,$delete\n{second},true\n"), ["invalid_event"], second)
+        self.assertEqual(self.load("venue,symbol\ny,1.10\nx,01.1\n"), [None, None])
+        self.assertEqual(self.load("venue,symbol,$delete\nx,2.0,true\nx,2,false\n"), [None, None])
+        self.assertCountEqual(self.keys_shown(), ['["x", 1.1]', '["x", 2]', '["x", true]', "[1.5, 7]", '["y", 1.1]', '["x", "01.1"]'])
+
+    def test_such_keys_can_be_given_as_strings(self) -> None:
+        self.start()
+        self.assertEqual(self.load("venue,symbol\nx,1.1\n"), [None])
+        self.assertEqual(self.load("venue,symbol\nx,1.10\nx,1.1\n", "--types", "symbol:string"), [None, None])
+        self.assertEqual(self.load("venue,symbol\nx,1.1\nx,1.10\n"), [None, "invalid_event"], "nor may it replace a string")
+        with connect(self.brokers["a1"]["stomp"]) as line, line.makefile("rb") as replies:
+            line.sendall(frame("CONNECT", {"client-id": "feed", "key": "venue,symbol", "strings": "note, symbol"}))
+            for symbol in "2", "2.0":
+                line.sendall(frame("SEND", {"destination": "/topic/a", "venue": 7, "symbol": symbol}))
+            line.sendall(frame("DISCONNECT", {"receipt": "bye"}))
+            self.assertIn(b"RECEIPT", replies.read())
+        self.assertCountEqual(self.keys_shown(), ['["x", 1.1]', '["x", "1.10"]', '[7, "2"]', '[7, "2.0"]'])
 
     def test_a_conflating_session_gets_the_last_of_each_key_and_all_that_have_none(self) -> None:
         self.start()

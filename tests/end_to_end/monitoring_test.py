@@ -131,7 +131,8 @@ class Explain(WeirTest):
         self.assertEqual([(hop["role"], hop["site"]) for hop in (stream, relay, edge)],
                          [("stream", 2), ("relay", 0), ("edge", 0)])
         self.assertIn("room = 'lab'", relay["summary"]["text"])
-        self.assertEqual(edge["matches"], [{"id": 1, "filter": "room = 'lab' AND celsius >= 30"}])
+        self.assertEqual(edge["matches"], [{"id": 1, "filter": "room = 'lab' AND celsius >= 30", "bytes": 576, "work": 1,
+                                            "indexing": "looked up by celsius and room, in 1 row"}])
         self.publish("c1", events)
         self.assertEqual(alarms.events(1), events[3:])
 

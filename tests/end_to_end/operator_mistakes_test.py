@@ -140,12 +140,13 @@ class NewMachines(WeirTest):
         wait_until(lambda: all(host in weir("status", "--json", "--server", server).stdout for host in new_hosts), "the replacements")
 
         self.spawn(*old_command).wait(PATIENCE)
-        self.assertIn("start it on a copy of this folder", (self.folder / "processes.log").read_text())
+        self.assertIn("give it a copy of this folder, and run weir restore --moved there", (self.folder / "processes.log").read_text())
         self.assertFalse(is_healthy(WEIR, server, PATIENCE))
-        for node, name in zip(nodes, self.brokers):
+        for node, name, host in zip(nodes, self.brokers, new_hosts):
             stop(node)
             shutil.rmtree(data / name)
             shutil.copytree(kept / name, data / name)
+            self.assertEqual(weir("restore", "--plan", new_plan, "--host", host, "--moved").returncode, 0)
         self.start_on(new_hosts, new_plan)
         self.await_health()
         self.assertEqual(self.resume("a1", "desk").events(1), [{"n": 1}])
@@ -286,12 +287,13 @@ class NewMachines(WeirTest):
 
         copy = self.start_on(["127.6.1.1", "127.6.1.2"], self.folder / "new", etcd=["127.6.1.1"], data="copy")
         self.await_health()
+        self.assertEqual(self.resume("a1", "desk").next().get("code"), "data_lost")
         # The clients know both clusters, and must not reach the original yet.
         paused = int(Path(f"/proc/{node.pid}/task/{node.pid}/children").read_text())
         os.kill(paused, signal.SIGSTOP)
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
         both = "--server", f"{self.brokers['a1']['client']},{original}", "--json"
-        desk = Subscriber(self.spawn(WEIR, "sub", *both, "--session", "desk", "--stdin", **pipes))
+        desk = Subscriber(self.spawn(WEIR, "sub", *both, "--session", "desk", "--accept-gap", "--stdin", **pipes))
         feed = Subscriber(self.spawn(WEIR, "pub", *both, "--name", "feed", **pipes))
         for client in desk, feed:
             self.addCleanup(client.process.stdin.close)
@@ -308,6 +310,78 @@ class NewMachines(WeirTest):
         self.assertEqual(live.events(1), [{"n": 3}])
         self.subscribe("a1", "new", "n > 0")
 
+    def test_nor_if_the_original_has_restarted_since(self):
+        old_hosts, old_plan = ["127.6.0.1", "127.6.0.2"], self.folder / "old"
+        nodes = self.start_on(old_hosts, old_plan, etcd=old_hosts[:1])
+        self.init(old_plan)
+        self.await_health()
+        stop(self.subscribe("a1", "desk", "n > 0").process)
+        self.publish("a1", [{"n": 1}])
+        original = self.brokers["a1"]["client"]
+        self.back_up(nodes)
+
+        copy = self.start_on(["127.6.1.1", "127.6.1.2"], self.folder / "new", etcd=["127.6.1.1"], data="copy")
+        self.await_health()
+        feed = Subscriber(self.spawn(WEIR, "pub", "--server", f"{self.brokers['a1']['client']},{original}", "--json", "--name", "feed",
+                                     stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+        self.addCleanup(feed.process.stdin.close)
+        print('{"n": -1}', file=feed.process.stdin, flush=True)
+        self.assertEqual(feed.next()["type"], "ack")
+        for node in copy:
+            stop(node)
+        self.start_on(old_hosts, old_plan, etcd=old_hosts[:1])
+        self.assertEqual(feed.next().get("code"), "data_lost")
+
+        self.publish("a1", [{"n": 2}], name="live")
+        self.assertEqual(self.resume("a1", "desk").events(2), [{"n": 1}, {"n": 2}])
+
+    def check_a_drill_beside_the_original(self, put_in_place, has_address=True):
+        """etcd has one member, which would start anywhere. Its data would send the copy's brokers to replace the original's."""
+        old_hosts, old_plan = ["127.6.0.1", "127.6.0.2"], self.folder / "old"
+        new_hosts, new_plan = ["127.6.1.1", "127.6.1.2"], self.folder / "new"
+        nodes = self.start_on(old_hosts, old_plan, etcd=old_hosts[:1])
+        self.init(old_plan)
+        self.await_health()
+        stop(self.subscribe("a1", "desk", "n > 0").process)
+        for node in nodes:
+            stop(node)
+        backup = shutil.copytree(self.folder / "data", self.folder / "backup")
+        if not has_address:  # Earlier releases recorded none.
+            (backup / "etcd-1" / "address").unlink(missing_ok=True)
+        self.start_on(old_hosts, old_plan, etcd=old_hosts[:1])
+        self.await_health()
+
+        self.start_on(new_hosts, new_plan, etcd=new_hosts[:1], data="copy", first=len(new_hosts))
+        put_in_place(backup, [("restore", "--plan", new_plan, "--host", host, "--drill") for host in new_hosts])
+        self.start_on(new_hosts, new_plan, etcd=new_hosts[:1], data="copy")
+        self.await_health()
+        self.assertEqual(self.resume("a1", "desk").next().get("code"), "data_lost")
+        self.assertNotIn("broker_replaced", (self.folder / "processes.log").read_text())
+        self.adopt(old_plan / "cluster.json")
+        self.publish("a1", [{"n": 1}])
+        self.assertEqual(self.resume("a1", "desk").events(1), [{"n": 1}])
+
+    def restore_from(self, backup, commands):
+        for command in commands:
+            self.assertEqual(weir(*command, "--from", backup).returncode, 0)
+
+    def test_a_drill_by_weir_restore_leaves_the_original_running(self):
+        self.check_a_drill_beside_the_original(self.restore_from)
+
+    def test_so_does_one_whose_backup_does_not_say_where_etcd_was(self):
+        self.check_a_drill_beside_the_original(self.restore_from, has_address=False)
+
+    def test_a_drill_on_clones_of_the_disks_is_refused_until_etcds_folder_is_empty(self):
+        def clone(backup, commands):
+            shutil.copytree(backup, self.folder / "copy")
+            refusal = weir(*commands[0], "--in-place")
+            self.assertEqual(refusal.returncode, 1)
+            self.assertIn("may have been written at another address", refusal.stderr)
+            shutil.rmtree(self.folder / "copy" / "etcd-1")
+            for command in commands:
+                self.assertEqual(weir(*command, "--in-place").returncode, 0)
+        self.check_a_drill_beside_the_original(clone)
+
     def test_a_backup_starts_at_the_clusters_former_addresses_though_one_folder_is_empty(self):
         home, reserve = ["127.6.0.1", "127.6.0.2", "127.6.0.3"], ["127.6.1.1", "127.6.1.2", "127.6.1.3"]
         nodes = self.start_on(home, self.folder / "home", etcd=home[:1])
@@ -315,6 +389,8 @@ class NewMachines(WeirTest):
         self.await_health()
         stop(self.subscribe("a1", "desk", "n > 0").process)
         self.back_up(nodes)
+        for host in home:
+            self.assertEqual(weir("restore", "--plan", self.folder / "home", "--host", host, "--data", self.folder / "copy", "--moved").returncode, 0)
         nodes = self.start_on(reserve, self.folder / "reserve", etcd=reserve[:1], data="copy")
         self.await_health()
         self.publish("a1", [{"n": 1}])
@@ -324,7 +400,8 @@ class NewMachines(WeirTest):
             shutil.copytree(self.folder / "copy" / name, self.folder / "returned" / name)
         self.start_on(home, self.folder / "home-again", etcd=home[:1], data="returned")
         self.await_health()
-        self.assertEqual(self.resume("a1", "desk").events(1), [{"n": 1}])
+        desk = self.resume("a1", "desk")
+        self.assertEqual((desk.events(1), desk.next().get("code")), ([{"n": 1}], "data_lost"))
 
     def back_up(self, nodes):
         for node in nodes:

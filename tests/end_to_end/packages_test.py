@@ -97,7 +97,8 @@ class Packages(ClientRules, SecureTest):
         self.assertRegex(output, r"^saved as \S+:\d+\ngot 34.5\n$")
         for case in ("values", "refusals", "handlerThatThrows", "cleanCloseRepeatsNothing", "unconfirmedEventsComeAgain",
                      "callbacksChangeFiltersButCannotWait", "standby", "keys", "erasingAfterClosingFails",
-                     "handlersPublishWhileTheClientCloses"):
+                     "handlersPublishWhileTheClientCloses", "handlersHaveTheLoaderOfTheClientsMaker",
+                     "futuresPublishBeyondTheWindow", "closingHasATimeLimit", "aFutureMayExitWhileAHookWaits"):
             with self.subTest(case):
                 self.assertEqual(run(*self.java(case), timeout=PATIENCE), "")  # -Xcheck:jni prints its warnings there.
 

@@ -20,19 +20,28 @@ import network_faults
 from harness import PATIENCE, WEIR, WeirTest, connect, http_get, wait_until, weir
 
 ROOT = Path(__file__).resolve().parents[2]
-READMES = [ROOT / folder / "README.md" for folder in (".", "clients/python", "bench/generator")]
-DOCUMENTS = [path.read_text() for path in (*READMES, *ROOT.glob("docs/**/*.md"))]
+READMES = [ROOT / folder / "README.md" for folder in (".", "clients/python", "bench/generator", "src/gateway", "src/matching/filter",
+                                                      "src/protocol/client")]
+DOCUMENTS = [path.read_text() for path in (*READMES, ROOT / "src/protocol/schema/stored.md", *ROOT.glob("docs/**/*.md"))]
 FENCED_OR_INDENTED = re.compile(r"^```(?!mermaid)\w+\n([\s\S]*?)^```|^```mermaid[\s\S]*?^```|(?<=\n\n)((?: {4}.*\n)+)", re.MULTILINE)
-BLOCKS = [textwrap.dedent(fenced or indented) for text in DOCUMENTS for fenced, indented in FENCED_OR_INDENTED.findall(text)
-          if fenced or indented]
+
+
+def blocks_of(text):
+    return [textwrap.dedent(fenced or indented) for fenced, indented in FENCED_OR_INDENTED.findall(text) if fenced or indented]
+
+
+BLOCKS = [found for text in DOCUMENTS for found in blocks_of(text)]
+TUTORIAL = blocks_of((ROOT / "docs/tutorial.md").read_text())  # It is pasted whole.
 
 # Each block is known by how it begins.
 PASTED = {
-    "demo": "make demo", "up": "build/weir up", "sub": "build/weir sub", "pub": "echo '{\"symbol\"", "stomp": "import stomp",
-    "explain": "$ weir explain", "queries": "histogram_quantile", "selector": "symbol IN", "selectors": "room IN",
+    "demo": "make demo", "up": "build/weir up", "sub": "$ build/weir sub", "pub": "$ build/weir pub", "stomp": "import stomp",
+    "explain": "$ weir explain --session alarms", "queries": "histogram_quantile", "selector": "symbol IN", "selectors": "room IN",
     "bench": "weir up --dir demo", "shards": "weir bench --cluster cluster.json --shard",
     "secure": "weir up --secure", "tenants": "weir tenant add TENANT", "security": "[security]",
+    "standby": "weir pub --name exchange",
     "screen": "weir pub --name quotes", "snapshot": '{"type": "snapshot"', "left": '{"type": "left"',
+    "outside": "advertise = ",
     "inventory": "[[site]]", "machine": "[[machine]]", "plan": "weir plan", "broker": 'name = "east-4"', "member": 'name = "etcd-1"',
 }
 ELSEWHERE = [
@@ -40,10 +49,12 @@ ELSEWHERE = [
     "make packages", "import weir\n", "import asyncio",  # python_client_test.py
     "make\ncmake --install", "find_package(weir",  # The test installed_package
     "weir rebuild-etcd",  # etcd_loss_test.py
+    "weir backup --out",  # backup_command_test.py
+    "weir restore --plan",  # restore_command_test.py
     "weir recover --site",  # sites_test.py
     "bench/field/machine", "net.core.somaxconn",  # These need real machines.
 ]
-NOT_TO_BE_RUN = ["weir up --dir DIR", "clients.tsv", "disjunction =", "expected a comparison", "Published now", "pass  stream-0", "client    ",
+NOT_TO_BE_RUN = ["weir up --dir DIR", "clients.tsv", "disjunction =", "Published now", "pass  stream-0", "client    ",
                  'Open{1, "desk"', "source    "]
 
 
@@ -54,10 +65,11 @@ def block(name):
 
 class Listed(unittest.TestCase):
     def test_every_block_is_accounted_for(self):
-        self.assertEqual([text for text in BLOCKS if not text.startswith((*PASTED.values(), *ELSEWHERE, *NOT_TO_BE_RUN))], [])
+        known = (*PASTED.values(), *ELSEWHERE, *NOT_TO_BE_RUN)
+        self.assertEqual([text for text in BLOCKS if not text.startswith(known) and text not in TUTORIAL], [])
 
     def test_every_command_and_option_that_is_mentioned_exists(self):
-        mentions = re.findall(r"(?:`|^ {4}(?:\$ )?)(?:build/)?weir ([a-z][a-z-]*)([^`#|\n]*)", "\n".join(DOCUMENTS), re.MULTILINE)
+        mentions = re.findall(r"(?:`|^ {4}(?:\$ )?|^\$ )(?:build/)?weir ([a-z][a-z-]*)([^`#|\n]*)", "\n".join(DOCUMENTS), re.MULTILINE)
         self.assertGreater(len(mentions), 50)
         helps = {}
         for command, rest in mentions:
@@ -126,6 +138,41 @@ class Pasted(WeirTest):
 
         wait_until(has_come, text)
 
+    def follow(self, transcript):
+        """Runs each command that follows a `$ `, and compares all its output with the lines below it, where `...` is any lines.
+
+        One whose output ends with `^C` runs in another terminal, from when its filter is in force until the next has ended.
+        """
+        running = None
+        for command, shown in re.findall(r"^\$ (.*)\n((?:[^$].*\n)*)", transcript, re.MULTILINE):
+            if shown.endswith("^C\n"):
+                # The shell gives way, since it would pass the signal on, and a second one ends `weir sub` before it has closed.
+                running = self.start(f"exec {command}"), shown.removesuffix("^C\n")
+                self.await_output(running[0], "is complete" if "--snapshot" in command else "is in force")
+                continue
+            self.assert_shown(self.paste(command), shown)
+            if running:
+                (shell, output), shown = running
+                self.await_output((shell, output), shown.splitlines()[-1])
+                shell.send_signal(signal.SIGINT)
+                self.assertEqual(shell.wait(PATIENCE), 0, output.read_text())
+                self.assert_shown(output.read_text(), shown)
+                running = None
+
+    def assert_shown(self, output, shown):
+        self.assertRegex(output, r"\A" + re.escape(shown).replace(re.escape("...\n"), r"(.*\n)*") + r"\Z")
+
+    def test_the_tutorial(self):
+        up, *steps = (text.replace("/tmp/tutorial", "$PWD/weir") for text in TUTORIAL)
+        self.await_output(self.start(up), "ready")
+        self.follow("".join(steps))
+
+    def test_a_standby(self):
+        self.await_output(self.start(block("up")), "ready")
+        feed = f"""echo '{{"tick": 1}}' | {block("standby").strip()} --json"""
+        self.assertNotIn('"duplicate": true', self.paste(feed))
+        self.assertIn('"duplicate": true', self.paste(feed))
+
     def test_the_screen_of_last_values(self):
         self.start(block("up"))
         wait_until((self.folder / "weir/cluster.json").exists, "cluster.json")
@@ -148,7 +195,7 @@ class Pasted(WeirTest):
         wait_until(lambda: (self.folder / "weir/cluster.json").exists() or up.poll() is not None, "cluster.json")
         self.assertIsNone(up.poll(), said.read_text())
         self.adopt(self.folder / "weir/cluster.json")
-        self.await_output(self.start(block("sub")), "price=101.25", meanwhile=lambda: self.paste(block("pub")))
+        self.follow(block("sub") + block("pub"))
 
         self.paste(block("plan").splitlines()[-1].replace("--plan plan", "--plan weir"))
 
@@ -204,6 +251,8 @@ class Pasted(WeirTest):
 
         (self.folder / "sites.toml").write_text(block("inventory") + block("machine"))
         self.paste("weir plan sites.toml --out machines && test -d machines/hosts/rack3")
+        (self.folder / "sites.toml").write_text(block("outside") + block("inventory"))
+        self.paste("weir plan sites.toml --out outside && grep -qr md.example.org:7400 outside/hosts")
 
 
 if __name__ == "__main__":

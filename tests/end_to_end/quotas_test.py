@@ -90,7 +90,9 @@ class Quotas(TenantTest):
         nameless = self.listen(acme, "")
         self.assert_fatal(self.session(acme, "next"), "quota_exceeded")
         nameless.process.kill()
-        wait_until(lambda: "most sessions: 1 (0 in use)" in self.tenant("list"), "it to be deleted")
+        wait_until(lambda: (listed := weir("session", "list", "--json", "--server", self.server)).returncode == 0 and not listed.stdout, "it to be deleted")
+        for name, broker in self.brokers.items():
+            wait_until(lambda: "most sessions: 1 (0 in use)" in weir("tenant", "list", "--server", broker["client"]).stdout, f"{name} to hear of that")
         self.listen(acme, "next")
 
     def test_bytes_of_filters(self):

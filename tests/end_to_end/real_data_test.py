@@ -33,7 +33,7 @@ class RealData(WeirTest):
         self.assertEqual(answers[::2], ["ack", "ack"])
         self.assertIn('line 5: the value of "size", "1,300", is not a plain number', answers[1])
         self.assertEqual(answers[3:], ["line 7: a quote is not closed"])
-        self.assertEqual(self.answers('\n{"leg": {"sizes": [1]}}\n'), ['line 2: the value of "leg.sizes" is an array'])
+        self.assertEqual(self.answers('\n{"leg": {"sizes": [1e400]}}\n'), ['line 2: an element of "leg.sizes" does not fit a double'])
 
     def test_nested_objects_can_be_filtered_on(self):
         subscriber = self.subscribe("a1", "desk", "leg.size > 4 AND note IS NULL")

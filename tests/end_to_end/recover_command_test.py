@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 import unittest
 
 from harness import PATIENCE, WEIR, Subscriber, stop, wait_until, weir
@@ -66,7 +67,7 @@ class Recover(SecureTest):
         self.assertEqual(line["code"], "data_lost")
         self.assertEqual(events or self.resume("a1", "desk", "--accept-gap").events(1), [{"n": 1}])
 
-    def test_all_empty_does_not_yet_keep_the_sessions_of_older_copies(self) -> None:
+    def test_all_empty_keeps_the_sessions_of_older_copies(self) -> None:
         shape = ("--brokers", 3, "--sites", 1)
         self.up(*shape)
         self.await_health()
@@ -88,15 +89,18 @@ class Recover(SecureTest):
         wait_until(lambda: sum(broker["up"] for broker in brokers_in_status(*server)) == 3, "every broker")
         wait_until(lambda: weir("recover", "--all", "--empty", *server).returncode == 0, "the recovery")
         self.await_health()
+        self.publish("a1", [{"n": 3}, {"n": 4}])
         events = []
-        for _ in range(3):  # It may have to accept two gaps: for its filters, and for events.
-            desk = self.resume("a1", "desk", "--accept-gap", "--caught-up")
-            while (line := desk.next())["type"] == "event":
-                events.append(line["attributes"])
-            if line["type"] == "caught_up":
-                break
-        with self.expected_to_fail("delete it to start afresh"):
-            self.assertEqual((line["type"], events), ("caught_up", [{"n": 1}]), line)
+
+        def last_line(*options: str) -> dict:
+            desk = self.resume("a1", "desk", "--caught-up", *options)
+            while (line := desk.next())["type"] in ("event", "ack"):
+                events.extend([line["attributes"]["n"]] if line["type"] == "event" else [])
+            return line
+
+        self.assertEqual(last_line().get("code"), "data_lost")
+        self.assertIn("recovered from an older copy with --empty", last_line("--accept-gap").get("message", ""))
+        self.assertEqual((last_line("--accept-gap", "n IN (1, 4)")["type"], events), ("caught_up", [1, 4]))
 
     def test_all_empty_keeps_the_last_values_of_a_streams_older_copy(self) -> None:
         shape = ("--brokers", 3, "--sites", 1)
@@ -130,6 +134,41 @@ class Recover(SecureTest):
             if line["type"] == "snapshot":
                 rows.append(line["attributes"])
         self.assertEqual(rows, [{"k": "kept"}])
+
+    def test_all_keeps_the_last_values_of_a_backup_that_was_taken_under_load(self) -> None:
+        shape = ("--brokers", 3, "--sites", 1)
+        self.up(*shape)
+        self.await_health()
+        server = ("--server", self.brokers["a1"]["client"])
+        self.assertEqual(weir("pub", "--name", "quiet", "--key", "k", *server, stdin='{"k": "kept"}\n').returncode, 0)
+        lines = self.spawn("yes", '{"n": 1}', stdout=subprocess.PIPE)
+        busy = self.spawn(WEIR, "pub", "--name", "busy", "--json", *server, stdin=lines.stdout, stdout=subprocess.PIPE)
+        for process in lines, busy:
+            self.addCleanup(process.stdout.close)
+        busy.stdout.readline()
+        for process in [*self.brokers.values(), {"pid": busy.pid}]:
+            os.kill(process["pid"], signal.SIGKILL)
+        stop(self.process)
+        shutil.copytree(self.folder / "cluster", self.folder / "backup")
+        for _ in range(3):
+            self.up(*shape)
+            self.await_health()
+            self.publish("a1", [{"n": 2}], name="busy")
+            time.sleep(3)  # The stream is trimmed, and then forgets where the backup's epoch ended.
+            self.assertEqual(stop(self.process), 0)
+
+        for name, broker in self.brokers.items():
+            shutil.rmtree(broker["data"])
+            shutil.copytree(self.folder / "backup" / name, broker["data"])
+        for name in self.launcher.nodes:
+            self.launcher.start(name)
+        wait_until(lambda: sum(broker["up"] for broker in brokers_in_status(*server)) == 3, "every broker")
+        wait_until(lambda: weir("recover", "--all", *server).returncode == 0, "the recovery")
+        self.await_health()
+        screen = Subscriber(self.spawn(WEIR, "sub", "--snapshot", "--json", *server, "k IS NOT NULL", stdout=subprocess.PIPE))
+        while (line := screen.next())["type"] not in ("snapshot", "snapshot_end", "error", "ended"):
+            pass
+        self.assertEqual(line.get("attributes"), {"k": "kept"})
 
     def test_site_names_the_way_past_secure_brokers_that_admit_nobody(self) -> None:
         self.up_secure(4, 2)

@@ -8,12 +8,23 @@ import urllib.error
 import urllib.request
 from unittest import mock
 
-from harness import PATIENCE, WEIR, Launcher, Subscriber, WeirTest, weir
+from harness import PATIENCE, WEIR, Launcher, Subscriber, WeirTest, wait_until, weir
 
 
 def acting_as(credential):
     """Every `weir` started within this has that credential."""
     return mock.patch.dict(os.environ, WEIR_CREDENTIAL=credential)
+
+
+def weir_when_available(*arguments):
+    """For a command that may be repeated, and that fails if it meets a failover."""
+    results = []
+    wait_until(lambda: results.append(weir(*arguments)) or "unavailable" not in results[-1].stderr or results[-1].returncode == 0, "an answer")
+    return results[-1]
+
+
+def openssl(*arguments, stdin=b""):
+    return subprocess.run(["openssl", *map(str, arguments)], input=stdin, check=True, capture_output=True).stdout
 
 
 class SecureTest(WeirTest):
@@ -42,7 +53,8 @@ class SecureTest(WeirTest):
 
     def listen(self, credential, name, selector="TRUE", via="a1"):
         subscriber = self.session(credential, name, via)
-        self.assertEqual(subscriber.change("subscribe", 1, selector)["type"], "ack")
+        answer = subscriber.change("subscribe", 1, selector)
+        self.assertEqual(answer["type"], "ack", answer)
         return subscriber
 
     def answers(self, credential, events, name="feed", via="a1"):

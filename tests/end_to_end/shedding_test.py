@@ -54,13 +54,28 @@ class Shedding(LoadTest):
         machine = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGESIZE")
         self.assertTrue(0 < self.report("a1")["gauges"]["memory_limit_bytes"] < machine / 2)
 
-    def test_a_tenant_whose_filters_only_look_selective_is_unloaded_and_loses_nothing(self):
+    def test_a_tenant_whose_filters_only_look_selective_falls_behind_alone_and_loses_nothing(self):
         # A turn's limit is in estimated work, which under ThreadSanitizer takes longer than the usual timeout.
         is_slow = b"libtsan" in subprocess.check_output(["ldd", WEIR])
-        self.up_secure(2, 1, "--set", "failback_delay=8s", *["--set", "heartbeat_timeout=10s"] * is_slow)
+        self.up_secure(2, 1, *["--set", "heartbeat_timeout=10s"] * is_slow)
         sly = self.tenant("add", "sly")
         modest, dear = self.listen(sly, "modest", "n >= 0"), self.session(sly, "dear")
         self.assert_all_acknowledged(subscribe_all(dear, [f"n > -{n} AND s NOT LIKE '%a_%'" for n in range(1, 5001)]))
+        honest = self.listen(self.tenant("add", "honest"), "s")
+        events = [{"n": n, "s": "b" * 254 + "aa"} for n in range(1000)]
+        self.publish("a1", events)
+        self.assertEqual(honest.events(len(events)), events)
+        self.assertEqual(set(self.await_notices("tenant_separated")), {"sly"})
+        self.assertEqual(modest.events(len(events)), events)
+        self.assertEqual(self.notices("tenant_unloaded") + self.notices("matching_budget_exceeded"), [])
+
+    def test_a_tenant_whose_filters_take_too_long_for_one_event_is_unloaded_and_loses_nothing(self):
+        is_slow = b"libtsan" in subprocess.check_output(["ldd", WEIR])
+        self.up_secure(2, 1, "--set", "failback_delay=8s", *["--set", "heartbeat_timeout=10s"] * is_slow)
+        sly = self.tenant("add", "sly", "--max-filter-work", "1000000000")
+        modest, dear = self.listen(sly, "modest", "n >= 0"), self.session(sly, "dear")
+        patterns = " OR ".join(f"s NOT LIKE '%b{'_' * n}a%'" for n in range(1, 41))
+        self.assert_all_acknowledged(subscribe_all(dear, [f"n > -{n} AND ({patterns})" for n in range(1, 2001)]))
         honest = self.listen(self.tenant("add", "honest"), "s")
         events = [{"n": n, "s": "b" * 254 + "aa"} for n in range(1000)]
         # The finding lasts only for the tenant's pause, which may end before the honest session has its last event.

@@ -43,6 +43,9 @@ class OneSite(SiteTest):
         ending = running.next()
         self.assertEqual(ending["code"], "data_lost")
         self.assertIn("the publishers of stream-0", ending["message"])
+        # The site had two streams. Until the edges have heard of both, which a change shows, the second is a gap of its own.
+        for edge in "b1", "b2":
+            self.assertEqual(self.resume(edge, f"beside-{edge}", "--create").change("subscribe", 1, "n < 0")["type"], "ack")
         resumed = self.resume("b1", "desk", "--accept-gap")
         self.publish("c1", [{"n": 1}])
         self.assertEqual(resumed.events(1), [{"n": 1}])

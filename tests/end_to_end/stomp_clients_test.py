@@ -11,6 +11,7 @@ import socket
 import ssl
 import subprocess
 import threading
+import time
 import unittest
 from pathlib import Path
 
@@ -104,18 +105,28 @@ class StompClients(SecureTest):
     def test_pythons_client_gets_its_first_message_after_a_slow_start(self):
         self.assertEqual(self.first_after_a_slow_start(subscribes=True), "next")
 
-    def test_pythons_client_does_not_yet_get_it_with_connect_and_no_acks(self):
-        first = self.first_after_a_slow_start(subscribes=True, with_connect_command=True)
-        with self.expected_to_fail("'last' != 'next'"):
-            self.assertEqual(first, "next")
-
     def test_pythons_client_gets_its_first_receipt_after_a_slow_start(self):
         self.assertEqual(self.first_after_a_slow_start(subscribes=False), "next")
 
-    def test_pythons_client_does_not_yet_get_a_receipt_with_connect(self):
-        first = self.first_after_a_slow_start(subscribes=False, with_connect_command=True)
-        with self.expected_to_fail("'last' != 'next'"):
-            self.assertEqual(first, "next")
+    def test_pythons_client_gets_the_receipt_of_a_send_without_a_body(self):
+        self.assertEqual(self.first_after_a_slow_start(subscribes=False, has_body=False), "next")
+
+    def test_pythons_client_gets_its_first_message_with_connect(self):
+        self.assertEqual(self.first_after_a_slow_start(subscribes=True, heartbeats="0,0", with_connect_command=True), "next")
+
+    def test_pythons_client_gets_its_first_receipt_with_connect(self):
+        self.assertEqual(self.first_after_a_slow_start(subscribes=False, heartbeats="0,0", with_connect_command=True), "next")
+
+    def test_pythons_client_can_ask_for_safe_heartbeats_with_connect(self):
+        first = self.first_after_a_slow_start(subscribes=True, with_connect_command=True, headers={"heart-beat-as": "nul"})
+        self.assertEqual(first, "next")
+
+    def test_an_option_of_connect_that_cannot_be_honoured_is_refused(self):
+        self.up("--brokers", 2)
+        for name, value in ("heart-beat-as", "crlf"), ("strings", "a,,b"):
+            with self.dial() as line, line.makefile("rb") as replies:
+                line.sendall(frame("CONNECT", {"accept-version": "1.2", name: value}))
+                self.assertRegex(replies.read().decode(), f"(?s)^ERROR.*invalid_request.*{name} must be")
 
     def connect_pythons_client(self, listener, **options):
         self.up("--brokers", 2)
@@ -138,19 +149,23 @@ class StompClients(SecureTest):
         wait_until(lambda: unread_by(wire).count(b"\n") >= 2, "two heartbeats")
         return wire, bodies, may_return
 
-    def first_after_a_slow_start(self, subscribes, **options):
-        """Heartbeats gather during `on_connected`, and then come two messages, or else two receipts."""
+    def first_after_a_slow_start(self, subscribes, heartbeats="100,0", has_body=True, **options):
+        """The agreed heartbeats gather during `on_connected`, and then come two messages, or else two receipts."""
         seen, may_return = queue.Queue(), threading.Event()
         listener = stomp.ConnectionListener()
-        listener.on_connected = lambda _: may_return.wait(PATIENCE)
+        listener.on_connected = lambda greeting: (seen.put(greeting.headers["heart-beat"]), may_return.wait(PATIENCE))
         listener.on_message = lambda message: seen.put(message.body)
         listener.on_receipt = lambda receipt: seen.put(receipt.headers["receipt-id"])
         wire = self.connect_pythons_client(listener, **options)
-        wait_until(lambda: unread_by(wire).startswith(b"\n\n"), "two heartbeats")
+        self.assertEqual(seen.get(timeout=PATIENCE), heartbeats)
+        if heartbeats == "0,0":
+            time.sleep(0.5)  # Five would have gathered.
+        else:
+            wait_until(lambda: unread_by(wire).count(b"\n") >= 2, "two heartbeats")
         if subscribes:
             wire.subscribe("/topic/a", id="1")
         for word in "next", "last":
-            wire.send("/topic/a", word, headers={} if subscribes else {"receipt": word})
+            wire.send("/topic/a", word * has_body, headers={} if subscribes else {"receipt": word})
         wait_until(lambda: b"last" in unread_by(wire), "both frames")
         may_return.set()
         return seen.get(timeout=PATIENCE)

@@ -223,7 +223,7 @@ class OneCluster(StompTest):
     def check_that_heart_beats_go_both_ways(self):
         lively = self.call("a1", heartbeats=(100, 100), heart_beat_receive_scale=100)
         self.assertEqual(lively.greeting.headers["heart-beat"], "100,100")
-        reply = self.exchange(b"CONNECT\naccept-version:1.2\nheart-beat:200,100\n\n\0")
+        reply = self.exchange(b"CONNECT\naccept-version:1.2\nheart-beat:200,100\nheart-beat-as:eol\n\n\0")
         self.assertRegex(reply, rb"(?s)^CONNECTED.*\0\n+ERROR.*heart-beats have stopped")
         self.assertGreater(lively.beats, 1)
         lively.send("/topic/alive")  # It has outlived one that was allowed a longer silence.

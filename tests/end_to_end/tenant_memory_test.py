@@ -47,7 +47,7 @@ class TenantMemory(LoadTest):
         self.check_the_charge(self.selectors(64, 1000))
 
     def test_nor_do_small_ones(self):
-        self.check_the_charge(self.selectors(200, 20))
+        self.check_the_charge(self.selectors(1200, 20))
 
     def test_nor_do_filters_that_share_their_values_and_cannot_be_merged(self):
         values = ", ".join(str(value) for value in range(200))

@@ -1,11 +1,12 @@
 """A tenant learns nothing from its frames about another's filters, and cannot keep etcd from doing its work."""
 
+import base64
 import json
 import struct
 import time
 import unittest
 
-from harness import PATIENCE, connect
+from harness import PATIENCE, connect, wait_until
 from hostile_client_test import (ANSWERED, CHANGE, CHECKPOINT, CONFIRM, EMPTY_EVENT, ENDED, HELLO, NO_LOG, OPEN, OPENED,
                                  PUBLISH, PUBLISHER, REDIRECT, SUBSCRIBER, accepting, frame, numbers_in, opening, varint)
 from secure_harness import SecureTest
@@ -18,7 +19,7 @@ class Connection:
         address = test.brokers[via]["client"]
         self.socket = test.enterContext(test.tls().wrap_socket(connect(address), server_hostname=address.split(":")[0]))
         self.input = test.enterContext(self.socket.makefile("rb"))
-        self.send(frame(HELLO, b"weir", 1, credential.encode()))
+        self.send(frame(HELLO, b"weir", 2, credential.encode()))
 
     def send(self, frames):
         self.socket.sendall(frames)
@@ -50,6 +51,12 @@ class Tenants(SecureTest):
         _, body = self.https(self.etcd[0]["client"], "/v3/kv/range", identity=self.plan / "tls" / "a1", body=b'{"key": "eA=="}')
         return int(json.loads(body)["header"]["revision"])
 
+    def count_saved_marks(self):
+        first, end = (base64.b64encode(key).decode() for key in (b"/weir/weir/saved/", b"/weir/weir/saved0"))
+        question = json.dumps({"key": first, "range_end": end, "count_only": True}).encode()
+        _, body = self.https(self.etcd[0]["client"], "/v3/kv/range", identity=self.plan / "tls" / "a1", body=question)
+        return int(json.loads(body).get("count", 0))
+
     def test_checkpoints_are_numbered_without_gaps_whatever_a_rival_is_sent(self):
         rival = self.listen(self.tenant("add", "rival"), "algo", "price BETWEEN 3 AND 5")
         spy = Connection(self, self.tenant("add", "spy"))
@@ -70,6 +77,7 @@ class Tenants(SecureTest):
 
     def test_deleting_sessions_that_do_not_exist_writes_nothing(self):
         mallory = Connection(self, self.tenant("add", "mallory"))
+        wait_until(lambda: self.count_saved_marks() == 3, "each broker's only routine write")
         before = self.etcd_revision()
         mallory.send(deletions(1, 500))
         for _ in range(500):

@@ -1,99 +1,20 @@
-"""This build opens what the releases stored, and serves their clients. scripts/build-released builds them."""
+"""This build opens what the releases stored."""
 
-import contextlib
 import json
 import os
-import select
 import shutil
 import signal
 import subprocess
-import sys
-import unittest
 from datetime import datetime, timezone
 from pathlib import Path
 from unittest import mock
 
 import harness
 from harness import stop, wait_until, weir
-from secure_harness import SecureTest, acting_as
+from release_harness import FEEDS, FIRST_RELEASE, SECOND_RELEASE, THIRD_RELEASE, UpgradeTest, main
+from secure_harness import acting_as
 
-RELEASED = Path(__file__).resolve().parents[2] / "build-released" / "weir"
-SECOND_RELEASE = RELEASED.with_name("weir-0.2.0")
-SKIPPED = 77
 HOSTS = ["127.9.0.1", "127.9.0.2", "127.9.0.3"]
-FEEDS = ["feed-1", "feed-2", "feed-3"]
-
-
-class UpgradeTest(SecureTest):
-    credential = ""
-    release = RELEASED
-
-    def released(self):
-        """Every `weir` started within this is that release."""
-        return mock.patch.object(harness, "WEIR", str(self.release))
-
-    def add_tenant(self):
-        self.server = self.brokers["a1"]["client"]
-        self.credential = self.tenant("add", "acme", "--rights", "publish,subscribe")
-
-    def send(self, feed, *values):
-        """Returns the events' IDs."""
-        with acting_as(self.credential):
-            result = weir("pub", "--server", self.brokers["a1"]["client"], "--name", feed, "--json",
-                          stdin="".join(json.dumps({"n": value}) + "\n" for value in values))
-        self.assertEqual(result.returncode, 0, result.stdout + result.stderr)
-        return [json.loads(line)["id"] for line in result.stdout.splitlines()]
-
-    def leave_sessions_that_are_owed_events(self):
-        """Each broker gets one, whose filter has been changed."""
-        with acting_as(self.credential):
-            for name in self.brokers:
-                desk = self.subscribe(name, f"desk-{name}", "n < 0")
-                self.assertEqual(desk.change("modify", 1, "n > 0")["type"], "ack")
-                stop(desk.process)
-        self.owed = {feed: self.send(feed, -1, *range(1, 21))[1:] for feed in FEEDS}
-
-    def check_sessions(self):
-        """Each gets just what it was owed, and then a new event from each publisher, under rising IDs."""
-        for feed, ids in self.owed.items():
-            ids += self.send(feed, -1, 21)[1:]
-            numbers = [int(event_id.rpartition(":")[2]) for event_id in ids]
-            self.assertEqual(numbers, sorted(set(numbers)))
-        expected = {ids[0].rpartition(":")[0]: list(enumerate(ids, 1)) for ids in self.owed.values()}
-        for name in self.brokers:
-            with acting_as(self.credential):
-                desk = self.resume("a1", f"desk-{name}")
-            got = {publisher: [] for publisher in expected}
-            for _ in range(sum(map(len, expected.values()))):
-                line = desk.next()
-                self.assertEqual((line["type"], line.get("subscriptions")), ("event", [1]), line)
-                got[line["id"].rpartition(":")[0]].append((line["attributes"]["n"], line["id"]))
-            self.assertEqual(got, expected)
-            self.assertEqual(desk.change("unsubscribe", 1)["type"], "ack")
-
-    def store(self, is_secure):
-        self.await_health()
-        if is_secure:
-            self.add_tenant()
-            self.revoked = self.tenant("add", "gone")
-            self.tenant("revoke", "gone")
-        self.leave_sessions_that_are_owed_events()
-
-    def check(self, is_secure):
-        self.await_health()
-        self.check_sessions()
-        if is_secure:
-            self.assert_fatal(self.session(self.revoked, "desk"), "unauthenticated")
-        # The brokers could have made up for an etcd whose data did not open.
-        self.assertNotIn("etcd_rebuilding", self.logs())
-
-    def logs(self):
-        return "".join(log.read_text(errors="replace") for log in self.folder.rglob("*.log"))
-
-    def start(self, is_secure=False, sites=1):
-        self.up("--brokers", 3 if sites == 1 else 2 * sites, "--sites", sites, *["--secure"] * is_secure)
-        if is_secure:
-            self.trust(self.folder / "cluster")
 
 
 class FolderOfWeirUp(UpgradeTest):
@@ -126,7 +47,7 @@ class FolderOfWeirUp(UpgradeTest):
         self.await_health()
         self.check_sessions()
 
-    def test_its_backup_is_restored_after_the_upgrade(self):
+    def back_up_upgrade_and_go_on(self):
         cluster, backup = self.folder / "cluster", self.folder / "backup"
         with self.released():
             self.start()
@@ -137,10 +58,31 @@ class FolderOfWeirUp(UpgradeTest):
         self.await_health()
         self.send("feed-1", 99)
         stop(self.process)
+        return cluster, backup
+
+    def test_its_backup_is_restored_after_the_upgrade(self):
+        cluster, backup = self.back_up_upgrade_and_go_on()
         cluster.rename(self.folder / "replaced")
         backup.rename(cluster)
         self.start()
         self.check(is_secure=False)
+
+    def test_that_is_told_if_weir_restore_does_it(self):
+        cluster, backup = self.back_up_upgrade_and_go_on()
+        result = weir("restore", "--plan", cluster, "--from", backup)
+        self.assertEqual(result.returncode, 0, result.stderr)
+        self.start()
+        self.await_health()
+        later = self.send("feed-1", 100)
+        desk, ids = self.resume("a1", "desk-a1"), []
+        while (line := desk.next())["type"] == "event":
+            ids.append(line["id"])
+        self.assertEqual(line.get("code"), "data_lost")
+        desk = self.resume("a1", "desk-a1", "--accept-gap", "--caught-up")
+        while (line := desk.next())["type"] == "event":
+            ids.append(line["id"])
+        self.assertEqual(line["type"], "caught_up")
+        self.assertEqual(set(ids), {event for owed in [*self.owed.values(), later] for event in owed})
 
 
 class UnlabelledFolder(UpgradeTest):
@@ -257,7 +199,7 @@ class PlannedCluster(UpgradeTest):
         with self.released():
             self.make_plan(is_secure)
             nodes = self.start_nodes()
-            if self.release != RELEASED:  # The brokers of 0.1.0 found their cluster themselves.
+            if self.release != FIRST_RELEASE:  # The brokers of 0.1.0 found their cluster themselves.
                 self.init(self.plan)
             self.store(is_secure)
             for node in nodes:
@@ -336,151 +278,85 @@ class InterruptedRecovery(UpgradeTest):
         self.check(is_secure=False)
 
 
-class ReleasedClient(UpgradeTest):
-    def use(self, is_secure):
-        self.start(is_secure)
-        stop(self.process)
-        self.start(is_secure)  # IDs now have nineteen digits.
-        with self.released():
-            self.store(is_secure)
-            self.check(is_secure)
-            server = ["--server", self.brokers["a1"]["client"]]
-            for command in (["drain", "a3"], ["drain", "a3", "--undo"]):
-                self.assertEqual(weir(*command, *server).returncode, 0)
-            self.await_health()
-            with acting_as(self.credential):
-                self.assertEqual(weir("session", "delete", "desk-a1", *server).returncode, 0)
-                desk = self.subscribe("a2", "running", "n > 0")
-            ids = self.send("feed-1", 1)
-            self.kill("a2")
-            ids += self.send("feed-1", 2)
-            self.assertEqual([desk.next().get("id") for _ in ids], ids)
-            self.assertEqual(desk.change("modify", 1, "n > 5")["type"], "ack")
-            with acting_as(self.credential):  # This is an `ensure` of an id that exists.
-                again = self.spawn(self.release, "sub", *server, "--session", "running", "n > 6", stderr=subprocess.PIPE)
-            said = b""
-            while b"is in force" not in said:
-                self.assertTrue(select.select([again.stderr], [], [], harness.PATIENCE)[0] and again.poll() is None, said)
-                said += os.read(again.stderr.fileno(), 4096)
-                self.assertNotIn(b"protocol", said)
-
-    def test_reopening_a_temporary_name_is_refused_with_a_code_that_it_knows(self):
-        self.start()
-        with self.released():
-            first = self.resume("a1", "~desk", "n > 0")
-            first.next()
-            self.assert_fatal(self.resume("a1", "~desk"), "invalid_name")
-
-    def test_without_security(self):
-        self.use(is_secure=False)
-
-    def test_with_security(self):
-        self.use(is_secure=True)
-
-
-class ReleasedClientThroughARestore(UpgradeTest):
-    """It has no receipt, so the brokers have only its word for the loss."""
-    release = SECOND_RELEASE
-
-    def told_to_an_absent_session(self, command, request, is_secure=False):
-        cluster, backup = self.folder / "cluster", self.folder / "backup"
-        self.start(is_secure)
-        if is_secure:
-            self.add_tenant()
+class SubscriptionWithLeaves(UpgradeTest):
+    def screen(self, name, *options):
         with acting_as(self.credential):
-            stop(self.subscribe("a2", "absent", "n > 0").process)
-            running = harness.Subscriber(self.spawn(self.release, *command, "--json", "--server", self.brokers["a1"]["client"],
-                                                    stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+            return self.resume("a1", name, *options)
 
-        def ask(number):
-            print(json.dumps(request | {"id": number}), file=running.process.stdin, flush=True)
-            self.assertEqual(running.next()["type"], "ack")
-
-        ask(1)
-        stop(self.process)
-        subprocess.run(["cp", "-a", "--sparse=always", cluster, backup], check=True)
-        self.start(is_secure)
-        ask(2)
-        self.send("feed-1", 1)
-        stop(self.process)
-        cluster.rename(self.folder / "replaced")
-        backup.rename(cluster)
-        self.start(is_secure)
-        self.assert_fatal(running, "data_lost")
-        if not is_secure:
-            wait_until(lambda: "names_lost" in weir("status", "--json", "--server", self.brokers["a2"]["client"]).stdout,
-                       "the restore to be noticed")
-        self.send("feed-1", 2)
-        with acting_as(self.credential):
-            absent = self.resume("a2", "absent")
-        while (line := absent.next())["type"] not in ("event", "fatal"):
-            pass
-        return line.get("code")
-
-    def test_a_publisher_has_absent_sessions_told(self):
-        self.assertEqual(self.told_to_an_absent_session(["pub", "--name", "running"], {"n": 0}), "data_lost")
-
-    def test_so_has_a_subscriber(self):
-        change = {"op": "subscribe", "filter": "n < 0"}
-        self.assertEqual(self.told_to_an_absent_session(["sub", "--session", "running", "--stdin"], change), "data_lost")
-
-    def ending_of_a_session_that_is_newer_than_the_backup(self, is_revealed):
-        cluster, backup = self.folder / "cluster", self.folder / "backup"
-        self.start(False)
-        stop(self.process)
-        subprocess.run(["cp", "-a", "--sparse=always", cluster, backup], check=True)
-        self.start(False)
-        if is_revealed:
-            self.subscribe("a1", "witness", "n > 0")
-        with self.released():
-            newer = self.subscribe("a1", "newer", "n > 0")
-        newer.process.send_signal(signal.SIGSTOP)
-        self.addCleanup(newer.process.send_signal, signal.SIGCONT)
-        stop(self.process)
-        cluster.rename(self.folder / "replaced")
-        backup.rename(cluster)
-        self.start(False)
-        if is_revealed:
-            wait_until(lambda: "names_lost" in weir("status", "--json", "--server", self.brokers["a2"]["client"]).stdout,
-                       "the restore to be noticed")
-        newer.process.send_signal(signal.SIGCONT)
-        return newer.next().get("code")
-
-    def test_a_session_that_is_newer_than_the_backup_is_not_called_deleted(self):
-        self.assertEqual(self.ending_of_a_session_that_is_newer_than_the_backup(is_revealed=True), "data_lost")
-
-    def test_nor_is_it_before_anybody_has_revealed_the_restore(self):
-        self.assertEqual(self.ending_of_a_session_that_is_newer_than_the_backup(is_revealed=False), "data_lost")
-
-    def test_one_that_is_deleted_after_a_restart_is_called_so(self):
-        self.start(False)
-        with self.released():
-            away = self.subscribe("a1", "away", "n > 0")
-        away.process.send_signal(signal.SIGSTOP)
-        self.addCleanup(away.process.send_signal, signal.SIGCONT)
-        stop(self.process)
-        self.start(False)
-        deletion = weir("session", "delete", "away", "--server", self.brokers["a1"]["client"])
-        self.assertEqual(deletion.returncode, 0, deletion.stderr)
-        away.process.send_signal(signal.SIGCONT)
-        self.assertEqual(away.next().get("code"), "session_deleted")
-
-    def test_a_tenants_released_client_does_not_yet_reveal_it(self):
-        told = self.told_to_an_absent_session(["pub", "--name", "running"], {"n": 0}, is_secure=True)
-        with self.expected_to_fail("None != 'data_lost'"):
-            self.assertEqual(told, "data_lost")
-
-
-class ReleasedBrokers(UpgradeTest):
-    release = SECOND_RELEASE
-
-    def test_a_change_of_entitlement_does_not_end_sessions_unasked(self):
+    def test_one_of_the_second_release_gets_the_keys_that_a_widening_adds(self):
+        self.release = SECOND_RELEASE
         with self.released():
             self.start(is_secure=True)
-            self.add_tenant()
-        self.assert_refused(weir("tenant", "set", "acme", "--entitlement", "n > 0", "--server", self.server), "--end-sessions")
-        self.assertNotIn("n > 0", self.tenant("list", "--json"))
-        self.tenant("set", "acme", "--entitlement", "n > 0", "--end-sessions")
+            self.server = self.brokers["a1"]["client"]
+            self.credential = self.tenant("add", "acme", "--entitlement", "venue = 'north'")
+            self.publish_keys("quotes", "south")
+            old = self.screen("old", "--snapshot", "--leaves", "venue <> ''")
+            self.assertEqual([old.next()["type"] for _ in range(2)], ["ack", "snapshot_end"])
+            stop(old.process)
+            stop(self.process)
+        self.start(is_secure=True)
+        old, new = self.screen("old"), self.screen("new", "--leaves", "venue <> ''")
+        self.assertEqual(new.next()["type"], "ack")
+        self.publish_keys("quotes", "north")
+        self.assertEqual([screen.next()["type"] for screen in (old, new)], ["event", "event"], "the upgrade alone renews nothing")
+        self.tenant("set", "acme", "--entitlement", "venue IN ('north', 'south')")
+        self.assertCountEqual([old.next().get("attributes") for _ in range(3)], [{"venue": "north"}, {"venue": "south"}, None])
+        self.publish_keys("quotes", "south")
+        self.assertEqual([screen.next()["type"] for screen in (old, new)], ["event", "event"])
+        self.assertEqual(new.change("unsubscribe", 1)["type"], "ack", "it asked for no snapshot")
+
+
+class ValuesWithoutAnOwner(UpgradeTest):
+    """The second release did not record which tenant published a last value under a public name."""
+    release = SECOND_RELEASE
+
+    def setUp(self):
+        super().setUp()
+        options = ["--brokers", 2, "--sites", 1, "--streams", 1, "--secure", "--set", "segment_bytes=1MiB"]
+        with self.released():
+            self.up(*options)
+            self.trust(self.folder / "cluster")
+            self.server = self.brokers["a1"]["client"]
+            for tenant in "vendor", "exchange":
+                with acting_as(self.tenant("add", tenant, "--rights", "publish,public-names")):
+                    self.publish_keys(f"of-{tenant}", f"{tenant}-early")
+                    self.publish_keys(f"of-{tenant}", f"{tenant}-late")
+            # Only a snapshot forgets who published what.
+            wait_until(self.has_trimmed_and_taken_a_snapshot, "a snapshot")
+            stop(self.process)
+        self.up(*options)
+        self.await_health()
+
+    def has_trimmed_and_taken_a_snapshot(self):
+        self.publish("a1", [{"text": "x" * 100_000}] * 30, "padding")
+        brokers = json.loads(weir("status", "--json", "--server", self.server).stdout)["brokers"]
+        logs = [log for broker in brokers for log in broker["report"]["logs"] if log["log"] == "stream-0"]
+        return all(log["trimmed"] and log["snapshot_bytes"] for log in logs)
+
+    def await_values(self, *venues):
+        def shown():
+            screen = harness.Subscriber(self.spawn(harness.WEIR, "sub", "--server", self.server, "--json", "--snapshot", "TRUE", stdout=subprocess.PIPE))
+            self.assertEqual(screen.next()["type"], "ack")
+            rows = list(iter(lambda: screen.next().get("attributes"), None))
+            stop(screen.process)
+            return sorted(row["venue"] for row in rows)
+        wait_until(lambda: shown() == list(venues), f"the values to be {venues}")
+
+    def delete(self, *options):
+        return weir("tenant", "delete", "vendor", *options, "--server", self.server)
+
+    def test_a_tenant_is_not_deleted_until_the_operator_says_which_go(self):
+        self.assert_refused(self.delete(), "of-exchange (1), of-vendor (1)")
+        self.assert_refused(self.delete("--drop-ownerless", "of-vendor"), "recorded: of-exchange (1). Give")
+        self.assert_refused(self.delete("--drop-ownerless", "of-vender", "--keep-ownerless"), "of-vender has no last value")
+        self.assertIn("vendor", self.tenant("list"))
+        self.await_values("exchange-early", "exchange-late", "vendor-early", "vendor-late")
+        self.tenant("delete", "vendor", "--drop-ownerless", "of-vendor", "--keep-ownerless")
+        self.await_values("exchange-early", "exchange-late")
+
+    def test_they_can_all_be_kept(self):
+        self.tenant("delete", "vendor", "--keep-ownerless")
+        self.await_values("exchange-early", "exchange-late", "vendor-early")
 
 
 class FolderOfTheSecondRelease(FolderOfWeirUp):
@@ -491,129 +367,13 @@ class PlanOfTheSecondRelease(PlannedCluster):
     release = SECOND_RELEASE
 
 
-class ClientOfTheSecondRelease(ReleasedClient):
-    release = SECOND_RELEASE
+class FolderOfTheThirdRelease(FolderOfWeirUp):
+    release = THIRD_RELEASE
 
 
-class ReleasedSuccessor(harness.WeirTest):
-    def test_a_released_client_gets_nothing_again_that_a_new_one_has_confirmed(self):
-        self.up("--brokers", 2)
-        for name, release in ("first", RELEASED), ("second", SECOND_RELEASE):
-            session = ["sub", "--server", self.brokers["a1"]["client"], "--session", name, "--json"]
-            stop(self.subscribe("a1", name, "n >= 0").process)
-            self.publish("a1", [{"n": n} for n in range(10)])
-            self.assertEqual(weir(*session, "--count", 3).returncode, 0)
-            successor = harness.Subscriber(self.spawn(release, *session, stdout=subprocess.PIPE))
-            self.assertEqual(successor.events(7), [{"n": n} for n in range(3, 10)], name)
-
-
-class ReleasedClientOfASlowBroker(harness.WeirTest):
-    def signal_brokers(self, number):
-        for broker in self.brokers.values():
-            os.kill(broker["pid"], number)
-
-    def leaves_a_broker_that_stops(self, desk, number):
-        """Whether it hangs up within 4 s. A client that has left three times should wait for 5.6 s."""
-        def sockets():
-            links = set()
-            for file in Path(f"/proc/{desk.process.pid}/fd").iterdir():
-                with contextlib.suppress(FileNotFoundError):  # It has just been closed.
-                    links.add(os.readlink(file))
-            return {link for link in links if link.startswith("socket:")}
-
-        self.assertEqual(desk.change("subscribe", number, "n > 0")["type"], "ack")
-        wait_until(lambda: len(sockets()) == 1, "the client to have one connection")
-        before = sockets()
-        self.signal_brokers(signal.SIGSTOP)
-        try:
-            return harness.poll(lambda: before - sockets(), 4)
-        finally:
-            self.signal_brokers(signal.SIGCONT)
-
-    def test_it_does_not_yet_grow_patient(self):
-        self.up("--brokers", 2, "--sites", 1)
-        self.await_health()
-        with mock.patch.object(harness, "WEIR", str(SECOND_RELEASE)):
-            desk = self.subscribe("a1", "desk", "n > 0")
-        departures = [self.leaves_a_broker_that_stops(desk, number) for number in range(2, 6)]
-        with self.expected_to_fail("left every time"):
-            self.assertFalse(all(departures), "the client left every time")
-
-
-class ReleasedScreen(SecureTest):
-    def test_a_released_client_does_not_yet_get_the_keys_that_a_widening_adds(self):
-        def quote(venue):
-            self.assertEqual(weir("pub", "--server", self.server, "--name", "quotes", "--key", "venue", stdin=json.dumps({"venue": venue})).returncode, 0)
-
-        def types_through(last):
-            types = []
-            while last not in types:
-                types.append(desk.next()["type"])
-            return types
-
-        self.up_secure(2, 1)
-        acme = self.tenant("add", "acme", "--entitlement", "venue = 'north'")
-        quote("south")
-        desk = harness.Subscriber(self.spawn(SECOND_RELEASE, "sub", "--server", self.server, "--credential", acme, "--json", "--stdin", "--snapshot",
-                                             "--leaves", "venue <> ''", stdin=subprocess.PIPE, stdout=subprocess.PIPE))
-        self.addCleanup(desk.process.stdin.close)
-        types_through("snapshot_end")
-        self.tenant("set", "acme", "--entitlement", "venue IN ('north', 'south')")
-        quote("north")
-        types = types_through("event")
-        types.append(desk.change("unsubscribe", 2)["type"])  # A new snapshot would come before this answer.
-        with self.expected_to_fail("'snapshot' not found"):
-            self.assertIn("snapshot", types)
-
-
-class ReleasedStandby(SecureTest):
-    def start_publisher(self, credential: str, state: str) -> harness.Subscriber:
-        process = self.spawn(SECOND_RELEASE, "pub", "--server", self.server, "--credential", credential, "--name", "exchange",
-                             "--sequence", "tick", "--standby", "--json", stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-        self.addCleanup(process.stdin.close)
-        handler = harness.Subscriber(process)
-        while handler.lines.get(timeout=harness.PATIENCE)["state"] != state:
-            pass
-        return handler
-
-    def outcome_of(self, standby: harness.Subscriber) -> str:
-        while (line := standby.lines.get(timeout=harness.PATIENCE))["type"] == "status" and line["state"] != "connected":
-            pass
-        return line.get("code") or line["state"]
-
-    def test_a_released_standby_is_ended_by_a_change_of_public_names(self):
-        self.up_secure()
-        acme = self.tenant("add", "acme", "--rights", "publish")
-        # The second change goes back to a name that exists.
-        for rights in "publish,public-names", "publish":
-            self.start_publisher(acme, "connected")
-            standby = self.start_publisher(acme, "standby")
-            self.tenant("set", "acme", "--rights", rights)
-            self.assertEqual(self.outcome_of(standby), "forbidden")
-        holder, standby = (self.start_publisher(acme, state) for state in ("connected", "standby"))
-        holder.process.kill()
-        self.assertEqual(self.outcome_of(standby), "connected")
-
-    def test_one_that_slept_through_the_upgrade_is_not_yet_ended(self) -> None:
-        with mock.patch.object(harness, "WEIR", str(SECOND_RELEASE)):
-            self.up_secure()
-            acme = self.tenant("add", "acme", "--rights", "publish")
-            self.start_publisher(acme, "connected")
-            standby = self.start_publisher(acme, "standby")
-            standby.process.send_signal(signal.SIGSTOP)
-            self.addCleanup(standby.process.send_signal, signal.SIGCONT)
-            stop(self.process)
-        self.up_secure()
-        self.await_health()
-        self.tenant("set", "acme", "--rights", "publish,public-names")
-        standby.process.send_signal(signal.SIGCONT)
-        outcome = self.outcome_of(standby)
-        with self.expected_to_fail("'connected' != 'forbidden'"):
-            self.assertEqual(outcome, "forbidden")
+class PlanOfTheThirdRelease(PlannedCluster):
+    release = THIRD_RELEASE
 
 
 if __name__ == "__main__":
-    if not (RELEASED.exists() and SECOND_RELEASE.exists()):
-        print(f"Skipped, because {RELEASED.parent} lacks a release. Run scripts/build-released in a git clone.")
-        sys.exit(SKIPPED)
-    unittest.main()
+    main()

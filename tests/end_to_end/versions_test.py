@@ -112,12 +112,12 @@ class VersionsTest(WeirTest):
             with connect(self.brokers["a1"]["client"]) as wire:
                 wire.sendall(frame(HELLO, b"weir", versions[0], b"", *versions[1:]))
                 return read_frame(wire)
-        self.assertEqual(answer_to(1)[0], WELCOME)
+        self.assertEqual(answer_to(2)[0], WELCOME)
         self.assertEqual(answer_to(1, 4), answer_to(2))
-        self.assertNotEqual(answer_to(2), answer_to(1))
-        refusal = answer_to(3, 3)
-        self.assertEqual(refusal[0], ENDED)
-        self.assertIn(b"this broker speaks versions 1 to 2 of", refusal)
+        for versions, advice in ([1], b"version 1; upgrade the client"), ([3, 3], b"versions 3 to 6; upgrade the brokers"):
+            refusal = answer_to(*versions)
+            self.assertEqual(refusal[0], ENDED)
+            self.assertIn(b"this broker speaks version 2 of Weir's client protocol, and this client " + advice, refusal)
 
     def test_a_sound_record_of_an_unknown_kind_stops_the_broker_and_is_kept(self):
         self.kill("a3")

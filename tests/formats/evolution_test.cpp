@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/client/connection.h"
 #include "protocol/directory_value.h"
 #include "protocol/stored_records.h"
 #include "tests/formats/messages.h"
@@ -121,15 +122,16 @@ struct NextClose {
   wire::Channel channel = 0;
   bool graceful = false, unused = false;
   Bytes bookmark;
+  bool is_final = false;
   std::uint32_t added = 30, added_later = 0;
 };
 
 TEST(AClientFrame, IsReadByAnOlderAndByANewerParty) {
   const std::string old_bytes = frame_of(wire::Close{7, true});
-  EXPECT_EQ(frame_of(read_frame<wire::Close>(frame_of(NextClose{7, true, false, "", 1, 2})).value()), old_bytes);
+  EXPECT_EQ(frame_of(read_frame<wire::Close>(frame_of(NextClose{7, true, false, "", false, 1, 2})).value()), old_bytes);
   EXPECT_EQ(read_frame<NextClose>(old_bytes).value().added, 30u);
   EXPECT_EQ(frame_of(NextClose{7, true}), old_bytes);
-  EXPECT_EQ(read_frame<NextClose>(frame_of(NextClose{7, true, false, "", 30, 2})).value().added_later, 2u);
+  EXPECT_EQ(read_frame<NextClose>(frame_of(NextClose{7, true, false, "", false, 30, 2})).value().added_later, 2u);
 }
 
 /// Also checks that the frame is an error if its last byte is missing.

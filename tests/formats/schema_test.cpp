@@ -1,5 +1,5 @@
 // Checks the structs that Weir sends and stores against the .proto files, with protoc as the judge, and against the
-// bytes in golden.txt. src/protocol/schema/README.md says what to do when one of these tests fails.
+// bytes in golden/. src/protocol/schema/README.md says what to do when one of these tests fails.
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
@@ -190,17 +190,26 @@ TEST(Protoc, ReadsWhatWeWriteAndWritesWhatWeRead) {
   });
 }
 
+/// There is a file for each package of the schema.
 /// Each line has a message's name, the type of its frame if it has one, and its bytes with every field set.
 TEST(GoldenBytes, AreStillWhatIsWritten) {
-  std::string lines;
+  std::map<std::string, std::string> lines_by_package;
   for_each_message([&]<class T>(const std::string& name, T message) {
     fill(message, 0);
     std::string type = "-";
     if constexpr (requires { T::kType; }) type = std::to_string(raw(T::kType));
-    lines += fmt::format("{} {} {}\n", name, type, hex(proto::encoded(message)));
+    const std::size_t start = name.find('.') + 1;
+    const std::string package = name.substr(start, name.rfind('.') - start);
+    lines_by_package[package] += fmt::format("{} {} {}\n", name, type, hex(proto::encoded(message)));
   });
-  if (std::getenv("WEIR_REWRITE_GOLDEN")) std::ofstream(WEIR_GOLDEN_FILE) << lines;
-  EXPECT_EQ(contents_of(WEIR_GOLDEN_FILE), lines);
+  const std::filesystem::path folder = WEIR_GOLDEN_FOLDER;
+  for (const auto& [package, lines] : lines_by_package) {
+    const std::filesystem::path file = folder / (package + ".txt");
+    if (std::getenv("WEIR_REWRITE_GOLDEN")) std::ofstream(file) << lines;
+    EXPECT_EQ(contents_of(file), lines) << package;
+  }
+  for (const auto& file : std::filesystem::directory_iterator(folder))
+    EXPECT_TRUE(lines_by_package.contains(file.path().stem())) << file << " has no messages";
 }
 
 TEST(GoldenBytes, OfABatchOfEventsArePositional) {

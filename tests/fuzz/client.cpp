@@ -3,6 +3,7 @@
 #include <array>
 
 #include "fuzz.h"
+#include "protocol/client/answers.h"
 #include "protocol/source.h"
 #include "tests/support/client_harness.h"
 

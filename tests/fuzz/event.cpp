@@ -10,8 +10,9 @@ void weir::fuzz(Bytes input) {
   static Index index;
   static const std::vector<Filter> filters = [] {
     std::vector<Filter> all;
-    for (const Bytes selector : {"k IN ('a', 'abcdefghij') AND x > 1", "x BETWEEN 0 AND 9007199254740993", "k IS NULL",
-                                 "k LIKE '%b_d%'", "k LIKE 'a%j' OR b = TRUE", "k > 'ab' AND x <> 2", "b = FALSE"}) {
+    for (const Bytes selector :
+         {"k IN ('a', 'abcdefghij') AND x > 1", "x BETWEEN 0 AND 9007199254740993", "k IS NULL", "k LIKE '%b_d%'",
+          "k LIKE 'a%j' OR b = TRUE", "k > 'ab' AND x <> 2", "b = FALSE", "'a' IN k", "x[0] > 1 OR k[1].x IS NULL"}) {
       index.add(*Filter::parse(selector), all.size());
       all.push_back(*Filter::parse(selector));
     }
@@ -23,8 +24,11 @@ void weir::fuzz(Bytes input) {
   for (std::uint32_t tag = 0; tag < filters.size(); ++tag)
     if (filters[tag].accepts(input)) expected.push_back(tag);
   Event copy;
+  const ArrayIndexes arrays = EventView(input).arrays();
   for (auto at = EventView(input).begin_values(); at != std::default_sentinel; ++at) {
-    if (at.is_second_value()) {
+    if (arrays.has(at.index())) {
+      copy.set_array(at.name(), EventView(input).text(at.index()));
+    } else if (at.is_second_value()) {
       copy.set_second_value(at.name(), (*at).value);
     } else {
       copy.set(at.name(), (*at).value);

@@ -1,4 +1,4 @@
-// Any text is either refused or compiled, and then its program, its terms and the index all agree.
+// Any text is either refused or compiled, and then its program, its terms, the index and the bit table all agree.
 
 #include "fuzz.h"
 #include "matching/filter/filter.h"
@@ -6,6 +6,7 @@
 #include "matching/filter/program.h"
 #include "matching/index/index.h"
 #include "samples.h"
+#include "tests/support/bare_bit_table.h"
 
 void weir::fuzz(Bytes input) {
   const Result<Filter> filter = Filter::parse(input);
@@ -15,6 +16,7 @@ void weir::fuzz(Bytes input) {
   Index index;
   const Index::Handle handle = index.add(*filter, 0);
   index.replace(handle, *filter);
+  std::vector<std::string> events;
   for (const Term& term : filter->terms()) {
     Buffer encoded;
     encode_term(encoded, term);
@@ -26,7 +28,13 @@ void weir::fuzz(Bytes input) {
       std::vector<std::uint32_t> tags;
       index.match(event.bytes(), tags);
       WEIR_CHECK(filter->accepts(event.view()) == expected && tags.size() == expected);
+      if (events.size() < Matches::kMaxEvents) events.emplace_back(event.bytes());
     }
   }
   index.remove(handle);
+  match::BareBitTable bits;
+  bits.put(0, *filter);
+  WEIR_CHECK(events.empty() || bits.first_disagreement(events).empty());
+  bits.clear();
+  WEIR_CHECK(bits.holds_nothing());
 }

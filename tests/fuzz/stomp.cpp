@@ -100,7 +100,8 @@ class SilentCluster final : public Environment {
   void turn() {
     for (Client* client : clients_) client->harness.turn();
     if (!clients_.empty() && !std::exchange(has_replied_, true))
-      clients_.front()->harness.say("broker:1", wire::Welcome{"a1", 0, 700}, wire::Reply{1, "{}"});
+      clients_.front()->harness.say("broker:1", wire::Welcome{"a1", 0, 700, {}, wire::kClientVersions.newest},
+                                    wire::Reply{1, "{}"});
   }
 
  private:

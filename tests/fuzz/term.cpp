@@ -5,6 +5,7 @@
 #include "fuzz.h"
 #include "matching/index/index.h"
 #include "samples.h"
+#include "tests/support/bare_bit_table.h"
 
 void weir::fuzz(Bytes input) {
   Index index;
@@ -22,6 +23,8 @@ void weir::fuzz(Bytes input) {
   Index of_all;
   const std::optional<Filter> any = Filter::decode(input);
   if (any) of_all.add(*any, 0);
+  match::BareBitTable bits;
+  if (any) bits.put(0, *any);
   for (const Event& event : events_near(terms.back())) {
     std::vector<std::uint32_t> found, expected;
     index.match(event.bytes(), found);
@@ -33,6 +36,7 @@ void weir::fuzz(Bytes input) {
     found.clear();
     of_all.match(event.bytes(), found);
     WEIR_CHECK(!any || found.size() == !expected.empty());
+    WEIR_CHECK(bits.first_disagreement({std::string(event.bytes())}).empty());
   }
   for (const Index::Handle handle : handles) index.remove(handle);
 }

@@ -178,7 +178,8 @@ public final class JavaClient {
     private static String json(Object value) {
         if (value instanceof Map<?, ?> members)
             return members.entrySet().stream().map(member -> json(member.getKey()) + ":" + json(member.getValue())).collect(Collectors.joining(",", "{", "}"));
-        return value instanceof String text ? '"' + text.replace("\\", "\\\\").replace("\"", "\\\"").replace("\n", "\\n") + '"' : value.toString();
+        if (value instanceof List<?> elements) return elements.stream().map(JavaClient::json).collect(Collectors.joining(",", "[", "]"));
+        return value instanceof String text ? '"' + text.replace("\\", "\\\\").replace("\"", "\\\"").replace("\n", "\\n") + '"' : String.valueOf(value);
     }
 
     private static void say(Map<String, Object> line) {

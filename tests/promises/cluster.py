@@ -107,7 +107,7 @@ class Cluster:
             self.groups = {}
             print("*** CUTS WILL NOT PART ETCD'S MEMBERS: that takes root, and NAT in the kernel. ***")
         self.start(*self.of)
-        self.is_released or self.launcher.init()  # The first release founds a cluster by itself.
+        self.launcher.init()
 
     def use_program(self, weir: str) -> None:
         """Nodes, clients and commands that start from now on are that program."""
@@ -212,6 +212,21 @@ class Cluster:
         self.warm()
         for name in self.paused & set(names):
             self.fault("resume", node=name), self.paused.discard(name), self.process[name].send_signal(signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def starving(self, name: str, share: float, period: float) -> Iterator[None]:
+        """Meanwhile its present process runs for only that share of each period. Do not pause it too."""
+        process, is_over = self.process[name], threading.Event()
+
+        def ration() -> None:
+            while not is_over.wait(share * period):
+                process.send_signal(signal.SIGSTOP), sleep((1 - share) * period), process.send_signal(signal.SIGCONT)
+        self.warm(), self.fault("starve", node=name, share=share, period=period)
+        thread = self.record.spawn(ration)
+        try:
+            yield
+        finally:
+            is_over.set(), thread.join()
 
     def replace(self, name):
         """Starts a broker that is dead or paused at a new address, with an empty folder. Returns its old machine."""
@@ -371,13 +386,14 @@ class Cluster:
         return present - began - needs_every_log * sum(max(0, min(until, present) - max(since, began)) for since, until in self.outages)
 
     def order(self, *words, limit=40, credential=None, host=None, first=None, **notes):
-        """A command is killed at the limit, which is a breach. A widening or a deletion must wait for its logs, so its clock stops
-        while the check keeps one away."""
+        """A command is killed at the limit, which is a breach. A deletion, or an entitlement that admits further events, must wait for
+        its logs, so its clock stops while the check keeps one away."""
         began, output = self.record.time(), None
+        needs_every_log = "widens" in notes or "admits_more" in notes or words[:2] in (("session", "delete"), ("publisher", "delete"))
         environment = os.environ | {"WEIR_CREDENTIAL": credential or self.operator} | (self.preload | {"SOURCE_HOST": host} if host else {})
         child = self.launcher.spawn(self.weir, *words, "--server", self.servers(first), stdout=-1, stderr=-1, env=environment)
         while output is None:
-            if (left := limit - self.time_counted(began, "widens" in notes or words[:2] == ("session", "delete"))) <= 0:
+            if (left := limit - self.time_counted(began, needs_every_log)) <= 0:
                 child.kill()
             with contextlib.suppress(subprocess.TimeoutExpired):
                 output = child.communicate(timeout=max(left, 0.05))
@@ -393,7 +409,8 @@ class Cluster:
         except ValueError:
             answer = {"problems": [done.stderr[-300:]]}
         self.record.note("status", began=began, code=done.returncode, problems=answer.get("problems", [str(answer)])[:6],
-                         brokers=[broker["name"] for broker in answer.get("brokers", [])])
+                         brokers=[broker["name"] for broker in answer.get("brokers", [])],
+                         retired=[broker["name"] for broker in answer.get("brokers", []) if broker["retired"]])
         return done.returncode == 0
 
     def holders(self):

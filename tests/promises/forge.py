@@ -2,10 +2,11 @@
 import copy
 import itertools
 import json
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from judge import NEVER, Event, Judge, Process
 from keyed_judge import KeyedJudge
+from selector import accepts
 
 
 def reconnect_before(judge: Judge, event: Event) -> None:
@@ -59,6 +60,14 @@ def forgeries(judge):
                 return True
         return False
 
+    def outdated_by(place: int) -> Iterator[int]:
+        """The deliveries just before that answer which its change would have altered."""
+        answer = sub.got[place][1]
+        text = next(change.get("filter", "FALSE") for (_, change), (_, its) in changes if its is answer)
+        for before in itertools.takewhile(lambda near: sub.got[near][1]["type"] == "event", range(place - 1, 0, -1)):
+            if (answer["id"] in sub.got[before][1]["subscriptions"]) != accepts(text)(*event_at(sub, before).view):
+                yield before
+
     sub = pick("sub", lambda one: one.client == "cli" and one.tenant == "main" and not one.signals and one is judge.lives[one.life][0])
     pub = pick("pub", lambda one: one.client == "cli" and one.advertisement)
     events, acks = places(sub, "event"), places(sub, "ack")
@@ -84,11 +93,14 @@ def forgeries(judge):
         yield "events of two STOMP connections change places", "order", life
     alter(sub, at, subscriptions=sub.got[at][1]["subscriptions"] + [77])
     yield "a delivery names a subscription too many", "exact", life
-    for place in acks[:40]:
-        sub.got.insert(place - 8, sub.got.pop(place)) if all(line["type"] == "event" for _, line in sub.got[place - 8:place]) else None
-    yield "answers to changes come too early", "exact", life
+    place, before = next((place, before) for place in acks for before in outdated_by(place))
+    sub.got.insert(before, sub.got.pop(place))
+    yield "the answer to a change comes too early", "exact", life
     alter(sub, at, attributes=sub.got[at][1]["attributes"] | {"mkt": "X"})
     yield "an attribute is altered", "genuine", life
+    for place in [place for place in events if any(isinstance(value, list) for value in sub.got[place][1]["attributes"].values())][:1]:
+        alter(sub, place, attributes={name: [*value, 0] if isinstance(value, list) else value for name, value in sub.got[place][1]["attributes"].items()})
+        yield "an array gains an element", "genuine", life
     alter(sub, next(place for place in acks if sub.got[place][1]["op"] == "modify"), type="error", code="unknown_subscription")
     yield "a subscription is forgotten", "state", life
     del sub.got[acks[0]]
@@ -105,6 +117,9 @@ def forgeries(judge):
     yield "a listing lacks the acknowledged subscriptions", "listing", life
     restart_before(judge, sub, owed[0], {"type": "status", "state": "connected", "resumed": False})
     yield "a resumed session is called new", "resumed", life
+    later = restart_before(judge, sub, owed[0], {"type": "status", "state": "connected", "resumed": True})
+    judge.processes[sub.number].got.append((later.began - 1e-6, {"type": "fatal", "code": "session_expired", "message": ""}))
+    yield "a session is opened after an earlier process was told that it had ended", "end_forgotten", life
     restart_before(judge, sub, owed[0], {"type": "caught_up"}).began = event_at(sub, owed[0]).acked + 1e-6
     yield "a process is told too soon that it has caught up", "caught_up", life
     for step, said, rule in (("create", "session_exists", "deleted_tenant"), ("resume_before", "connected", "deleted_tenant"),
@@ -112,6 +127,11 @@ def forgeries(judge):
                              ("holder", "fenced", "open_mode"), ("resume", "no_such_session", "open_mode")):
         judge.notes["turnover"].append({"step": step, "said": said, "time": 1})
         yield f"the step {step} of a tenant's turnover is told {said}", rule, life
+    judge.notes["turnover"].append({"step": "create", "said": None, "time": 1})
+    yield "a step of a tenant's turnover is never answered", "recovery", life
+    judge.notes["allow"].append({"code": "data_lost", "nodes": [], "time": 0})
+    judge.notes["turnover"].append({"step": "old_credential", "said": "connected", "time": 1})
+    yield "a deleted tenant's credential is accepted after a loss", "deleted_tenant", life
     first, second = places(pub, "ack")[:2]
     alter(pub, second, id=pub.got[first][1]["id"])
     yield "two events have one ID", "ids", life
@@ -142,6 +162,10 @@ def forgeries(judge):
     judge.notes["fault"] += [{"what": "kill", "node": "z1", "time": 0}]
     judge.notes["order"] += [{"words": ["drain", "z1", "--retire"], "code": 1, "began": -62, "time": -61}]
     yield "status exits 0 while a broker is dead, long after an order to retire it failed", "status", life
+    for order in {"words": ["drain", "a1", "--retire"]}, {"words": ["recover"], "retires": ["a1"]}:
+        judge.notes["fault"] += [{"what": "kill", "node": "a1", "time": 0}]
+        judge.notes["order"] += [order | {"code": 1, "began": 0, "time": 0.01}]
+        yield f"status exits 0 while a broker is dead, just after {order['words']} failed to retire it", "status", life
     judge.notes["expect"].append({"rule": "one_failure", "why": "", "began": sub.got[at][0], "limit": 0.001, "sent": {sub.number: len(sub.sent) + 1}})
     yield "a client waits for too long", "one_failure", life
     judge.notes["node_exit"].append({"node": "a1", "code": -6, "expected": False, "log": "", "time": 1})
@@ -161,6 +185,8 @@ def forgeries(judge):
     yield "a wider entitlement ends a session", "needless_end", growing.life
     if any(process.role == "screen" for process in judge.processes.values()):
         yield from keyed_forgeries(judge)
+        yield from ((name, "expiry", life) for name in expiring_forgeries(judge))
+    yield from ((name, "overload", life) for name in overload_forgeries(judge, pub))
     yield from ((name, rule, life) for name, rule in sequenced_forgeries(judge))
     judge.notes["order"].append(widening | {"code": -9})
     yield "a widening is killed at its time limit", "crash", life
@@ -174,7 +200,7 @@ def forgeries(judge):
                      key=lambda one: sum(is_stored(*item) for item in one.got))
         for process in judge.lives[absent.life]:
             process.got[:] = [item for item in process.got if not is_stored(*item)]
-        yield "what the first release stored never comes", "upgrade", absent.life
+        yield "what the last release stored never comes", "upgrade", absent.life
     for processes in list(judge.lives.values()):
         for old, new in zip(processes, processes[1:]):
             if old.code == 0 and old.client == "cli" and places(old, "event") and places(new, "event"):
@@ -214,6 +240,11 @@ def sequenced_forgeries(judge: Judge) -> Iterator[tuple[str, str]]:
     yield "a tick that was called a duplicate never comes", "sequence"
     add(10**6, sender, got=ending("fenced"))
     yield "a standby takes the name from a living holder", "standby"
+    connected = {"type": "status", "state": "connected", "broker": "a1", "address": "127.1.0.1:7400"}
+    add(10**6, sender, name="forged", began=-9, got=[(-8, connected), *ending("fenced")], signals=[(-10, "SIGCONT")])
+    judge.notes["fault"] = [{"what": "kill", "node": "z1", "time": answered - .1},  # An upgrade's own faults would be a true excuse.
+                            {"what": "cut", "these": ["z2"], "those": ["127.9.0.0/16"], "time": answered - .1}]
+    yield "a standby takes the name from a living holder while other brokers fail", "standby"
     remove_ticks(tick["tick"], tick["tick"]), add(first.number - .5, first, got=ending("data_lost"))
     yield "an accepted gap swallows a tick of a stream that lost nothing", "gap"
     judge.notes["allow"].append({"code": "data_lost", "nodes": [], "time": NEVER}), add(10**6, last, got=ending("data_lost"))
@@ -266,6 +297,54 @@ def keyed_forgeries(judge):
     prying.tenant, prying.options = "tiered", screen.options | {"from": withheld, "filters": ["level >= 0"], "leaves": False}
     prying.got = [(screen.got[at][0], {"type": "ack", "op": "subscribe", "id": 1})]
     yield "a replay begins at an ID that is withheld", "replay", screen.life
+
+
+def expiring_forgeries(judge: Judge) -> Iterator[str]:
+    meters, gauges = ([process for process in judge.processes.values() if process.role == role] for role in ("meter", "gauge"))
+    event_ids = {answer.get("id") for meter in meters for _, answer in meter.answers()}
+
+    def is_expiry(line: dict) -> bool:
+        return line["type"] == "left" and line["id"] not in event_ids
+
+    def remove(processes: list[Process], is_removed: Callable[[dict], bool]) -> None:
+        for process in processes:
+            process.got[:] = [item for item in process.got if not is_removed(item[1])]
+
+    def give_time_to_live(text: str) -> None:
+        for meter in (meter for meter in meters if "key-ttl" in meter.options):
+            changed = judge.processes[meter.number] = copy.copy(meter)
+            changed.options = meter.options | {"key-ttl": text}
+
+    def is_of_a_snapshot(line: dict) -> bool:
+        return line["type"].startswith("snapshot")
+    gauge = max((one for one in gauges if not one.options["conflate"]), key=lambda one: len(one.got))
+    at = next(at for at, (_, line) in enumerate(gauge.got) if is_expiry(line))
+    remove([gauge], lambda line: is_expiry(line) or is_of_a_snapshot(line))
+    yield "one session is told of no expiry"
+    remove([one for one in gauges if one.options["conflate"]], is_expiry)
+    yield "a conflating session is told of no expiry"
+    remove(gauges, is_expiry)
+    yield "nobody is told of any expiry"
+    gauge.got.insert(at, gauge.got[at])
+    yield "an expiry is told twice"
+    give_time_to_live("60s")
+    yield "keys expire too soon"
+    judge.notes["order"].append({"words": [], "deletes_publisher": ["feeds", "meter"], "code": 0, "began": gauge.got[at][0], "time": gauge.got[at][0]})
+    yield "a publisher goes on after its name was deleted"
+    give_time_to_live("0s")
+    judge.notes["status"] += [{"code": 0, "began": NEVER, "time": 0}] * 10
+    yield "keys outlast their time in a healthy cluster"
+
+
+def overload_forgeries(judge: Judge, like: Process) -> Iterator[str]:
+    """The calm start of a record has no overload, so this makes one up."""
+    def add(number: int, **fields: object) -> None:
+        process = judge.processes[number] = copy.copy(like)
+        process.__dict__.update({"number": number, "name": "forged", "sent": [], "signals": [], "ended": NEVER, "is_finished": True} | fields)
+    for name, drops in ("is lost", [0, 2]), ("comes twice", [0, 1, 1, 2]), ("comes out of order", [0, 2, 1]), ("is cut off at the end", [0, 1]):
+        add(10**6, role="wave", sent=[(1, {"drop": n, "wanted": True}) for n in range(3)], got=[(2, {"type": "ack", "id": f"f:{n}"}) for n in range(3)])
+        add(10**6 + 1, role="sieve", options={"wave": "forged"}, got=[(3, {"type": "event", "id": f"f:{n}", "attributes": {"drop": n}}) for n in drops])
+        yield f"an event of an overload {name}"
 
 
 def try_all(path):

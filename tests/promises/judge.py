@@ -4,7 +4,9 @@ import collections
 import json
 import math
 
+from expiring_judge import ExpiringJudge
 from keyed_judge import KeyedJudge
+from overload import judge_waves
 from selector import accepts, number_of, view
 from sequenced_judge import SequencedJudge
 from tenant_turnover import judge_turnover
@@ -12,7 +14,7 @@ from tenant_turnover import judge_turnover
 NEVER = math.inf
 # Each rule, and the promises of PROMISES.md that a breach of it breaks.
 RULES = {
-    "missing": "B1 B2 B7 B8 B9 B13 B14 B15 D2 D7 D13 D20 D21 D22 D24 D35 D41 D48 D49 E1 E2 E3",
+    "missing": "B1 B2 B7 B8 B9 B13 B14 B15 D2 D7 D13 D20 D21 D22 D24 D35 D41 D48 D49 E1 E2 E3 E10 E13 E14",
     "late": "B9 B13 D7",
     "hole": "B2 B9 B13 B15 D15 D48",
     "repeat": "B3 B13 D10",
@@ -22,9 +24,9 @@ RULES = {
     "overtaken": "B4 B13 D37",
     "fenced_by_the_dead": "B13 D16 D60",
     "lost_with_auto": "B2 B13",
-    "exact": "B5 B6 B13 D8",
+    "exact": "B5 B6 B13 D8 E10",
     "state": "B8 B13 B14 B15 D8 D13 D24",
-    "genuine": "B13 D11 D51",
+    "genuine": "B13 D11 D51 E10",
     "refused_but_delivered": "B13 D3",
     "answer": "B7 B13 D1 D38",
     "ids": "B3 B13 B14 D4 D24",
@@ -56,7 +58,7 @@ RULES = {
     "conflation": "B13 D52",
     "replay": "D53",
     "time": "D54",
-    "sequence": "B2 B3 B4 B13 D55",
+    "sequence": "B2 B3 B4 B13 D55 E11",
     "standby": "D56",
     "site_down": "D57",
     "gap": "D15 D59 E3",
@@ -67,6 +69,9 @@ RULES = {
     "resumed": "D59",
     "open_mode": "D59",
     "deleted_tenant": "D30 D64",
+    "expiry": "B13 D50 D51 E12 E15",
+    "starved": "E13",
+    "overload": "B2 B3 B4 B5 B7 E14",
 }
 
 
@@ -89,7 +94,7 @@ class Event:
 
 
 class Judge:
-    began_released = False  # Whether the first release made the session that is being judged.
+    began_released = False  # Whether the last release made the session that is being judged.
 
     def __init__(self, path, until=NEVER):
         self.processes, self.notes = {}, collections.defaultdict(list)
@@ -150,7 +155,7 @@ class Judge:
             "widens" in order and self.widenings[order["widens"]].append(order)
             self.counts["widenings"] += "widens" in order and order["code"] == 0
         self.judge_publishers(), self.judge_ends(), self.judge_cluster(), KeyedJudge(self).run(only_lives), SequencedJudge(self).run()
-        judge_turnover(self)
+        judge_turnover(self), ExpiringJudge(self).run(), judge_waves(self)
         ids = {}
         for breaches, admitted, counts, seen_ids in (Life(self, life).run() for life in list(self.lives) if not only_lives or life in only_lives):
             self.breaches += breaches
@@ -251,6 +256,9 @@ class Judge:
                 self.counts[f"ended with {code}"] += 1
                 if code == "fenced" and process.role == "sender":
                     continue  # The rule `standby` judges that.
+                if code == "fenced" and any(order.get("deletes_publisher") == [process.tenant, process.name]
+                                            and process.began < order["began"] < time for order in orders):
+                    continue
                 if code == "fenced" and not any(process.number < other.number and other.began < time for other in processes):
                     if any(other.number < process.number and other.ended > time - 150 for other in processes):
                         self.broke("fenced_by_the_dead", time, "fenced, though no other process of that name was alive", process)
@@ -276,7 +284,9 @@ class Judge:
 
     def is_retired(self, node, down_since, status):
         """Whether an order to retire it may have been in force while that status ran. A mere drain is no excuse, and
-        nor is an order that failed more than a minute before the broker went down."""
+        nor is an order that failed more than a minute before the broker went down. The status itself must call it retired."""
+        if node in status.get("brokers", []) and node not in status.get("retired", []):
+            return False
         if any(node in order.get("retires", []) and order["began"] < status["time"] for order in self.notes["order"]):
             return True
         orders = [order for order in self.notes["order"]
@@ -369,8 +379,8 @@ class World:
         return World(filters, self.entitlement, *(self.sure | {key}, self.maybe | {key}) if key else (self.sure, self.maybe))
 
     def matches(self, event, is_entitled):
-        numbers, strings, booleans = event.view
-        found = [id for id, test in self.tests if test(numbers, strings, booleans)]
+        numbers, strings, booleans, members = event.view
+        found = [id for id, test in self.tests if test(numbers, strings, booleans, members)]
         return found if not found or is_entitled(self.entitlement, event) else []
 
 
@@ -387,8 +397,10 @@ def number_in(id: str) -> int:
     return int(id.rpartition(":")[2])
 
 
-def is_same(sent, got, is_text):
+def is_same(sent, got, is_text, gets_arrays_as_text):
     def same(a, b):
+        if isinstance(a, list):
+            return b == json.dumps(a, separators=(",", ":"), ensure_ascii=False) if gets_arrays_as_text else repr(a) == repr(b)
         if not is_text or isinstance(a, str) and isinstance(b, str):
             return type(a) is type(b) and repr(a) == repr(b)
         text, value = (a, b) if isinstance(a, str) else (b, a)
@@ -430,29 +442,30 @@ class Life(Judge):
         judge, first, place = self.judge, self.processes[0], 0
         opened = min(process.opened for process in self.processes)
         worlds = [World({}, text) for text in judge.entitlements(first.tenant, first.began, opened)]
-        newest, ending, overtaken = {}, None, set()
+        newest, ending, told_at, overtaken = {}, None, NEVER, set()
         closed = {}  # For each publisher, the last event that a clean close has covered, and the process that closed.
         for index, process in enumerate(self.processes):
             answered, latest, had, count = 0, {}, {}, sum(line["type"] == "event" for _, line in process.got)
             self.counts.update({"deliveries": count, f"deliveries through {process.client}": count})
-            inherited = worlds
+            inherited, gets_text = worlds, process.is_stomp or process.is_released
             self.check_resumed(index)
             replaced = min((later.opened for later in self.processes[index + 1:]), default=NEVER) if process.opened < NEVER else NEVER
             revoked = judge.revoked.get(process.credential, NEVER)
             outdated = min((order["time"] for order in judge.notes["order"] if order.get("tenant") == first.tenant and order["code"] == 0
                             and order["began"] > opened and order["entitlement"] not in judge.entitlements(first.tenant, first.began, opened)), default=NEVER)
-            if ending and process.opened < NEVER and not any(order.get("deletes") == process.life and order["began"] < process.opened
-                                                             for order in judge.notes["order"]):
+            # A process that was displaced while it was paused may be told only after its successor has opened the session.
+            if told_at < process.began and process.opened < NEVER \
+                    and not any(order.get("deletes") == process.life and order["began"] < process.opened for order in judge.notes["order"]):
                 self.broke("end_forgotten", process.opened, f"was opened after an earlier process was told {ending}", process)
             for time, line in process.got:
                 place += 1
                 if line["type"] == "event":
                     event = judge.events.get(int(line["attributes"].get("u", 0)))
-                    if not event or event.sent > time or (event.compared is not line["attributes"]
-                                                          and not is_same(event.attributes, line["attributes"], process.is_stomp or event.process.is_stomp)):
+                    if not event or event.sent > time or (event.compared is not line["attributes"] and not is_same(
+                            event.attributes, line["attributes"], process.is_stomp or event.process.is_stomp, gets_text)):
                         self.broke("genuine", time, f"got {str(line)[:300]}, which was sent as {event and str(event.attributes)[:300]}", process)
                         continue
-                    event.compared, name = event.compared if process.is_stomp else line["attributes"], (line["id"], event.u)
+                    event.compared, name = event.compared if gets_text else line["attributes"], (line["id"], event.u)
                     if event.refused:
                         self.broke({"fenced": "fencing", "revoked": "revocation"}.get(event.refused, "refused_but_delivered"), time,
                                    f"got {name}: {event.refused}", process)
@@ -475,17 +488,14 @@ class Life(Judge):
                     elif seen and event.source in closed and event.rank <= closed[event.source][0]:
                         closer = closed[event.source][1]
                         closing = closer.ended - min(sent for sent, signal in closer.signals if signal == "SIGTERM")
-                        if closer.is_released and closing > 1.99:
-                            self.admit("the first release's `weir sub` exits 0 when it gives up closing", time, str(closer))
-                        else:
-                            self.broke("gave_up_closing" if closer.client == "cli" and closing > 1.99 else "repeat_after_close", time,
-                                       f"got {name} again, though process {closer.number} had exited 0, {closing:.2f} s after SIGTERM", process)
+                        self.broke("gave_up_closing" if closer.client == "cli" and closing > 1.99 else "repeat_after_close", time,
+                                   f"got {name} again, though process {closer.number} had exited 0, {closing:.2f} s after SIGTERM", process)
                     elif not seen and event.rank < newest.get(event.source, event).rank and not self.lossy:
                         self.broke("order", time, f"got {name} for the first time, though an earlier process had a later one", process)
                     if seen:
                         self.counts["repeats to a later process"] += 1
                     elif self.began_released and any(event.acked < note["time"] < time for note in judge.notes["upgrade"]):
-                        self.counts["deliveries of what the first release stored"] += 1
+                        self.counts["deliveries of what the last release stored"] += 1
                     self.first_seen.setdefault(event.u, place)
                     had[event.source] = max(event.rank, had.get(event.source, event.rank))
                     if event.rank >= newest.get(event.source, event).rank:
@@ -500,6 +510,9 @@ class Life(Judge):
                     for base in {world.entitlement for world in fitting}:
                         self.note_widening(base, event)
                     worlds = fitting or worlds
+                    if fitting and event.view[3]:
+                        self.counts["deliveries for a test on an array"] += any(
+                            word in fitting[0].filters[id] for id in line["subscriptions"] for word in ("[", "IN tags"))
                     if before and len(worlds) == 1:
                         self.find_hole(process, time, before, event, worlds[0])
                     latest[event.source] = event, worlds[0] if len(worlds) == 1 else None, len(self.changes)
@@ -552,7 +565,7 @@ class Life(Judge):
             elif process.client == "stomp-auto" and not process.is_finished:
                 self.lossy.append((process, dict(newest)))
             if process.fatal and process.fatal[1]["code"] in ("entitlement_changed", "data_lost", "session_expired"):
-                ending = process.fatal[1]["code"]
+                ending, told_at = process.fatal[1]["code"], min(told_at, process.fatal[0])
         self.worlds = worlds
         return True
 

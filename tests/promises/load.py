@@ -26,7 +26,10 @@ TENANTS = {"feeds": ["--rights", "publish,public-names"],
            "moving": ["--entitlement", "qty < 700"],
            "growing": ["--entitlement", "qty < 100 AND u > 0"],
            "private": ["--rights", "publish"],
-           "tiered": ["--entitlement", "tier < 7"]}
+           "tiered": ["--entitlement", "tier < 7"],
+           "dear": ["--rights", "publish,subscribe"],
+           "unbounded": ["--rights", "publish,subscribe", "--max-filter-work", "0"]}
+TAGS = ["halt", "late", "odd lot", "é'x", "7", 7, 7.5, True, None, ["halt"]]
 ENDS_FOR_GOOD = ("entitlement_changed", "data_lost", "session_expired")
 
 
@@ -53,7 +56,24 @@ def make_event(rng):
     return event
 
 
-def make_filter(rng):
+def make_arrays(rng: random.Random) -> dict:
+    """A filter must also reject the attributes that only look like arrays."""
+    book = [[round(middle() + rng.uniform(-20, 20), 2), rng.randrange(1000)] for _ in range(rng.randrange(3))]
+    arrays = {"tags": rng.sample(TAGS, rng.randrange(4)) if rng.random() < .9 else rng.choice(["halt", '["halt"]', 7]), "book": book,
+              "legs": [{"side": rng.choice(["buy", "sell", None]), "size": rng.randrange(10)} for _ in range(rng.randint(1, 2))]}
+    return {name: value for name, value in arrays.items() if rng.random() < .6}
+
+
+def make_array_test(rng: random.Random) -> str:
+    low, member = round(middle() + rng.uniform(-22, 10), 2), rng.choice(["'halt'", "'odd lot'", "'é''x'", "'7'", "7", "7.0", "7.5", "TRUE"])
+    return rng.choice([f"{member} IN tags", f"{member} IN tags AND 'late' NOT IN tags", f"NOT ({member} IN tags) AND qty < 200",
+                       f"book[0][0] BETWEEN {low} AND {low + 12:.2f}", "book[1][1] > 600 OR tags[2] = 'halt' OR 'halt' IN tags[0]",
+                       "legs[0].side = 'buy' AND legs[1].size >= 5", "legs[1] IS NOT NULL AND legs[1].side IS NULL"])
+
+
+def make_filter(rng, with_arrays):
+    if with_arrays and rng.random() < .15:
+        return make_array_test(rng)
     low = round(middle() + rng.uniform(-22, 18), rng.choice([0, 2]))
     symbols = lambda most: "sym IN (" + ", ".join(map(quote, rng.sample(SYMBOLS, rng.randint(1, most)))) + ")"
     band, floor = f"px BETWEEN {low} AND {round(low + rng.uniform(0, 12), 2)}", rng.randrange(1000)
@@ -70,7 +90,7 @@ def make_filter(rng):
 
 def flags(options):
     """The words for `weir pub` or `weir sub` that stand for those options."""
-    words = [f"--{name}={options[name]}" for name in ("key", "from", "sequence", "resume-after") if name in options]
+    words = [f"--{name}={options[name]}" for name in ("key", "key-ttl", "from", "sequence", "sequence-epoch", "resume-after", "set") if name in options]
     words += [f"--{name}" for name in ("leaves", "standby", "create", "resume", "accept-gap", "list", "caught-up") if options.get(name)]
     return words + ([f"--conflate={options['conflate'] * 1000:.0f}ms"] if options.get("conflate") else []) + options.get("filters", [])
 
@@ -78,18 +98,18 @@ def flags(options):
 class Process:
     numbers = itertools.count(1)
 
-    def __init__(self, actor, more_options=None, on_event=None):
+    def __init__(self, actor, more_options=None, on_event=None, at=None):
         load, cluster, options = actor.load, actor.load.cluster, actor.options | (more_options or {})
-        role = "pub" if actor.role in ("pub", "quoter", "sender") else "sub"
-        self.on_event, is_released = on_event, cluster.is_released
+        role = "pub" if actor.role in ("pub", "quoter", "sender", "meter", "wave") else "sub"
+        self.on_event, self.is_released = on_event, cluster.is_released
         self.number, self.record, self.credential = next(self.numbers), cluster.record, load.credentials[actor.tenant]
         self.sent = self.answered = 0
         self.fatal, self.is_open, self.broker, self.is_paused = None, False, None, False
         self.deaf_until, self.acknowledged, self.refused_for_room = 0, 0, 0
         self.latest_ids = collections.deque(maxlen=1000)
-        at = actor.rng.choice(cluster.site(actor.site) or cluster.brokers)
+        at = at or actor.rng.choice(cluster.site(actor.site) or cluster.brokers)
         if actor.kind == "cli":
-            words = ["pub", "--name", actor.name, *["--advertise", actor.advertisement] * bool(actor.advertisement)] \
+            words = ["pub", *["--name", actor.name] * ("is_unnamed" not in options), *["--advertise", actor.advertisement] * bool(actor.advertisement)] \
                 if role == "pub" else ["sub", "--session", actor.name, "--stdin"]
             command = [cluster.weir, *words, *flags(options), "--json", "--server", cluster.servers(at)]
         elif actor.kind == "java":
@@ -101,7 +121,7 @@ class Process:
                        actor.name, actor.advertisement, json.dumps(options)]
         self.record.note("start", self.number, role=actor.role, client=actor.kind, tenant=actor.tenant, name=actor.name, life=actor.life,
                          credential=identify(self.credential), advertisement=actor.advertisement, at=at, host=actor.host, options=options,
-                         is_released=is_released)
+                         is_released=self.is_released)
         with open(cluster.logs / "clients.log", "ab") as log:
             self.child = subprocess.Popen(command, stdin=-1, stdout=-1, stderr=log, env=os.environ | cluster.preload | {
                 "SOURCE_HOST": actor.host, "WEIR_CREDENTIAL": self.credential})
@@ -181,14 +201,14 @@ class Actor:
     def begin(self):
         if self.kind == "stomp-plain":
             self.life, self.live = next(self.lives), set()
-        takes_stock = self.kind == "cli" and self.role == "sub" and not self.load.cluster.is_released
+        takes_stock = self.kind == "cli" and self.role == "sub"
         self.process = Process(self, {"list": True, "caught-up": True} if takes_stock else {})
         if self.is_stomp and self.role == "sub":
             self.request()
 
     def run(self):
         load, rng = self.load, self.rng
-        if self.kind != "cli" and not (self.is_stomp and self.is_steady):  # Newer clients need newer brokers, and the release's gateway has known faults.
+        if self.kind != "cli" and not self.is_stomp:  # Brokers are upgraded before their clients.
             wait(lambda: not load.cluster.is_released, 600, 0.1)
         while not load.is_ending:
             if self.is_away and self.process:
@@ -216,12 +236,15 @@ class Actor:
             wait(lambda: not is_hot and now() < load.cluster.heat, pause, min(pause, 0.05))
 
     def request(self, process=None):
-        (process or self.process).send(self.next_event() if self.role == "pub" else self.next_change())
+        process = process or self.process
+        process.send(self.next_event(process) if self.role == "pub" else self.next_change())
 
-    def next_event(self):
+    def next_event(self, process):
         event = make_event(self.rng) | {"u": next(self.load.serials)}
         if self.is_stomp:
             return {name: value if isinstance(value, str) else json.dumps(value) for name, value in event.items()} | {"destination": "/topic/t"}
+        if self.kind != "java" and not process.is_released and self.rng.random() < .4:
+            event |= make_arrays(self.rng)
         return event | ({"": 1} if self.kind == "cli" and self.rng.random() < .003 else {})
 
     def next_change(self):
@@ -241,7 +264,7 @@ class Actor:
         if not self.is_stomp and rng.random() < .02:
             return {"op": op, "id": number, "filter": "px > AND 3"}
         op != "modify" and self.live.add(number)
-        return {"op": op, "id": number, "filter": make_filter(rng)}
+        return {"op": op, "id": number, "filter": make_filter(rng, with_arrays=not self.load.cluster.is_released)}
 
     def rest(self, seconds):
         wait(lambda: self.load.is_ending, seconds, min(0.1, seconds / 2))
@@ -330,8 +353,10 @@ class Load:
     def __init__(self, cluster, rng, python, java):
         self.cluster, self.rng, self.python, self.java = cluster, rng, python, java
         self.sequenced, self.spares_sequenced = [], False
+        self.awaited_step = None  # Of tenant_turnover.py.
         self.actors, self.serials, self.is_ending, self.credentials = [], itertools.count(1), False, {}
         self.revoked, self.tenant_lock, self.keyed = [], threading.Lock(), []
+        self.moving_entitlement = TENANTS["moving"][1]
         for tenant, options in TENANTS.items():
             entitlement = options[options.index("--entitlement") + 1] if "--entitlement" in options else "TRUE"
             done = cluster.order("tenant", "add", tenant, *options, tenant=tenant, entitlement=entitlement)
@@ -361,8 +386,10 @@ class Load:
         marks = [(actor.process, actor.process.sent) for actor in self.actors + self.keyed + self.sequenced
                  if actor.process and not actor.is_stomp and among(actor)]
         marks = [(process, sent) for process, sent in marks if process.is_alive() and not process.is_paused]
-        began = self.cluster.record.time()
+        began, step = self.cluster.record.time(), self.awaited_step
         is_met = wait(lambda: all(process.answered >= sent or not process.is_alive() or process.is_paused for process, sent in marks), limit, 0.05)
+        if rule == "recovery" and step and not wait(lambda: self.awaited_step is not step, began + limit - self.cluster.record.time(), 0.05):
+            self.cluster.record.note("turnover", step=step[0], said=None)
         self.cluster.record.note("expect", rule=rule, why=why, began=began, limit=limit, sent={process.number: sent for process, sent in marks})
         return is_met
 
@@ -390,12 +417,22 @@ class Load:
     def change_entitlement(self):
         with self.tenant_lock:
             text = f"qty {self.rng.choice('<>')} {self.rng.randrange(300, 700)} OR u = -{next(self.serials)}"
-            self.insist("tenant", "set", "moving", "--end-sessions", "--entitlement", text, tenant="moving", entitlement=text)
+            if self.replace_entitlement("moving", text, admits_more=True):
+                self.moving_entitlement = text
+
+    def narrow_entitlement(self) -> None:
+        """This admits no further event, so it must not wait for any log."""
+        with self.tenant_lock:
+            text = f"({self.moving_entitlement}) AND u > -{next(self.serials)}"
+            if self.replace_entitlement("moving", text):
+                self.moving_entitlement = text
+
+    def replace_entitlement(self, tenant: str, text: str, **notes: bool) -> bool:
+        return bool(self.insist("tenant", "set", tenant, "--end-sessions", "--entitlement", text, tenant=tenant, entitlement=text, **notes))
 
     def keep_widening(self, rng):
         """Widens one entitlement in steps, often just as a fault comes. Then it is made narrow again, which ends its sessions."""
         base, floor = TENANTS["growing"][1], 0
-        wait(lambda: not self.cluster.is_released, 600, 0.1)
         while True:
             for step in range(1, 14):
                 sleep(1), wait(lambda: now() < self.cluster.heat, rng.uniform(1, 8), 0.02)
@@ -403,7 +440,7 @@ class Load:
                     return
                 if step == 13:
                     base = f"qty < 100 AND u > {(floor := floor - 1)}"
-                    if not self.insist("tenant", "set", "growing", "--end-sessions", "--entitlement", base, tenant="growing", entitlement=base):
+                    if not self.replace_entitlement("growing", base, admits_more=True):  # Its floor is lower.
                         return
                     continue
                 if step < 7:

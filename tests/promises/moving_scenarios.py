@@ -1,4 +1,4 @@
-"""Faults while roles move by themselves, the loss of a site, and the upgrade from the first release."""
+"""Faults while roles move by themselves, the loss of a site, and the upgrade from the last release."""
 import re
 import signal
 
@@ -43,13 +43,19 @@ class MovingScenarios(StagedScenarios):
         return notices.find(pattern)
 
     def relays_move(self) -> None:
-        """A restart packs all streams onto one relay, which then sheds them in turn. A broker fails as the first child begins a move."""
+        """A relay restarts, and its children go back to it. A broker fails as the first of them begins that move."""
         cluster = self.cluster
-        self.power_off(*cluster.brokers), cluster.start(*cluster.brokers), wait(cluster.status, 30)
-        notices = Notices(cluster)
-        if not self.await_notice(notices, r" stream_(spread|packed) ", 30):
+        wait(cluster.status, 30)
+        relays = [broker["name"] for broker in cluster.last_status.get("brokers", [])
+                  if any(link["role"] == "relay" for link in (broker.get("report") or {}).get("links", []))]
+        if not relays:
+            return self.not_set_up("no broker was a relay")
+        relay, notices = self.rng.choice(relays), Notices(cluster)
+        cluster.kill(relay), self.await_notice(notices, r" (relay_changed) ", 10), cluster.start(relay)
+        notices, moved = Notices(cluster), rf" relay_changed ({relay})\b"
+        if not self.await_notice(notices, moved, 30):
             return self.not_set_up("no stream changed its relay")
-        self.strike_in_move("relays", cluster.brokers, len(notices.find(r" (relay_changed) ")) < len(cluster.brokers))
+        self.strike_in_move("relays", cluster.brokers, len(notices.find(moved)) < len(cluster.brokers))
 
     def sessions_move(self) -> None:
         """A broker joins, and one fails as a session group is given to it. Another then retires, to keep the cluster's size."""
@@ -112,20 +118,21 @@ class MovingScenarios(StagedScenarios):
                 cluster.order(*advice[1].split(), retires=brokers)
             return done.returncode == 0
         with cluster.logs_out_of_reach():
-            self.power_off(*nodes), cluster.retired.update(brokers), self.bounce_clients(), sleep(self.rng.uniform(1, 5))
+            self.power_off(*nodes), cluster.retired.update(brokers), self.bounce_clients()
+            self.beside(self.load.narrow_entitlement), sleep(self.rng.uniform(1, 5))
             if not wait(give_up, 60, 1):
                 self.record.note("stuck", what=f"site {site} could not be given up in 60 s")
         for name in nodes:  # A new machine takes the place of its etcd member.
             cluster.change_disk(name, "empty") if name in cluster.etcd else self.beside(self.load.insist, "drain", name, "--stopped")
         self.call_sessions_back(), sleep(5)
 
-    # ---- The first release ----
+    # ---- The last release ----
 
     def upgrade(self, weir: str) -> None:
         """The release fails over, and keeps events for absent sessions. Then all its brokers stop or crash, and that program starts."""
         cluster = self.cluster
         sleep(8), cluster.kill(name := self.anyone()), sleep(2), cluster.start(name), self.send_sessions_away(), sleep(8)
-        assert wait(cluster.status, 75, 0.3), "the first release did not recover"
+        assert wait(cluster.status, 75, 0.3), "the release did not recover"
         cluster.kill(*cluster.brokers, number=self.rng.choice([signal.SIGKILL, signal.SIGTERM])), cluster.kill(*cluster.etcd, number=signal.SIGTERM)
         self.record.note("upgrade")
         cluster.use_program(weir), cluster.start(*cluster.of), self.call_sessions_back()

@@ -1,5 +1,6 @@
 """Judges what the clients of sequenced_load.py got. Every tape must have each feed's ticks 1, 2, 3 and so on, whoever sent them."""
 import collections
+import ipaddress
 import math
 from typing import TYPE_CHECKING
 
@@ -7,6 +8,14 @@ if TYPE_CHECKING:
     from judge import Judge, Process
 
 MENDS = ("start", "resume", "mend", "room", "release")
+LEAST_ABSENCE = 0.25  # A holder that has lost its connection keeps the name for twice as long.
+
+
+def has_struck(fault: dict, broker: str, hosts: list[str]) -> bool:
+    """A fault in the network has two sides, of names, addresses and networks. One that names nothing may strike anything."""
+    places = [fault["node"]] if "node" in fault else [*fault.get("these", [broker]), *fault.get("those", [])]
+    networks = [ipaddress.ip_network(place, strict=False) for place in places if place[0].isdigit()]
+    return broker in places or any(ipaddress.ip_address(host) in network for host in hosts for network in networks)
 
 
 class SequencedJudge:
@@ -14,10 +23,15 @@ class SequencedJudge:
         self.judge = judge
         self.senders = [process for process in judge.processes.values() if process.role == "sender"]
         self.sent = {(process.name, line["tick"], process.number): time for process in self.senders for time, line in process.sent}
+        self.senders_of = collections.defaultdict(list)
+        for (feed, tick, sender), time in self.sent.items():
+            self.senders_of[feed, tick].append((sender, time))
         self.published: dict[tuple[str, int], tuple[int, str]] = {}  # The sender and the ID of each feed's tick.
         self.answered: dict[tuple[str, int], float] = {}  # When anybody was first told that it is saved.
         # Only ticks up to these can have been given up.
-        self.resumed_after = {process.name: process.options["resume-after"] for process in self.senders if "resume-after" in process.options}
+        self.resumed_after = {process.name: process.options.get("morning", 0) + process.options["resume-after"]
+                              for process in self.senders if "resume-after" in process.options}
+        self.first_resumption = min((process.began for process in self.senders if "resume-after" in process.options), default=math.inf)
 
     def run(self) -> None:
         for process in self.senders:
@@ -29,7 +43,7 @@ class SequencedJudge:
             if (answered := self.answered.get((feed, tick), math.inf)) < self.sent[feed, tick, sender]:
                 self.judge.broke("sequence", answered, f"tick {tick} of {feed} was called a duplicate before {id} was sent")
             earlier_sender, earlier_id = self.published.get((feed, tick - 1), (sender, ":-1"))
-            self.judge.counts["takeovers by a standby"] += earlier_sender != sender
+            self.judge.counts["takeovers by a standby"] += earlier_sender != sender and feed != "daily"
             if int(earlier_id.rpartition(":")[2]) >= int(id.rpartition(":")[2]):
                 self.judge.broke("sequence", self.sent[feed, tick, sender], f"tick {tick} is {id}, and the one before it {earlier_id}")
 
@@ -44,17 +58,31 @@ class SequencedJudge:
             key = process.name, line["tick"]
             self.answered[key] = min(time, self.answered.get(key, time))
             self.judge.counts["ticks called duplicates" if answer.get("duplicate") else "ticks published"] += 1
+            if answer.get("duplicate") and (time < self.first_resumption or line["tick"] > self.resumed_after.get(process.name, 0)) \
+                    and not any(sent < time and sender != process.number for sender, sent in self.senders_of[key]):
+                self.judge.broke("sequence", time, f"{line} was called a duplicate, though no other process had sent it", process)
             if not answer.get("duplicate"):
+                self.judge.counts["epochs begun"] += line.get("number") == 1
                 self.note_published(process, time, key, (process.number, answer["id"]))
         if process.fatal and process.fatal[1]["code"] == "fenced" and not self.may_have_seemed_dead(process, process.fatal[0]):
             self.judge.broke("standby", process.fatal[0], "lost its name, though nothing had failed", process)
 
     def may_have_seemed_dead(self, process: "Process", time: float) -> bool:
-        """Whether it was ever disturbed, or a fault has been made since status last exited 0, five seconds or more before."""
+        """Only what has happened since status last exited 0, five seconds or more before, counts. The holder must have been disturbed, or a
+        fault must have struck its broker or its link. Any other fault is an excuse only if the holder had to look for its stream."""
         healthy = max((note["began"] for note in self.judge.notes["status"] if note["code"] == 0 and note["time"] < time - 5), default=0)
         mended = max((note["time"] for note in self.judge.notes["mended"] if note["time"] < healthy), default=process.began)
-        return any(sent < time for sent, _ in process.signals) \
-            or any(mended < fault["time"] < time and fault["what"] not in MENDS for fault in self.judge.notes["fault"])
+        if any(mended < sent < time for sent, _ in process.signals):
+            return True
+        faults = [fault for fault in self.judge.notes["fault"] if mended < fault["time"] < time and fault["what"] not in MENDS]
+        # The last time that another process got the name, and what the holder knew until then.
+        taken_at, rival = max(((at, line) for other in self.senders if other.name == process.name and other.number != process.number
+                               for at, line in other.got if line.get("state") == "connected" and at < time + 1),
+                              key=lambda item: item[0], default=(time, {}))
+        states = [line for at, line in process.got if line["type"] == "status" and at < taken_at - LEAST_ABSENCE]
+        if not states or states[-1]["state"] != "connected" or states[-1]["broker"] != rival.get("broker", states[-1]["broker"]):
+            return bool(faults)
+        return any(has_struck(fault, states[-1]["broker"], [states[-1]["address"].rpartition(":")[0], process.host]) for fault in faults)
 
     def read_tape(self, processes: list["Process"]) -> None:
         reached: dict[str, int] = collections.Counter()

@@ -103,6 +103,58 @@ class Sender(SequencedActor):
         sleep(0.2), self.await_answers()
 
 
+class DailySender(SequencedActor):
+    """Its sequence is `number`, which begins again with each epoch. Its ticks go on rising, so tapes read it like any other feed."""
+    role, tenant, options = "sender", "feeds", {"sequence": "number", "standby": True}
+
+    def __init__(self, load: Load) -> None:
+        self.feed, self.newest, self.answered = self, 0, 0
+        self.days = [0]  # The tick before the first of each epoch.
+        self.resume_after: int | None = None
+        super().__init__(load, "cli", "daily", 0)
+
+    def run(self) -> None:
+        while not self.load.is_ending:
+            is_day_over = self.publish_for_a_while()
+            if self.load.is_ending:
+                self.await_answers()
+            self.stop()
+            if is_day_over and len(self.days) > 1 and self.rng.random() < .5:
+                self.publish_late()
+            is_day_over and self.days.append(self.newest)
+        self.is_finished = True
+
+    def publish_for_a_while(self) -> bool:
+        """Returns whether the process has had all its answers, after which the next may begin a new epoch."""
+        load, morning, options = self.load, self.days[-1], {"sequence-epoch": len(self.days)}
+        if self.process and self.process.fatal == "data_lost":
+            if self.resume_after is None:
+                self.answered = self.resume_after = max(self.answered, *(tape.highest.get(self.name, 0) for tape in tapes(load)))
+            options |= {"resume-after": self.resume_after - morning, "morning": morning}
+            sleep(0.5)
+        process = self.process = Process(self, options)
+        after, deadline = max(morning, self.answered - self.rng.choice([0, 3, 50])), now() + 1 + self.rng.expovariate(1 / 4)
+        while (now() < deadline or load.spares_sequenced) and process.is_alive() and not load.is_ending:
+            self.newest = max(self.newest, self.answered) + (process.sent - process.answered < MOST_UNANSWERED)
+            while after + process.sent < self.newest:
+                self.send(after + process.sent + 1, after + process.sent + 1 - morning)
+            sleep(0.01 if now() < load.cluster.heat else 0.1)
+        if self.rng.random() < .6:
+            wait(lambda: process.answered >= process.sent or not process.is_alive() or load.is_ending, 600)
+        self.answered = max(self.answered, after + process.answered)
+        return self.answered == self.newest > morning and not load.spares_sequenced and not load.is_ending
+
+    def publish_late(self) -> None:
+        """A process of the epoch before sends an old tick again, under a number that is higher than any so far."""
+        process = self.process = Process(self, {"sequence-epoch": len(self.days) - 1})
+        self.send(self.days[-1], 10**6)
+        wait(lambda: process.answered or not process.is_alive() or self.load.is_ending, 600)
+        self.stop()
+
+    def send(self, tick: int, number: int) -> None:
+        self.process.send({"feed": self.name, "tick": tick, "number": number, "sender": self.process.number})
+
+
 class Tape(SequencedActor):
     role, tenant = "tape", "main"
 
@@ -142,3 +194,4 @@ def start_sequenced_clients(load: Load) -> None:
     assert wait(lambda: all(tape.process and tape.process.acknowledged for tape in tapes(load)), 60), "the tapes could not subscribe"
     for site in sites:
         Feed(load, site, ["cli", "java" if load.java and not site else "cli"])
+    DailySender(load)

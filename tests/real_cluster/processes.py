@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 CRASH_SIGNS = ("Sanitizer", "runtime error", "invariant broken", "terminate called")
+THREADS_AFTER_STATE = 16  # Where /proc/PID/stat has the number of threads.
 
 Result = TypeVar("Result")
 
@@ -24,7 +25,9 @@ def poll(condition: Callable[[], Result], limit: float, step: float = 0.02) -> R
 
 
 def is_running(pid: int) -> bool:
+    """A killed process looks dead while its other threads still hold its sockets and locks, so they count too."""
     try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] != "Z"
+        state, *fields = Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()
+        return state != "Z" or int(fields[THREADS_AFTER_STATE]) > 1
     except (FileNotFoundError, ProcessLookupError):
         return False

@@ -150,7 +150,10 @@ class Harness final : public Network {
   static std::string describe(const wire::Change& change) {
     return fmt::format("change {} #{} {} [{}]", change.channel, change.number, change.id, change.selector);
   }
-  static std::string describe(const wire::Confirm& confirm) { return fmt::format("confirm {}", confirm.checkpoint); }
+  static std::string describe(const wire::Confirm& confirm) {
+    if (confirm.checkpoint == 0) return confirm.is_full ? "full" : "has room";
+    return fmt::format("confirm {}", confirm.checkpoint);
+  }
   static std::string describe(const wire::Close& close) {
     return fmt::format("{} {}", close.graceful ? "close gracefully" : "close", close.channel);
   }

@@ -21,16 +21,20 @@ class FakeClients : public NullPorts {
   }
 
   Duration input_delay(ConnectionId) const override { return delay_of_input; }
+  bool is_writable(ConnectionId) const override { return have_sockets_room; }
 
-  /// Returns what has been sent since the last call. "event 101 to 1:7 2:7,8" names channels and their subscriptions.
+  /// Returns what has been sent since the last call, except for receipts and positions.
+  /// "event 101 to 1:7 2:7,8" names channels and their subscriptions.
   std::vector<std::string> read(ConnectionId connection) {
     lines_.clear();
     Bytes frames = outputs_[connection].view();
     for (Bytes frame; wire::split_frame(frames, frame, frames.size()) == wire::Split::frame;) {
-      if (static_cast<std::uint8_t>(frame.front()) == raw(wire::ClientType::deliveries))
+      const auto type = static_cast<wire::ClientType>(frame.front());
+      if (type == wire::ClientType::receipt || type == wire::ClientType::position) continue;
+      if (type == wire::ClientType::deliveries)
         add_deliveries(frame.substr(1));
       else if (!wire::dispatch<wire::Opened, wire::Redirect, wire::Answered, wire::Refused, wire::Checkpoint,
-                               wire::Ended, wire::BookmarkSaved>(
+                               wire::Ended, wire::BookmarkSaved, wire::Existed>(
                    frame, [this](const auto& message) { lines_.push_back(text_of(message)); }))
         lines_.push_back("unknown frame");
     }
@@ -40,6 +44,7 @@ class FakeClients : public NullPorts {
 
   std::map<ConnectionId, std::size_t> unread;
   Duration delay_of_input{};
+  bool have_sockets_room = false;
 
  private:
   static std::string text_of(const wire::Opened& message) { return fmt::format("opened after {}", message.taken); }
@@ -52,6 +57,7 @@ class FakeClients : public NullPorts {
   static std::string text_of(const wire::BookmarkSaved& message) {
     return fmt::format("saved {} {}", message.number, name_of(message.code));
   }
+  static std::string text_of(const wire::Existed& message) { return fmt::format("existed {}", message.change); }
   static std::string text_of(const wire::Ended& message) { return fmt::format("ended {}", name_of(message.code)); }
 
   void add_deliveries(Bytes run) {
@@ -74,6 +80,15 @@ inline CompiledFilter compiled_for(const Account* account, std::string_view sele
   CompiledFilter compiled;
   EXPECT_EQ(FilterCompiler(account).compile(selector, compiled).code, Code::ok);
   return compiled;
+}
+
+inline FilterVersion add_indexed(FilterTable& filters, Session& session, wire::SubscriptionId id,
+                                 std::string_view selector, FilterTable::Phase phase) {
+  CompiledFilter compiled = compiled_for(session.account, selector);
+  const FilterVersion version = filters.add(session, id, compiled);
+  filters.index_queued();
+  filters.set_phase(version, phase);
+  return version;
 }
 
 /// A clock by which every piece of work takes the same time.
@@ -130,12 +145,16 @@ class EdgeEnvironment : public testing::Test, protected TestBroker {
 
   /// Sends the edge an event with one attribute, `x`. Its number is its offset, so the first is 101.
   void publish(std::int64_t x) { publish_event(Event().set("x", x)); }
-  void publish_event(const Event& content) {
+  /// All the copies are in one batch, which no round can divide.
+  void publish_event(const Event& content, Offset copies = 1) {
     const std::string event(content.bytes());
-    const wire::Publication publication{"publisher", head + 1, event};
     flow::EventWriter writer;
-    writer.add({head + 1, publication, wire::Dictionary().of(publication)});
-    send_batch({.to = head + 1, .events = writer.view()});
+    wire::Dictionary dictionary;
+    for (Offset offset = head + 1; offset <= head + copies; ++offset) {
+      const wire::Publication publication{"publisher", offset, event};
+      writer.add({offset, publication, dictionary.of(publication)});
+    }
+    send_batch({.to = head + copies, .events = writer.view()});
   }
 
   /// Answers every fence that the edge has sent.
@@ -218,7 +237,7 @@ class SessionsFixture : public EdgeEnvironment {
   SessionGroup* group;
 };
 
-/// Adds an attached Upstream, and the parts in delivery/.
+/// Adds an attached Upstream, and the parts in filters/, rounds/ and progress/.
 class DeliveryFixture : public SessionsFixture, private BatchSink {
  protected:
   DeliveryFixture() { pass_fences(); }
@@ -237,18 +256,13 @@ class DeliveryFixture : public SessionsFixture, private BatchSink {
     checkpoints.take_confirmations(listener);
   }
 
-  Version add_filter(Session& session, wire::SubscriptionId id, std::string_view selector,
-                     FilterTable::Phase phase = FilterTable::Phase::steady) {
-    const Version version = dispatcher.filters().add_in_force(session, id, compiled_for(session.account, selector));
-    dispatcher.filters().set_phase(version, phase);
-    return version;
+  FilterVersion add_filter(Session& session, wire::SubscriptionId id, std::string_view selector,
+                           FilterTable::Phase phase = FilterTable::Phase::steady) {
+    return add_indexed(dispatcher.filters(), session, id, selector, phase);
   }
 
   /// Runs a whole round. Returns whether it had time for all its events.
-  bool deliver_live() {
-    dispatcher.start_round();
-    return dispatcher.finish_round();
-  }
+  bool deliver_live() { return dispatcher.run_round(); }
 
   /// Publishes an event, and has the Dispatcher deliver it.
   virtual void deliver(std::int64_t x) {

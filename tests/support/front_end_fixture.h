@@ -79,9 +79,6 @@ struct FakeLogs : NameResolver::Logs, NameLimits::Counts, LoadMonitor::Load {
   bool is_down(BrokerId broker) const override { return broker == down; }
   bool knows(LogId log, std::string_view name) const override { return names.at(log).contains(name); }
   NameHolder holder_of(LogId, std::string_view) const override { return holder; }
-  std::optional<std::uint64_t> taken_from(LogId stream, std::string_view name, std::uint64_t) const override {
-    return knows(stream, name) ? std::optional(taken_from_each_publisher) : std::nullopt;
-  }
   LogId find(wire::Role role, std::string_view name) const override {
     for (const auto& [log, known] : names)
       if (is_stream(log) == (role == wire::Role::publisher) && known.contains(name)) return log;
@@ -108,7 +105,7 @@ struct FakeLogs : NameResolver::Logs, NameLimits::Counts, LoadMonitor::Load {
   std::size_t publishers_in(LogId stream) const override { return leads(stream) ? names.at(stream).size() : 0; }
   std::size_t publishers_of(const Account&) const override { return publishers_of_each_tenant; }
   Error check_quota(const Account& account, const Resource& resource) override {
-    const bool has_room = context.tenants.accounts.has_room(account, resource, 1, context.clock.now);
+    const bool has_room = context.tenants.accounts.has_room(account, resource, 1);
     return has_room ? Error{} : account.refusal(resource);
   }
   std::uint64_t fingerprint(std::uint64_t seed) const override { return seed + 31 * sessions(); }
@@ -137,7 +134,6 @@ struct FakeLogs : NameResolver::Logs, NameLimits::Counts, LoadMonitor::Load {
   NameHolder holder;  ///< Of every session.
   bool are_accepting = true, has_room = true;
   std::size_t publishers_of_each_tenant = 0;
-  std::uint64_t taken_from_each_publisher = 0;
   int recounts = 0;
   std::uint64_t loaded = 0, unsheddable = 0, unused_records = 0;
   LoadShedder::Weights session_weights;

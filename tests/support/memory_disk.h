@@ -15,6 +15,7 @@ struct MemoryDisk : Disk {
     for (const auto& [number, bytes] : files) numbers.push_back(number);
     return numbers;
   }
+  std::uint64_t copy_id() const override { return 0; }
   std::optional<std::string> read(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) override {
     if (do_reads_fail || !files.contains(segment)) return std::nullopt;
     const std::string& file = files.at(segment);

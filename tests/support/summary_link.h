@@ -7,8 +7,8 @@
 #include <map>
 
 #include "base/check.h"
-#include "matching/summary/exclusions.h"
 #include "matching/summary/merged.h"
+#include "matching/summary/remainder.h"
 
 namespace weir::summary {
 
@@ -80,7 +80,7 @@ struct Link {
 
   std::unique_ptr<Summary> summary;
   std::map<EntryId, Term> received;
-  std::map<EntryId, Filter> filters;  ///< The same, with their exclusions.
+  std::map<EntryId, Filter> filters;  ///< The same, with their remainders.
   Summary* parent = nullptr;
   std::map<EntryId, Summary::Member> in_parent;
 };

@@ -21,7 +21,8 @@ struct NullPorts : Network, Directory {
 /// The shared parts of a broker in a cluster of one, for unit tests. Whatever is sent on the link `self` can be read
 /// back.
 struct TestBroker {
-  TestBroker() {
+  /// Without `others`, jobs run as they are started.
+  explicit TestBroker(Workers* others = nullptr) : context{.workers = others ? *others : workers} {
     context.cluster.membership.members.resize(1);
     context.cluster.layout = Layout(context.cluster.membership, 0);
     context.cluster.self = BrokerId{0};
@@ -46,7 +47,7 @@ struct TestBroker {
     const Context& context;
   } clock_of_workers{context};
   InlineWorkers workers{&clock_of_workers};
-  Context context{.workers = workers};
+  Context context;
   Peers peers{context, null_ports};
   Placements placements{context.clock, context.cluster, null_ports};
   FlowTable flows{context, peers, placements};

@@ -1,25 +1,13 @@
 #include "bench/generator/drive/load_publisher.h"
 
 #include "bench/generator/verify/stamp.h"
+#include "bench/generator/workload/attributes.h"
 
 namespace weir::bench {
 namespace {
 
 constexpr int kMaxEventsInOneTurn = 2'000;  // Catching up must not stop the thread from reading.
 constexpr int kEventsInASlice = 256;
-
-Value to_value(const Datum& datum) {
-  switch (datum.kind) {
-    case Datum::Kind::text:
-      return datum.text();
-    case Datum::Kind::integer:
-      return datum.integer();
-    case Datum::Kind::real:
-      return datum.real();
-    default:
-      return datum.bits != 0;
-  }
-}
 
 }  // namespace
 
@@ -75,8 +63,7 @@ void LoadPublisher::write_next() {
   const Stamp stamp{static_cast<std::uint64_t>(source_->due()), index_, ++written_};
   payload_.resize(std::max<std::size_t>(source_->take(row_), sizeof stamp));
   event_.clear().set_payload(payload_);
-  for (std::size_t column = 0; column < row_.size(); ++column)
-    if (row_[column].kind != Datum::Kind::absent) event_.set(state_.workload.columns[column], to_value(row_[column]));
+  set_attributes(event_, state_.workload.columns, row_);
   const Bytes bytes = event_.bytes();
   const Written written{stamp.due(), bytes.size()};
   stamp.write_to(script_.append({reinterpret_cast<const char*>(&written), sizeof written}, bytes));

@@ -22,6 +22,12 @@ struct Datum {
   static Datum of_text(std::string_view text) {
     return {hash(text), text.data(), static_cast<std::uint32_t>(text.size()), Kind::text};
   }
+  /// An array of strings is its JSON text, without escapes or spaces between the strings. See is_plain_array().
+  static Datum of_array(std::string_view json) {
+    Datum array = of_text(json);
+    array.is_array = true;
+    return array;
+  }
 
   /// A text of up to seven bytes is its own hash: the bytes, and their number in the top byte.
   static std::uint64_t hash(std::string_view text) {
@@ -44,7 +50,26 @@ struct Datum {
   const char* characters = "";
   std::uint32_t length = 0;
   Kind kind = Kind::absent;
+  bool is_array = false;
 };
+
+/// Calls `visit` with each string of an array such as ["a","b"]. Returns false if the text has any other form.
+template <class Visit>
+bool for_each_element(std::string_view json, Visit visit) {
+  if (json == "[]") return true;
+  for (char before = '['; json.size() > 2 && json[0] == before && json[1] == '"'; before = ',') {
+    const std::size_t end = json.find('"', 2);
+    if (end == json.npos) return false;
+    visit(json.substr(2, end - 2));
+    json.remove_prefix(end + 1);
+    if (json == "]") return true;
+  }
+  return false;
+}
+
+inline bool is_plain_array(std::string_view json) {
+  return json.find('\\') == json.npos && for_each_element(json, [](std::string_view) {});
+}
 
 /// An event's attributes, in the order of the workload's columns.
 using Row = std::span<const Datum>;

@@ -57,6 +57,13 @@ bool is_like(std::string_view text, std::string_view pattern, char escape) {
   return text.empty();
 }
 
+Truth has_element(const Datum& array, std::string_view wanted) {
+  if (!array.is_array) return Truth::unknown;
+  bool is_found = false;
+  for_each_element(array.text(), [&](std::string_view element) { is_found |= element == wanted; });
+  return truth(is_found);
+}
+
 [[gnu::always_inline]] inline Truth test(const Word* node, const Datum& value) {
   using Kind = Datum::Kind;
   const Header header = header_of(node);
@@ -80,6 +87,7 @@ bool is_like(std::string_view text, std::string_view pattern, char escape) {
   }
   if (value.kind != Kind::text) return Truth::unknown;
   if (header.op == Op::among_texts) return truth(holds(node + 1, header.words - 1, value.bits));
+  if (header.op == Op::has_element) return has_element(value, text_of(node));
   if (header.op == Op::like) return truth(is_like(value.text(), text_of(node), static_cast<char>(header.detail)));
   return relate(value.text(), header.detail, text_of(node));
 }

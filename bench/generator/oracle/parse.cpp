@@ -200,7 +200,7 @@ class Parser {
     const bool is_plain = is_attribute(start);
     const Node subject = take(start);
     boost::container::small_vector<Word, 64> hashes;
-    expect(sign("("));
+    if (!sign("(")) return element_test(subject);
     do {
       if (is_plain && rest_.starts_with('\''))
         hashes.push_back(quoted().bits);
@@ -214,6 +214,17 @@ class Parser {
     column_ = header_of(subject.data()).column;
     if (!hashes.empty()) leaf(Op::among_texts, 0, {hashes.data(), hashes.size()});
     if (!only_texts) wrap(start, Op::any);
+  }
+
+  /// The rest of `'text' IN name`. The loads' arrays hold only strings.
+  void element_test(const Node& subject) {
+    const bool is_text =
+        header_of(subject.data()).op == Op::literal && literal_of(subject.data()).kind == Datum::Kind::text;
+    expect(is_text);
+    if (is_text && attribute())
+      text_leaf(Op::has_element, 0, literal_of(subject.data()).text());
+    else
+      leaf(Op::constant, std::uint8_t(Truth::unknown));
   }
 
   void compare(std::uint8_t wanted, const Datum& with) {

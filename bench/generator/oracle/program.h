@@ -37,6 +37,7 @@ enum class Op : std::uint8_t {
   compare_boolean,
   compare_text,
   among_texts,  ///< The operands are sorted hashes.
+  has_element,  ///< The operand is a text that the array must hold.
   like,         ///< The detail is the escape character or zero, and the operand is the pattern.
 };
 

@@ -19,6 +19,8 @@ struct Shape {
   FilterWriter write_filter;
   Clients clients;
   std::string description;
+  /// Unless it is empty, each site's clients use the two functions of the shape in that place instead.
+  std::vector<Shape> by_site;
 };
 
 /// Readings from 200,000 devices: a dozen attributes, many absent, a large payload now and then, and OR, NOT and LIKE.
@@ -35,6 +37,10 @@ Shape payments();
 Shape gauges();
 /// Homes to let. Each filter tests a few of ten measures that are often absent, so hardly two have the same form.
 Shape listings();
+/// Each site publishes its own instruments, and its subscribers want few of the others'.
+Shape regional();
+/// Thresholds on a few thousand instruments, some with further tests, so that most filters lie within others.
+Shape nested();
 /// Quotes, and filters on a few symbols that do arithmetic with bids, asks and prices. In this shape and the next two,
 /// a quiet symbol takes a third of the feed from `hot_from` on.
 Shape spreads(Micros hot_from);
@@ -51,7 +57,7 @@ inline constexpr std::string_view kRandomShape = "random";
 std::vector<std::string> shape_names();
 /// Whether the scenario hot-symbol is built into it.
 bool has_hot_symbol(std::string_view shape);
-/// For any of those names but Tidewater's. It ignores `recorders`, and only the random shape heeds `fanout`.
+/// For any of those names but Tidewater's. It ignores `recorders`. Only random and template loads heed `fanout`.
 Result<Workload> shaped(const Recipe& recipe);
 
 inline Datum sometimes(Random& random, double probability, Datum value) {

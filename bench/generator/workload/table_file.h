@@ -20,6 +20,7 @@ class Fields {
 
   bool empty() const { return rest_.empty(); }
   bool ok() const { return ok_; }
+  void expect(bool is_well_formed) { ok_ &= is_well_formed; }
 
   std::string_view text() {
     std::size_t length = 0;

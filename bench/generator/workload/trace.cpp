@@ -7,6 +7,7 @@
 #include <map>
 #include <set>
 
+#include "bench/generator/workload/event_format.h"
 #include "bench/generator/workload/parallel.h"
 #include "bench/generator/workload/table_file.h"
 
@@ -23,22 +24,6 @@ struct Script {
   TableFile file;
   std::vector<Offsets> lines;
   Micros last_due = 0;
-};
-
-struct EventFormat {
-  std::vector<Datum::Kind> kinds;
-  bool has_payload = false;
-
-  std::uint32_t read(Fields& fields, std::span<Datum> row) const {
-    for (std::size_t i = 0; i < kinds.size(); ++i) {
-      const std::string_view field = fields.text();
-      row[i] = field.empty()                      ? Datum{}
-               : kinds[i] == Datum::Kind::text    ? Datum::of_text(field)
-               : kinds[i] == Datum::Kind::integer ? Datum::of_integer(fields.parse<std::int64_t>(field))
-                                                  : Datum::of_real(fields.parse<double>(field));
-    }
-    return has_payload && !fields.empty() ? fields.number<std::uint32_t>() : 0;
-  }
 };
 
 bool read_change(Fields& fields, PlannedChange& change) {
@@ -176,27 +161,6 @@ std::optional<Error> read_clients(const TableFile& file, Workload& workload) {
   return std::nullopt;
 }
 
-Result<EventFormat> read_header(const TableFile& file, ColumnNames& columns) {
-  const std::map<std::string_view, Datum::Kind> kinds{
-      {"string", Datum::Kind::text}, {"int", Datum::Kind::integer}, {"float", Datum::Kind::real}};
-  EventFormat format;
-  Fields fields = file.header();
-  fields.text();  // Skips the time.
-  fields.text();  // Skips the client.
-  while (!fields.empty()) {
-    const std::string_view column = fields.text();
-    format.has_payload = column == "payload:bytes";
-    if (format.has_payload && !fields.empty()) return file.error_at(0, "payload:bytes must be the last column");
-    if (format.has_payload) break;
-    const std::size_t colon = column.rfind(':');
-    const auto kind = kinds.find(column.substr(colon + 1));
-    if (colon == column.npos || kind == kinds.end()) return file.error_at(0, "a column is not NAME:string|int|float");
-    columns.emplace_back(column.substr(0, colon));
-    format.kinds.push_back(kind->second);
-  }
-  return format;
-}
-
 /// Lists the values of each text attribute that the publisher always sets, unless there are too many.
 std::string advertisement_of(EventSource& events, const ColumnNames& columns) {
   std::map<Column, std::set<std::string_view>> seen;
@@ -226,8 +190,8 @@ Result<Workload> read_trace(const std::filesystem::path& folder) {
 
   Workload workload;
   if (const auto error = read_clients(*clients, workload)) return *error;
-  const auto format = read_header(*events, workload.columns);
-  if (!format) return format.error();
+  const auto format = EventFormat::of_header(events->header(), workload.columns);
+  if (!format) return events->error_at(0, format.error().message);
   const auto published = index(*events, workload.publishers.size(), 0,
                                [&, row = std::vector<Datum>(workload.columns.size())](Fields& fields) mutable {
                                  format->read(fields, row);

@@ -168,6 +168,28 @@ TEST_F(Trace, IsTheSameAsAnEditorSavesIt) {
   EXPECT_EQ(workload->publishers[0].advertisement(), "a IN ('x','y')");
 }
 
+TEST_F(Trace, HasArraysOfStrings) {
+  ASSERT_TRUE(read(""));
+  const auto with_tags = [&](std::string_view tags) {
+    std::ofstream(folder_ / "events.tsv")
+        << "t_us\tpublisher\ttags:strings\tnote:string\n12\t0\t" << tags << "\t[\"a\"]\n";
+    return make_workload({.trace = folder_});
+  };
+  for (const char* tags : {"a", "[", "[\"a\"", "[\"a\",]", "[\"a\"]]", "[1]", "[\"a\\n\"]", "[\"a\", \"b\"]"})
+    EXPECT_FALSE(with_tags(tags)) << tags;
+  EXPECT_TRUE(with_tags("[]"));
+
+  const auto workload = with_tags(R"(["a","b,c"])");
+  ASSERT_TRUE(workload) << workload.error().message;
+  Datum row[2];
+  workload->publishers[0].events()->take(row);
+  const auto accepts = [&](const char* selector) {
+    return Predicate::parse(selector, workload->columns)->accepts(row);
+  };
+  EXPECT_TRUE(accepts("'a' IN tags AND 'b,c' IN tags AND 'b' NOT IN tags AND ',' NOT IN tags AND tags LIKE '[%]'"));
+  EXPECT_FALSE(accepts("'a' IN note OR 'a' NOT IN note OR 'a' IN other OR 'a' NOT IN other"));
+}
+
 TEST_F(Trace, NoRowPassesForTheHeader) {
   ASSERT_TRUE(read(""));
   for (const char* header : {"", "t_us\tsubscriber\tsubscription\top\tselector\r"}) {

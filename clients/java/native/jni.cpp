@@ -2,6 +2,7 @@
 
 #include <weir/c.h>
 
+#include <atomic>
 #include <bit>
 #include <cerrno>
 #include <cstring>
@@ -15,7 +16,7 @@ namespace {
 
 JavaVM* vm;
 jmethodID on_checkpoint, on_unreachable, on_event, on_answer, on_status, on_ended, on_waiting, on_snapshot_end;
-jmethodID on_caught_up, on_held, on_listed, on_memory_moved;
+jmethodID on_caught_up, on_held, on_listed, on_memory_moved, on_thread_started;
 
 /// The calling thread's way into Java. A client's thread is attached by its first callback, until it ends.
 struct Attachment {
@@ -31,6 +32,7 @@ struct Attachment {
 
   JNIEnv* env = nullptr;
   bool is_clients = false;
+  jlong* steps = nullptr;  ///< See weir.ExitWatch. Every listener keeps it alive.
 };
 thread_local Attachment attachment;
 
@@ -83,12 +85,28 @@ weir_context context_for(JNIEnv* env, jobject object) {
           }};
 }
 
+void introduce_thread(JNIEnv* env, jobject listener) {
+  const Local<jobject> steps{env->CallObjectMethod(listener, on_thread_started)};
+  if (!env->ExceptionCheck()) attachment.steps = static_cast<jlong*>(env->GetDirectBufferAddress(steps.reference));
+}
+
+void count_step() {
+  const std::atomic_ref<jlong> steps(*attachment.steps);
+  steps.store(steps.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+}
+
 /// The Java side catches all that the application throws. If the JVM cannot even make the call, as when its heap is
 /// full, then going on would confirm an event that nobody saw.
 template <class... Arguments>
-void call(void* listener, jmethodID method, Arguments... arguments) {
+void call(void* data, jmethodID method, Arguments... arguments) {
   JNIEnv* const env = attachment.env;
-  if (!env->ExceptionCheck()) env->CallVoidMethod(static_cast<Listener*>(listener)->object, method, arguments...);
+  const jobject listener = static_cast<Listener*>(data)->object;
+  if (!attachment.steps && !env->ExceptionCheck()) introduce_thread(env, listener);
+  if (!env->ExceptionCheck()) {
+    count_step();
+    env->CallVoidMethod(listener, method, arguments...);
+    count_step();
+  }
   if (!env->ExceptionCheck()) return;
   env->ExceptionDescribe();
   env->FatalError("a callback of the Weir client could not be made");
@@ -108,7 +126,7 @@ void append_layout(std::vector<jlong>& words, weir_bytes event) {
   for (const weir_attribute& attribute : std::span(attributes, count)) {
     words.push_back(span(attribute.name));
     words.push_back(attribute.type);
-    if (attribute.type == WEIR_STRING) words.push_back(span(attribute.value.string));
+    if (attribute.type == WEIR_STRING || attribute.type == WEIR_ARRAY) words.push_back(span(attribute.value.string));
     if (attribute.type == WEIR_INTEGER) words.push_back(attribute.value.integer);
     if (attribute.type == WEIR_REAL) words.push_back(std::bit_cast<jlong>(attribute.value.real));
     if (attribute.type == WEIR_BOOLEAN) words.push_back(attribute.value.boolean);
@@ -179,6 +197,7 @@ weir_channel* channel_of(jlong handle) { return std::bit_cast<weir_channel*>(han
 extern "C" JNIEXPORT jint JNI_OnLoad(JavaVM* loader, void*) {
   vm = loader;
   JNIEnv* const env = attachment.env;
+  on_thread_started = env->GetMethodID(env->FindClass("weir/Listener"), "onThreadStarted", "()Ljava/nio/ByteBuffer;");
   const jclass client = env->FindClass("weir/Client"), channel = env->FindClass("weir/Channel");
   on_checkpoint = env->GetMethodID(client, "onCheckpoint", "(J)V");
   on_unreachable = env->GetMethodID(client, "onUnreachable", "([B[B)V");
@@ -232,7 +251,8 @@ jbyteArray Java_weir_Native_deleteSession(JNIEnv* env, jclass, jlong client, jby
 
 jlong Java_weir_Native_newPublisher(JNIEnv* env, jclass, jlong client, jobject listener, jbyteArray name,
                                     jbyteArray advertisement, jbyteArray sequence, jboolean is_standby,
-                                    jboolean resumes, jlong resume_after, jbyteArray key) {
+                                    jboolean resumes, jlong resume_after, jbyteArray key, jlong sequence_epoch,
+                                    jlong key_ttl_ms) {
   const Text texts[] = {{env, name}, {env, advertisement}, {env, sequence}, {env, key}};
   const weir_channel_options options{.name = texts[0],
                                      .advertisement = texts[1],
@@ -243,13 +263,17 @@ jlong Java_weir_Native_newPublisher(JNIEnv* env, jclass, jlong client, jobject l
                                      .on_status = tell_status,
                                      .on_ended = tell_end,
                                      .resume_after = resumes ? &resume_after : nullptr,
-                                     .key = texts[3]};
+                                     .key = texts[3],
+                                     .overflows_in_any_callback = true,
+                                     .sequence_epoch = static_cast<std::uint64_t>(sequence_epoch),
+                                     .key_ttl_ms = key_ttl_ms};
   return std::bit_cast<jlong>(weir_publisher_new(client_of(client), &options));
 }
 
 jlong Java_weir_Native_newSession(JNIEnv* env, jclass, jlong client, jobject listener, jbyteArray name, jint mode,
-                                  jboolean accept_gap, jboolean wants_times, jboolean takes_leaves, jlong conflate_ms,
-                                  jint replayed, jlong from_ns, jbyteArray from_publisher, jlong from_number) {
+                                  jboolean accept_gap, jint gap_filters, jboolean wants_times, jboolean takes_leaves,
+                                  jlong conflate_ms, jint replayed, jlong from_ns, jbyteArray from_publisher,
+                                  jlong from_number) {
   const Text text(env, name), publisher(env, from_publisher);
   const weir_replay_start from{from_ns, publisher, std::uint64_t(from_number), std::uint32_t(replayed)};
   const weir_channel_options options{.name = text,
@@ -267,7 +291,9 @@ jlong Java_weir_Native_newSession(JNIEnv* env, jclass, jlong client, jobject lis
                                      .on_snapshot = deliver<kSnapshot>,
                                      .on_snapshot_end = end_snapshot,
                                      .on_left = takes_leaves ? &deliver<kLeft> : nullptr,
-                                     .on_caught_up = tell_caught_up};
+                                     .on_caught_up = tell_caught_up,
+                                     .overflows_in_any_callback = true,
+                                     .gap_filters = std::uint32_t(gap_filters)};
   return std::bit_cast<jlong>(weir_session_new(client_of(client), &options));
 }
 
@@ -295,7 +321,7 @@ jint Java_weir_Native_publish(JNIEnv* env, jclass, jlong publisher, jbyteArray b
   const jlong* row = layout.data();
   for (weir_attribute& attribute : attributes) {
     attribute = {text.part(row[0]), weir_type(row[1])};
-    if (attribute.type == WEIR_STRING) attribute.value.string = text.part(row[2]);
+    if (attribute.type == WEIR_STRING || attribute.type == WEIR_ARRAY) attribute.value.string = text.part(row[2]);
     if (attribute.type == WEIR_INTEGER) attribute.value.integer = row[2];
     if (attribute.type == WEIR_REAL) attribute.value.real = std::bit_cast<double>(row[2]);
     if (attribute.type == WEIR_BOOLEAN) attribute.value.boolean = row[2] != 0;

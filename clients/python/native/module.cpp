@@ -12,6 +12,7 @@
 
 #include "mailbox.h"
 #include "request.h"
+#include "weir/array.h"
 
 namespace weir::python {
 namespace {
@@ -45,6 +46,43 @@ py::object object_of(const Error& error) {
                                 : py::make_tuple(name_of(error.code), object_of(error.message));
 }
 
+py::object object_of_any(const Value& value) {
+  return std::visit([](auto held) { return object_of(held); }, value);
+}
+
+/// Runs no Python, as json.loads() would.
+class ListMaker final : private ArrayVisitor {
+ public:
+  static py::object make(std::string_view json) {
+    ListMaker maker;
+    read_array(json, maker);
+    return maker.open_.front().cast<py::list>()[0];
+  }
+
+ private:
+  void begin_array() override { begin(py::list()); }
+  void end_array() override { open_.pop_back(); }
+  void begin_object() override { begin(py::dict()); }
+  void end_object() override { open_.pop_back(); }
+  void key(std::string_view name) override { key_ = object_of(name); }
+  void value(const Value& value) override { add(object_of_any(value)); }
+  void null() override { add(py::none()); }
+
+  void begin(const py::object& container) {
+    add(container);
+    open_.push_back(container);
+  }
+  void add(const py::object& element) {
+    if (PyList_Check(open_.back().ptr()))
+      py::reinterpret_borrow<py::list>(open_.back()).append(element);
+    else
+      open_.back()[key_] = element;
+  }
+
+  std::vector<py::object> open_{py::object(py::list())};
+  py::object key_;
+};
+
 /// Names that are not UTF-8 may read alike, and a dictionary would then keep only one. Those gain further U+FFFD.
 void make_distinct(std::vector<py::object>& names) {
   for (py::object& name : names) {
@@ -65,8 +103,11 @@ class EventMaker {
     const EventView event(delivered.event);
     if (event.shape() != shape_) learn_names(event);
     py::dict attributes;
-    for (auto name = names_.begin(); const Attribute attribute : event)
-      attributes[*name++] = std::visit([](auto held) { return object_of(held); }, attribute.value);
+    const ArrayIndexes arrays = event.arrays();
+    auto name = names_.begin();
+    for (auto at = event.begin(); at != event.end(); ++at)
+      attributes[*name++] =
+          arrays.has(at.index()) ? ListMaker::make(event.text(at.index())) : object_of_any((*at).value);
     py::tuple subscriptions(delivered.subscriptions.size());
     for (std::size_t at = 0; const SubscriptionId id : delivered.subscriptions) subscriptions[at++] = object_of(id);
     const std::string_view payload = event.payload();
@@ -131,6 +172,33 @@ std::optional<Value> value_of(py::handle value) {
   int overflow = 0;
   const std::int64_t integer = PyLong_AsLongLongAndOverflow(value.ptr(), &overflow);
   return overflow ? std::nullopt : std::optional<Value>(integer);
+}
+
+/// Returns false if something in it has to be converted first, or if it is nested too deeply.
+bool write_element(ArrayWriter& out, py::handle element, std::size_t depth = 1) {
+  const bool is_list = PyList_CheckExact(element.ptr()), is_dict = PyDict_CheckExact(element.ptr());
+  if ((is_list || is_dict) && depth > kMaxArrayDepth) return false;
+  if (is_list) {
+    out.begin_array();
+    for (const py::handle inner : py::reinterpret_borrow<py::list>(element))
+      if (!write_element(out, inner, depth + 1)) return false;
+    out.end_array();
+  } else if (is_dict) {
+    out.begin_object();
+    for (const auto& [name, inner] : py::reinterpret_borrow<py::dict>(element)) {
+      if (!PyUnicode_Check(name.ptr())) return false;
+      out.key(text_of(name));
+      if (!write_element(out, inner, depth + 1)) return false;
+    }
+    out.end_object();
+  } else if (element.is_none()) {
+    out.null();
+  } else if (const std::optional<Value> value = value_of(element)) {
+    out.value(*value);
+  } else {
+    return false;
+  }
+  return true;
 }
 
 // ---- The two kinds of channel, each with a client to itself ----
@@ -199,20 +267,24 @@ class Channel {
 class PublisherChannel : public Channel {
  public:
   PublisherChannel(Servers servers, std::string credential, std::string ca, std::string name, std::string advertisement,
-                   std::string sequence, bool is_standby, std::optional<std::int64_t> resume_after, std::string key)
+                   std::string sequence, bool is_standby, std::optional<std::int64_t> resume_after, std::string key,
+                   std::uint64_t sequence_epoch, std::int64_t key_ttl_ms)
       : Channel({servers, credential, ca}, /*holds_checkpoints=*/false) {
     const auto on_answer = [this](const PublishAnswer& answer) {
       mailbox_.post(Published{
           {answer.code, std::string(answer.message)},
           answer.is_duplicate ? std::string() : std::string(answer.publisher) + ':' + std::to_string(answer.number)});
     };
-    publisher_ = mailbox_.client().publisher(with_status_callbacks(PublisherOptions{.name = name,
-                                                                                    .advertisement = advertisement,
-                                                                                    .on_answer = on_answer,
-                                                                                    .sequence = sequence,
-                                                                                    .is_standby = is_standby,
-                                                                                    .resume_after = resume_after,
-                                                                                    .key = key}));
+    publisher_ = mailbox_.client().publisher(
+        with_status_callbacks(PublisherOptions{.name = name,
+                                               .advertisement = advertisement,
+                                               .on_answer = on_answer,
+                                               .sequence = sequence,
+                                               .is_standby = is_standby,
+                                               .resume_after = resume_after,
+                                               .key = key,
+                                               .sequence_epoch = sequence_epoch,
+                                               .key_ttl = std::chrono::milliseconds(key_ttl_ms)}));
   }
 
   const std::string& name() const { return publisher_.value().name(); }
@@ -227,9 +299,13 @@ class PublisherChannel : public Channel {
   std::optional<bool> try_publish(const py::dict& attributes, std::string_view payload, py::object receipt) {
     event_.clear().set_payload(payload);
     for (const auto& [name, given] : attributes) {
-      const std::optional<Value> value = value_of(given);
-      if (!value) return std::nullopt;
-      event_.set(text_of(name), *value);
+      if (const std::optional<Value> value = value_of(given)) {
+        event_.set(text_of(name), *value);
+        continue;
+      }
+      ArrayWriter array;
+      if (!PyList_CheckExact(given.ptr()) || !write_element(array, given)) return std::nullopt;
+      event_.set_array(text_of(name), array.json());
     }
     if (!publisher_ || !count(publisher_->try_publish(event_))) return false;
     receipts_.push_back(std::move(receipt));
@@ -252,7 +328,8 @@ class SessionChannel : public Channel {
  public:
   /// Nobody can resume a session without a name, so its changes need not wait for the application.
   SessionChannel(Servers servers, std::string credential, std::string ca, std::string name, std::uint8_t mode,
-                 bool accept_gap, std::int64_t conflate_ms, std::optional<Start> start, bool mark_caught_up)
+                 bool accept_gap, std::uint32_t gap_filters, std::int64_t conflate_ms, std::optional<Start> start,
+                 bool mark_caught_up)
       : Channel({servers, credential, ca}, /*holds_checkpoints=*/!name.empty()) {
     const auto post_as = [this, is_named = !name.empty()](Delivered::Kind kind) {
       return [this, kind, is_named](const Delivery& delivery) {
@@ -299,7 +376,8 @@ class SessionChannel : public Channel {
                                              .wants_times = true,
                                              .conflate = std::chrono::milliseconds(conflate_ms),
                                              .from = from,
-                                             .on_caught_up = on_caught_up}));
+                                             .on_caught_up = on_caught_up,
+                                             .gap_filters = gap_filters}));
   }
 
   const std::string& name() const { return session_.value().name(); }
@@ -370,7 +448,8 @@ PYBIND11_MODULE(_native, module) {
       .def("peek", &Channel::peek)
       .def("requests", &Channel::requests);
   py::class_<PublisherChannel, Channel>(module, "Publisher")
-      .def(py::init<Servers, string, string, string, string, string, bool, std::optional<std::int64_t>, string>())
+      .def(py::init<Servers, string, string, string, string, string, bool, std::optional<std::int64_t>, string,
+                    std::uint64_t, std::int64_t>())
       .def("name", &PublisherChannel::name)
       .def("last_sequence", &PublisherChannel::last_sequence)
       .def("close", &PublisherChannel::close)
@@ -378,7 +457,8 @@ PYBIND11_MODULE(_native, module) {
       .def("try_publish", &PublisherChannel::try_publish)
       .def("receipt", &PublisherChannel::receipt);
   py::class_<SessionChannel, Channel>(module, "Session")
-      .def(py::init<Servers, string, string, string, std::uint8_t, bool, std::int64_t, std::optional<Start>, bool>())
+      .def(py::init<Servers, string, string, string, std::uint8_t, bool, std::uint32_t, std::int64_t,
+                    std::optional<Start>, bool>())
       .def("name", &SessionChannel::name)
       .def("events", &SessionChannel::events)
       .def("try_change", &SessionChannel::try_change)

@@ -10,7 +10,7 @@ moved, and makes no call between that check and its assignments: Python runs no 
 import logging
 import math
 import os
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 from typing import Any, Generic, Self, TypeVar
 from weakref import WeakSet, ref
@@ -18,7 +18,8 @@ from weakref import WeakSet, ref
 from . import _native
 from ._attributes import Attributes, flattened
 from ._refusals import Refusals
-from ._values import Answer, CaughtUp, Cluster, Ended, Event, Incomplete, Op, OpenMode, Receipt, Refused, Replay, SnapshotEnd, WeirError
+from ._values import (Answer, CaughtUp, Cluster, Ended, Event, GapFilters, Incomplete, Op, OpenMode, Receipt, Refused, Replay, SnapshotEnd,
+                      WeirError)
 
 SUBSCRIBE, MODIFY, UNSUBSCRIBE, ENSURE = range(4)  # As in weir::ChangeOp.
 OP_NAMES: tuple[Op, ...] = ("subscribe", "modify", "unsubscribe")
@@ -156,15 +157,21 @@ os.register_at_fork(after_in_child=_leave_channels_to_parent)
 
 class PublisherChannel(Channel[_native.Publisher]):
     def __init__(self, cluster: Cluster | str = "", name: str = "", *, advertisement: str = "", sequence: str = "",
-                 standby: bool = False, resume_after: int | None = None, key: str = "") -> None:
+                 standby: bool = False, resume_after: int | None = None, key: str = "", sequence_epoch: int = 0,
+                 key_ttl: float = 0) -> None:
         """A later publisher with the same name fences this one out. Without a name, one is generated.
 
         `advertisement` is a filter that all its events satisfy: others are refused. `sequence` names an int attribute that
         rises with each event: one that the name has got beyond is not published again. A `standby` waits until no living
         process has the name, instead of fencing it out. `resume_after` gives the name's last number, if a recovery may have lost it.
         `key` names attributes, with commas: the brokers keep the last event for each value of those.
+        A higher `sequence_epoch`, such as the next day, begins the numbers afresh, and all events of a lower one are duplicates.
+        With `key_ttl`, a key that has had no event for so many seconds loses its value.
         """
-        super().__init__(_native.Publisher(*connection_args(cluster), name, advertisement, sequence, standby, resume_after, key))
+        if not 0 <= sequence_epoch < 2**64:
+            raise ValueError("sequence_epoch must be from 0 to 2**64 - 1")
+        super().__init__(_native.Publisher(*connection_args(cluster), name, advertisement, sequence, standby, resume_after, key, sequence_epoch,
+                                           math.ceil(key_ttl * 1000)))
         self._refusals = Refusals()
 
     @property
@@ -270,18 +277,25 @@ class PublisherChannel(Channel[_native.Publisher]):
 
 class SessionChannel(Channel[_native.Session]):
     def __init__(self, cluster: Cluster | str = "", name: str = "", *, mode: OpenMode = "either",
-                 accept_gap: bool = False, conflate: float = 0, replay: Replay | None = None, mark_caught_up: bool = False) -> None:
+                 accept_gap: bool | GapFilters = False, conflate: float = 0, replay: Replay | None = None,
+                 mark_caught_up: bool = False) -> None:
         """A session with a name outlives the process, with its subscriptions and the events it has yet to receive.
 
         One without is deleted when it is closed. With the `mode` "create" it ends with `session_exists` if it exists, and
         with "resume" it ends with `no_such_session` unless it does. `accept_gap` lets one that ended with `data_lost`
-        go on after the lost events. With `conflate` it gets only the latest event of each key in so many seconds.
+        go on after the lost events: with its stored filters if it is True, or with `GapFilters`, each of which gets an `Answer`.
+        With `conflate` it gets only the latest event of each key in so many seconds.
         With `mark_caught_up`, `receive` returns a `CaughtUp` where the live events begin.
         """
         if mode not in OPEN_MODES:
             raise ValueError(f"mode must be one of {', '.join(OPEN_MODES)}")
-        super().__init__(_native.Session(*connection_args(cluster), name, OPEN_MODES.index(mode), accept_gap, math.ceil(conflate * 1000),
-                                         replay._arguments() if replay else None, mark_caught_up))
+        if isinstance(accept_gap, Mapping):
+            raise TypeError("give the filters as accept_gap=GapFilters(filters)")
+        given = dict(accept_gap.filters) if isinstance(accept_gap, GapFilters) else {}
+        if given and replay:
+            raise ValueError("a replay is of a new session, which has no gap")
+        super().__init__(_native.Session(*connection_args(cluster), name, OPEN_MODES.index(mode), bool(accept_gap), len(given),
+                                         math.ceil(conflate * 1000), replay._arguments() if replay else None, mark_caught_up))
         self._is_durable = bool(name)
         self._has_dropped_a_change = False
         self._is_stopped = False
@@ -293,6 +307,9 @@ class SessionChannel(Channel[_native.Session]):
         if replay:
             for id, filter in replay.filters.items():
                 self.subscribe(id, filter, leaves=replay.leaves)
+        if isinstance(accept_gap, GapFilters):
+            for id, filter in given.items():  # Nobody could read their answers yet, so there may be any number.
+                self._has_dropped_a_change |= not self._native.try_change(ENSURE, id, filter, accept_gap.snapshot, accept_gap.leaves)
 
     @property
     def resumed(self) -> bool | None:

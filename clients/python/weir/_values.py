@@ -4,9 +4,10 @@ import os
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
-from typing import Literal
+from typing import Any, Literal
 
 Value = str | int | float | bool
+ValueOrList = Value | Any  # With `list` in place of `Any`, a program that expects no array would have to rule one out to pass its type check.
 Op = Literal["subscribe", "modify", "unsubscribe"]
 OpenMode = Literal["either", "create", "resume"]
 EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
@@ -58,7 +59,7 @@ class Event:
 
     publisher: str
     number: int
-    attributes: dict[str, Value]
+    attributes: dict[str, ValueOrList]
     payload: bytes
     subscriptions: tuple[int, ...]
     time_ns: int = 0
@@ -72,7 +73,7 @@ class Event:
     def id(self) -> str:
         return f"{self.publisher}:{self.number}"
 
-    def __getitem__(self, name: str) -> Value:
+    def __getitem__(self, name: str) -> ValueOrList:
         return self.attributes[name]
 
 
@@ -106,6 +107,19 @@ class Replay:
         if not publisher or not number.isdecimal():
             raise ValueError("an event's ID is NAME:NUMBER")
         return 0, publisher, int(number), len(self.filters)
+
+
+@dataclass(frozen=True, slots=True)
+class GapFilters:
+    """All the filters with which a session goes on after `data_lost`, by their ids. They replace the stored ones from the gap on."""
+
+    filters: Mapping[int, str]
+    snapshot: bool = False
+    leaves: bool = False
+
+    def __post_init__(self) -> None:
+        if not self.filters:
+            raise ValueError("give at least one filter")
 
 
 @dataclass(frozen=True, slots=True)

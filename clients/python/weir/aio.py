@@ -15,7 +15,7 @@ from . import _native
 from ._blocking import CLEANUP_TIMEOUT_SECONDS, EXIT_TIMEOUT_SECONDS, Handler
 from ._attributes import Attributes
 from ._channels import Channel, PublisherChannel, Request, SessionChannel, deletion
-from ._values import Answer, CaughtUp, Cluster, Ended, Event, OpenMode, Receipt, Refused, Replay
+from ._values import Answer, CaughtUp, Cluster, Ended, Event, GapFilters, OpenMode, Receipt, Refused, Replay
 
 __all__ = ["Publisher", "Session", "delete_session"]
 
@@ -77,8 +77,10 @@ class Publisher(PublisherChannel):
     """See `weir.Publisher`. Any number of tasks on one loop may share it, and their calls take effect in the order made."""
 
     def __init__(self, cluster: Cluster | str = "", name: str = "", *, advertisement: str = "", sequence: str = "",
-                 standby: bool = False, resume_after: int | None = None, key: str = "") -> None:
-        super().__init__(cluster, name, advertisement=advertisement, sequence=sequence, standby=standby, resume_after=resume_after, key=key)
+                 standby: bool = False, resume_after: int | None = None, key: str = "", sequence_epoch: int = 0,
+                 key_ttl: float = 0) -> None:
+        super().__init__(cluster, name, advertisement=advertisement, sequence=sequence, standby=standby, resume_after=resume_after, key=key,
+                         sequence_epoch=sequence_epoch, key_ttl=key_ttl)
         self._waiters = _Waiters()
         self._queue: tuple[asyncio.AbstractEventLoop, asyncio.Lock] | None = None
 
@@ -146,7 +148,8 @@ class Session(SessionChannel):
     """See `weir.Session`. One task reads or closes it, and any may make changes. A `handle` may be a coroutine."""
 
     def __init__(self, cluster: Cluster | str = "", name: str = "", *, mode: OpenMode = "either",
-                 accept_gap: bool = False, conflate: float = 0, replay: Replay | None = None, mark_caught_up: bool = False) -> None:
+                 accept_gap: bool | GapFilters = False, conflate: float = 0, replay: Replay | None = None,
+                 mark_caught_up: bool = False) -> None:
         super().__init__(cluster, name, mode=mode, accept_gap=accept_gap, conflate=conflate, replay=replay, mark_caught_up=mark_caught_up)
         self._waiters = _Waiters()
 

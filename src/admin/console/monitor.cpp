@@ -1,10 +1,10 @@
 #include "admin/console/monitor.h"
 
-#include "admin/jsonl/read.h"
 #include "admin/status/explain.h"
 #include "admin/status/fields.h"
 #include "admin/status/overview.h"
 #include "core/tenant/credential.h"
+#include "jsonl/read.h"
 
 namespace weir::console {
 namespace {
@@ -19,21 +19,22 @@ admin::Reply explain(admin::Observer& cluster, const boost::json::value& questio
   const Result<EventView> event = reader.read(written);
   if (!event) return event.error();
   const std::string own_prefix = credential.empty() ? "" : std::string(tenant_of(credential)) + '/';
-  return admin::explain(
-      cluster, {text(question, "session"), std::string(event->bytes()), text(question, "publisher"), own_prefix});
+  return admin::explain(cluster, {text(question, "session"), std::string(event->bytes()), text(question, "publisher"),
+                                  own_prefix, admin::flag(question, "is_published")});
 }
 
 }  // namespace
 
-Monitor::View::View(ClientOptions cluster)
-    : observer(std::move(cluster), kBrokerTimeout, admin::Observer::Paths::any) {}
+Monitor::View::View(const ClientOptions& cluster)
+    : observer(cluster, kBrokerTimeout, admin::Observer::Paths::any),
+      explainer(cluster, kBrokerTimeout, admin::Observer::Paths::any) {}
 
 admin::Reply Monitor::answer(const Call& call) {
   if (views_.size() == kMaxViews && !views_.contains(call.cluster.credential))
     return Error{Code::unavailable, "too many people are using this broker's console; try another's"};
   View& view = views_.try_emplace(call.cluster.credential, call.cluster).first->second;
   view.used_at = Instant::clock::now();
-  return call.path == "/api/overview" ? overview(view) : explain(view.observer, call.body, call.cluster.credential);
+  return call.path == "/api/overview" ? overview(view) : explain(view.explainer, call.body, call.cluster.credential);
 }
 
 admin::Reply Monitor::overview(View& view) {

@@ -16,9 +16,10 @@ class Monitor {
 
  private:
   struct View {
-    explicit View(ClientOptions cluster);
+    explicit View(const ClientOptions& cluster);
 
     admin::Observer observer;
+    admin::Observer explainer;  ///< Looking a session up replaces its membership with the part that a tenant may see.
     admin::Health health;
     boost::json::value overview;
     Instant polled_at, used_at;

@@ -4,9 +4,9 @@
 
 #include <random>
 
-#include "admin/jsonl/write.h"
 #include "admin/status/fields.h"
 #include "core/tenant/credential.h"
+#include "jsonl/write.h"
 
 namespace weir::console {
 namespace {
@@ -101,17 +101,19 @@ class Trials::Trial {
     if (lines_.size() == kMaxLines) return;
     // Values are sent as text, since JavaScript would round a large integer.
     json::array attributes;
+    const ArrayIndexes arrays = delivery.event.arrays();
     // A STOMP header may have two values, and the page needs both to ask how the event got here.
     for (auto at = delivery.event.begin_values(); at != delivery.event.end(); ++at) {
       const auto [name, value] = *at;
       std::string written_name, written_value;
       jsonl::write_name(written_name, name);
-      jsonl::write_value(written_value, value);
+      jsonl::write_value(written_value, value, arrays.has(at.index()));
       attributes.push_back(json::array{written_name, written_value});
     }
     lines_.push_back({{"type", type},
                       {"publisher", delivery.publisher},
                       {"number", std::to_string(delivery.number)},
+                      {"payload_bytes", delivery.event.payload().size()},
                       {"attributes", std::move(attributes)}});
   }
 

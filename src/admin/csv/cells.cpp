@@ -6,6 +6,7 @@
 #include <ctime>
 
 #include "base/text.h"
+#include "matching/filter/event.h"
 #include "matching/filter/misleading.h"
 #include "matching/filter/untyped.h"
 
@@ -68,6 +69,15 @@ bool normalise_number(std::string& text, bool has_decimal_comma) {
   if (!read_untyped(with_point)) return !looks_like_a_number(text);
   text = std::move(with_point);
   return !has_other_mark;
+}
+
+/// Finds what would make the text fail a filter that has it as it looks. Within a text, wide spaces and joiners are
+/// ordinary.
+const char* unseen_in(const std::string& text) {
+  if (std::ranges::all_of(text, [](char letter) { return letter >= ' ' && letter <= '~'; })) return nullptr;
+  if (as_utf8(text) != text || text.find('\0') != text.npos) return "is not UTF-8 text; save the file as UTF-8";
+  if (!has_unseen_end(text)) return nullptr;
+  return "begins or ends with a character that cannot be seen; remove that";
 }
 
 std::optional<Value> read_as(ColumnType type, const std::string& text) {
@@ -135,6 +145,9 @@ std::optional<std::string> set_cell(Event& event, std::string_view name, ColumnT
            "that is its decimal mark, or give it the type string";
   }
   if (type == ColumnType::untyped) {
+    if (const char* const fault = unseen_in(text)) return fault + std::string(", or give the column the type string");
+    // Databases write booleans as numbers.
+    if (name == kDeleteAttribute && (text == "1" || text == "0")) text = text == "1" ? "true" : "false";
     // Spreadsheets write TRUE and FALSE, which set_untyped() would show as text.
     if (const std::optional<Value> reading = read_untyped(text); reading && type_of(*reading) == Type::boolean) {
       event.set(name, *reading).set_second_value(name, std::string_view(text));

@@ -4,20 +4,24 @@
 
 #include <sstream>
 
+#include "base/buffer.h"
+
 namespace weir::csv {
 namespace {
 
+using testing::AllOf;
 using testing::ElementsAre;
 using testing::HasSubstr;
+using testing::StartsWith;
 
 /// Each event as "name=value ...", with strings in quotes, or the message of its refusal. A failure comes last.
-std::vector<std::string> read_all(const std::string& text, std::string_view types = "",
-                                  bool has_decimal_comma = false) {
-  EventReader reader(*read_column_types(types), has_decimal_comma);
+std::vector<std::string> read_with(const EventReader::Options& options, const std::string& text,
+                                   bool sees_ahead = true) {
+  EventReader reader(options);
   std::vector<std::string> rows;
   std::istringstream lines(text);
   for (std::string line; !reader.failure() && std::getline(lines, line);) {
-    const auto row = reader.read(line);
+    const auto row = reader.read(line, sees_ahead && lines.good() ? Bytes(text).substr(lines.tellg()) : "");
     if (!row) continue;
     std::ostringstream out;
     if (!*row) out << row->error().message;
@@ -31,6 +35,15 @@ std::vector<std::string> read_all(const std::string& text, std::string_view type
   }
   if (reader.failure()) rows.push_back("failure: " + reader.failure()->message);
   return rows;
+}
+
+std::vector<std::string> read_all(const std::string& text, std::string_view types = "",
+                                  bool has_decimal_comma = false) {
+  return read_with({.types = *read_column_types(types), .has_decimal_comma = has_decimal_comma}, text);
+}
+
+std::vector<std::string> read_as_columns(std::string_view names, const std::string& text) {
+  return read_with({.names = *read_column_names(names)}, text);
 }
 
 TEST(Csv, ReadsTheSameHoweverItWasSaved) {
@@ -57,7 +70,7 @@ TEST(Csv, QuotesDoNotMergeRowsThatAreSeparatedByTabs) {
 }
 
 TEST(Csv, AnUndeclaredCellIsAlsoItsText) {
-  EventReader reader({}, false);
+  EventReader reader({});
   reader.read("account,size");
   const EventView event = **reader.read("007,300");
   EXPECT_EQ(event.find("account"), Value("007"));
@@ -132,7 +145,7 @@ TEST(Csv, TheSpacesAroundTextAreKeptOrTheRowIsRefused) {
               ElementsAre(HasSubstr("has spaces around it"), HasSubstr("has spaces around it"), "a='x' b=' 007'"));
   EXPECT_THAT(read_all("x\n AAB  \n\" AAB\"\n 1.5 \n"),
               ElementsAre(HasSubstr("has spaces around it"), "x=' AAB'", "x=1.5"));
-  EventReader reader({}, false);
+  EventReader reader({});
   reader.read("n,$payload");
   EXPECT_EQ((*reader.read("1,\tindented "))->payload(), "\tindented ");
 }
@@ -160,6 +173,92 @@ TEST(Csv, ANumberInOtherDigitsIsRefusedUnlessItsColumnIsText) {
     EXPECT_THAT(read_all("a\n" + cell + "\n", "a:string"), ElementsAre("a='" + cell + "'"));
   }
   EXPECT_THAT(read_all("a\n第１２３号\n"), ElementsAre("a='第１２３号'"));
+}
+
+TEST(Csv, NothingIsReadUnderATitle) {
+  for (const std::string title :
+       {"# Closing prices", "Prices", "Closing prices\nMarch 2027\n", "Prices, March", "#a,b", "\"Closing prices\"",
+        "Prices?", "Prices?\nMarch?", "?Prices", "Details?Values", "Source: a; b", "// Prices"}) {
+    for (const char mark : RecordReader::kDelimiters) {
+      for (std::string table :
+           {"symbol?price\nAAB?101\nKQ?\n", "\"symbol\"?\"price\"?\"size\"\n\"AAB\"?101?\n\"KQ\"?7?1\n"}) {
+        table = title + '\n' + table;
+        std::ranges::replace(table, '?', mark);
+        EXPECT_THAT(read_all(table), ElementsAre(AllOf(StartsWith("failure:"), HasSubstr("--skip")))) << table;
+      }
+    }
+  }
+}
+
+TEST(Csv, ATitleStopsATableThatArrivesLineByLine) {
+  for (const char* text : {"Prices\nsymbol;price\nAAB;1\n", "Prices, March\nsymbol;price\nAAB;101,25\n"})
+    EXPECT_THAT(read_with({}, text, /*sees_ahead=*/false), ElementsAre(HasSubstr("may be a title"))) << text;
+}
+
+TEST(Csv, AHeaderIsNoTitleJustBecauseItsRowsAreText) {
+  EXPECT_THAT(read_all("Company name\nAcme\n\"Bolt; Co\"\n3\n"),
+              ElementsAre("Company name='Acme'", "Company name='Bolt; Co'", "Company name=3"));
+  EXPECT_THAT(read_all("#id,note\n#ff,x; y|z\nb,c\n"), ElementsAre("#id='#ff' note='x; y|z'", "#id='b' note='c'"));
+  for (const std::string cell : {"n/a", "NaN", "null", "AAB", "x1"})
+    EXPECT_THAT(read_all("a,b\nx," + cell + "\ny,2\n"), ElementsAre("a='x' b='" + cell + "'", "a='y' b=2"));
+  EXPECT_THAT(read_all("note\nx;y\n# z\n", "note:string"), ElementsAre("note='x;y'", "note='# z'"));
+  EXPECT_THAT(read_all("$payload\nx\ty\n"), ElementsAre(""));
+}
+
+TEST(Csv, EachRowHasTheChecksOfTheHeader) {
+  EXPECT_THAT(read_all("n\n1\nAAB;2\nAAB\t2\n"),
+              ElementsAre("n=1", HasSubstr("several columns"), HasSubstr("several columns")));
+  EXPECT_THAT(read_all("a,b\nx,1\n# so, on\n"), ElementsAre("a='x' b=1", HasSubstr("a comment")));
+  for (const std::string cell : {"Z\xfcrich", "AAB\u200b", "\u00a0x", "x\x1a"}) {
+    EXPECT_THAT(read_all("a,b\n1," + cell + "\n"), ElementsAre(HasSubstr("the type string"))) << cell;
+    EXPECT_THAT(read_all("a,b\n1," + cell + "\n", "b:string"), ElementsAre("a=1 b='" + cell + "'"));
+  }
+  EXPECT_THAT(read_all("a\nZürich\u00a0HB \u2764\ufe0f\n"), ElementsAre("a='Zürich\u00a0HB \u2764\ufe0f'"));
+}
+
+TEST(Csv, AJoinedFileWithItsColumnsInAnotherOrderStopsTheTable) {
+  EXPECT_THAT(read_all("bid,ask\n1,2\nask,bid\n4,3\n"), ElementsAre("bid=1 ask=2", HasSubstr("another order")));
+}
+
+TEST(Csv, AFirstColumnWithoutANameIsLeftOut) {
+  for (const char* text : {",s,p\n0,AAB,1.5\n1,,\n", "\"\",\"s\",\"p\"\n\"1\",\"AAB\",1.5\n", "\ts\tp\nx\tAAB\t1.5\n"})
+    EXPECT_THAT(read_all(text), ElementsAre("s='AAB' p=1.5")) << text;
+  for (const char* text : {",s,p\n0,AAB,1,\n", "s,p\n0,AAB,1\n", ",,p\n0,AAB,1\n", "s,,p\nAAB,0,1\n", ",0,1\n0,1,2\n"})
+    EXPECT_THAT(read_all(text), ElementsAre(HasSubstr("--columns"))) << text;
+}
+
+TEST(Csv, ColumnsMayBeNamedByAnOption) {
+  for (const char* text : {"AAB,1.5\n", "\ufeffAAB;1.5;\r\n", "AAB\t1.5", "s|p\nAAB|1.5\n", "sep=:\nAAB:1.5\n"})
+    EXPECT_THAT(read_as_columns("s,p", text), ElementsAre("s='AAB' p=1.5")) << text;
+  EXPECT_THAT(read_as_columns("s,,p", "a,b,c;7;1\nx;y\n"), ElementsAre(HasSubstr("failure: no one mark")));
+  EXPECT_THAT(read_as_columns("s,,p", "a,b;7;1\nx;y\n"), ElementsAre("s='a,b' p=1", HasSubstr("must fit --columns")));
+  EXPECT_THAT(read_as_columns("s,p", "\"a\r\nb\",1\r\n"), ElementsAre("s='a\nb' p=1"));
+  EXPECT_THAT(read_as_columns("s,p", "Prices\nAAB,1\n"), ElementsAre(HasSubstr("failure: no one mark")));
+  EXPECT_THAT(read_as_columns("s", "AAB;1\n"), ElementsAre(HasSubstr("several columns")));
+  EXPECT_THAT(read_as_columns("row,s,p", ",s,p\n0,AAB,1\n"), ElementsAre("row=0 s='AAB' p=1"));
+  for (const char* text : {"symbol,price\nAAB,1\n", "s,other\nAAB,x\n"})
+    EXPECT_THAT(read_as_columns("s,p", text), ElementsAre(HasSubstr("give --skip 1"))) << text;
+  for (const char* names : {"a,a", ",", "1,b", "\"a"}) EXPECT_FALSE(read_column_names(names)) << names;
+}
+
+TEST(Csv, TheFirstRowUnderGivenColumnsMayBeShort) {
+  const auto read_short = [](const std::string& text) {
+    return read_with({.names = {"s", "p", "q"}, .has_short_rows = true}, text);
+  };
+  for (const char* text : {"AAB,1\nAAC,2,3\n", "AAB;1\nAAC;2;3\n", "AAB\t1\r\nAAC\t2\t3\r\n"})
+    EXPECT_THAT(read_short(text), ElementsAre("s='AAB' p=1", "s='AAC' p=2 q=3")) << text;
+  EXPECT_THAT(read_short("AAB\n\n\"a,b\"\nAAC;2\nx,y\n"), ElementsAre("s='AAB'", "s='a,b'", "s='AAC' p=2", "s='x,y'"));
+  EXPECT_THAT(read_short("a,b;1\nAAC;2;3\n"), ElementsAre(HasSubstr("failure: no one mark")));
+}
+
+TEST(Csv, TypesThatCannotBeHonouredAreRefused) {
+  for (const char* types : {"a:integer,a:float", "$payload:integer", ":integer"})
+    EXPECT_FALSE(read_column_types(types)) << types;
+}
+
+TEST(Csv, ADeletionMayBeWrittenAsADatabaseDoes) {
+  EXPECT_THAT(read_all("k,$delete\na,1\nb,0\nc,TRUE\n"),
+              ElementsAre("k='a' $delete=true", "k='b' $delete=false", "k='c' $delete=true"));
 }
 
 }  // namespace

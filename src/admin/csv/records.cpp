@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 
 #include "base/text.h"
 
@@ -19,13 +20,37 @@ std::optional<char> RecordReader::delimiter_of(std::string_view header) {
     is_quoted ^= letter == '"';
     counts[letter] += !is_quoted;
   }
-  constexpr std::string_view kDelimiters = ",;\t|";
   const auto count = [&](unsigned char letter) { return counts[letter]; };
   const char most = std::ranges::max(kDelimiters, {}, count);
   const bool is_tie = count(most) > 0 && std::ranges::count(kDelimiters, count(most), count) > 1;
   // Headings often have commas, which a table with another delimiter does not quote.
   if (is_tie || (most == ',' && count(';') + count('\t') > 0)) return std::nullopt;
   return most;
+}
+
+std::string RecordReader::marks_in(std::string_view line) {
+  std::string marks;
+  bool is_quoted = false;
+  for (const char letter : line) {
+    is_quoted ^= letter == '"';
+    if (!is_quoted && kDelimiters.find(letter) != kDelimiters.npos && marks.find(letter) == marks.npos) marks += letter;
+  }
+  return marks;
+}
+
+std::optional<char> RecordReader::delimiter_of(std::string_view row, std::size_t fields) {
+  if (fields == 1) return ',';
+  std::string fitting;
+  for (const char delimiter : kDelimiters) {
+    RecordReader reader(delimiter);
+    const Outcome outcome = reader.read(row);
+    const std::vector<std::string>& found = reader.fields();
+    if (outcome == Outcome::unfinished && delimiter == delimiter_of(row)) return delimiter;
+    if (outcome == Outcome::record && found.size() >= fields &&
+        std::all_of(found.begin() + fields, found.end(), std::mem_fn(&std::string::empty)))
+      fitting += delimiter;
+  }
+  return fitting.size() == 1 ? std::optional(fitting.front()) : std::nullopt;
 }
 
 void RecordReader::read_quoted(std::string_view& rest) {

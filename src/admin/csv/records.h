@@ -21,8 +21,14 @@ class RecordReader {
     bare_return,  ///< A carriage return stands outside quotes, where it may have been meant to end a record.
   };
 
-  /// Whichever of comma, semicolon, tab and bar the line has most of, outside quotes. Nothing if that is in doubt.
+  static constexpr std::string_view kDelimiters = ",;\t|";
+
+  /// Whichever of those the line has most of, outside quotes. Nothing if that is in doubt.
   static std::optional<char> delimiter_of(std::string_view header);
+  /// Those that the line has outside quotes.
+  static std::string marks_in(std::string_view line);
+  /// The only one that gives the row that many fields, not counting empty ones beyond them.
+  static std::optional<char> delimiter_of(std::string_view row, std::size_t fields);
 
   explicit RecordReader(char delimiter) : delimiter_(delimiter) {}
 

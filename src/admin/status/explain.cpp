@@ -38,7 +38,7 @@ Result<Ends> locate(Observer& cluster, const ExplainRequest& request, const json
     }
     if (flag(*reply, "has_session")) ends.edge = &cluster.membership().brokers[index];
     for (const json::value& stream : list(*reply, "streams")) {
-      if (flag(stream, "has_publisher")) ends.refusal = text(stream, "refusal");
+      if (flag(stream, "has_publisher") && !request.is_published) ends.refusal = text(stream, "refusal");
       streams_seen.insert(number(stream, "stream"));
       const std::pair rank(!flag(stream, "advertises"), number(stream, "stream"));
       if ((request.publisher.empty() || flag(stream, "has_publisher")) && (!best || rank < *best)) best = rank;
@@ -148,25 +148,41 @@ void describe_forwarding(json::value& hop, const json::value& child, json::array
   }
 }
 
+void describe_costs(const json::value& subscription, json::array& reasons) {
+  if (field(subscription, "bytes").is_null()) return;
+  const std::string indexing = text(subscription, "indexing");
+  reasons.emplace_back(fmt::format("it is {}{}charged {} bytes and {} of work", indexing, indexing.empty() ? "" : "; ",
+                                   number(subscription, "bytes"), number(subscription, "work")));
+}
+
 void describe_edge(json::value& hop, std::string_view session, json::array& reasons) {
   const auto describe = [](const json::value& one) {
     return fmt::format("subscription {}: {}", json::serialize(field(one, "id")), text(one, "filter"));
   };
   const std::string state = text(hop, "state");
   const std::uint64_t all = number(hop, "subscriptions"), shown = list(hop, "matches").size();
-  const char* verb = !flag(hop, "passes") ? "has no filter for it in"
-                     : state == "live"    ? "delivers it to"
-                                          : "owes it to";
+  const char* verb = flag(hop, "is_withheld") ? "withholds it from"
+                     : !flag(hop, "passes")   ? "has no filter for it in"
+                     : state == "live"        ? "delivers it to"
+                                              : "owes it to";
   hop.as_object()["verdict"] = fmt::format("{} session {}, which is {}", verb, session, state);
-  for (const json::value& match : list(hop, "matches")) reasons.emplace_back("accepted by " + describe(match));
+  for (const json::value& match : list(hop, "matches")) {
+    reasons.emplace_back("accepted by " + describe(match));
+    describe_costs(match, reasons);
+  }
   if (number(hop, "accepting") > shown)
     reasons.emplace_back(fmt::format("and by {} more", number(hop, "accepting") - shown));
   if (flag(hop, "passes")) return;
+  if (flag(hop, "is_withheld")) {
+    reasons.emplace_back("the entitlement of the session's tenant does not accept it");
+    return;
+  }
   if (all == 0) reasons.emplace_back("it has no subscriptions");
   if (const json::value& nearest = field(hop, "nearest"); !nearest.is_null()) {
     reasons.emplace_back(fmt::format("the nearest of its {} is {}", all, describe(nearest)));
     if (!text(nearest, "unmet").empty()) reasons.emplace_back("which needs: " + text(nearest, "unmet"));
     for (const json::value& mismatch : list(nearest, "wrong_types")) reasons.push_back(mismatch);
+    describe_costs(nearest, reasons);
   }
   if (number(hop, "examined") < all)
     reasons.emplace_back(fmt::format("only {} of its selectors were read", number(hop, "examined")));
@@ -176,6 +192,13 @@ json::value describe_path(std::vector<json::value> hops, const ExplainRequest& r
                           const std::string& refusal = "") {
   json::value stopped_at;
   std::ranges::reverse(hops);
+  // A session that is not live is served from the log, through a flow of its own, whatever the live flows do.
+  const bool is_owed = flag(hops.back(), "passes") && text(hops.back(), "state") != "live";
+  if (is_owed && hops.size() > 1) {
+    hops.erase(hops.begin() + 1, hops.end() - 1);
+    hops.front().as_object()["passes"] = true;
+    hops.front().as_object()["verdict"] = "keeps it in its log";
+  }
   // A parent has no entries for an event that its stream does not advertise. But nobody can publish that event until
   // the advertisement has been widened, and the parent then forwards whatever its child wants.
   for (std::size_t n = hops.size() - 1; !flag(hops.front(), "advertises") && n > 0; --n) {
@@ -183,17 +206,14 @@ json::value describe_path(std::vector<json::value> hops, const ExplainRequest& r
   }
   for (std::size_t n = 0; n < hops.size(); ++n) {
     json::array reasons;
-    if (n + 1 < hops.size())
-      describe_forwarding(hops[n], hops[n + 1], reasons);
-    else
+    if (n + 1 == hops.size())
       describe_edge(hops[n], request.session, reasons);
+    else if (!is_owed)
+      describe_forwarding(hops[n], hops[n + 1], reasons);
     hops[n].as_object()["reasons"] = std::move(reasons);
     hops[n].as_object()["reached"] = stopped_at.is_null() && refusal.empty();
     if (stopped_at.is_null() && !flag(hops[n], "passes")) stopped_at = n;
   }
-  const json::value& edge = hops.back();
-  // A session that is not live is served from the log, through a flow of its own.
-  const bool is_owed = flag(edge, "passes") && text(edge, "state") != "live";
   return {{"session", request.session},
           {"stream", fmt::format("stream-{}", stream)},
           {"refusal", refusal},
@@ -201,7 +221,7 @@ json::value describe_path(std::vector<json::value> hops, const ExplainRequest& r
                       : is_owed              ? "kept"
                       : stopped_at.is_null() ? "delivered"
                                              : "stopped"},
-          {"stopped_at", is_owed ? json::value() : stopped_at},
+          {"stopped_at", stopped_at},
           {"hops", json::array(hops.begin(), hops.end())}};
 }
 
@@ -212,8 +232,7 @@ Reply explain_to_tenant(Observer& cluster, ExplainRequest request, json::object 
   question["own"] = true;
   const auto edge = edge_of(cluster, request.session);
   if (!edge) return edge.error();
-  // The console names the publisher of an event that it has been delivered, which needs no judging.
-  if (!request.publisher.empty() && request.own_prefix.empty())
+  if (!request.publisher.empty() && !request.is_published)
     return Error{Code::forbidden, "following a publisher takes the right to administer; leave it out"};
   Reply hop = ask_until_a_selector_accepts(cluster, **edge, question);
   if (!hop) return hop;

@@ -11,6 +11,8 @@ struct ExplainRequest {
   /// used.
   std::string publisher;
   std::string own_prefix;  ///< "TENANT/", if the caller gives its own sessions with that in front.
+  /// The event has been delivered already, so its publisher only chooses the path, and is not asked to take it again.
+  bool is_published = false;
 };
 
 /// Follows the flows up from the session's edge to a stream's primary, and asks each broker what it would do with the

@@ -172,9 +172,9 @@ Health Health::from_membership(const Result<json::value>& reply) {
   health.has_copies_in_two_sites = text(*reply, "copies") == "two-sites";
   if (flag(*reply, "names_lost"))
     health.warnings.emplace_back(
-        "names_lost: sessions have been lost along with their names, so an unknown name is told data_lost unless it is "
-        "opened with create or deleted first; once their subscribers have been back, run weir session "
-        "clear-names-lost");
+        "names_lost: sessions or publishers have been lost along with their names, so an unknown session is told "
+        "data_lost unless it is opened with create or deleted first, and an unknown sequenced publisher unless it "
+        "gives --resume-after; once their programs have been back, run weir session clear-names-lost");
   for (const json::value& member : list(*reply, "members")) {
     health.brokers.push_back({text(member, "name"), text(member, "client"), text(member, "http"),
                               number(member, "site"), flag(member, "draining"), flag(member, "retired"),

@@ -24,6 +24,9 @@ constexpr Scalar kScalars[] = {
     {"gauges", "sessions", "sessions", "Sessions of the groups led here, attached or not."},
     {"gauges", "publishers", "publishers", "Publishers attached here."},
     {"gauges", "publishers_awaiting_room", "publishers_awaiting_room", "Publishers whose requests wait for room."},
+    {"gauges", "feed_idle_ms", "feed_idle_seconds", "The longest silence, up to a day, of a publisher here that has sequence numbers and has not closed.", 1e3},
+    {"gauges", "feeds_without_standby", "feeds_without_standby", "Publishers here that asked to stand by and have the name, with no other waiting."},
+    {"gauges", "oldest_kept_ms", "oldest_kept_seconds", "The age of the oldest event that a stream has for `keep`. It is the least among the streams led here that have any.", 1e3},
     {"gauges", "subscriptions", "subscriptions", "Filters in this edge's index."},
 {"gauges", "stored_subscriptions", "stored_subscriptions", "Filters of the sessions that are led here, connected or not."},
     {"gauges", "edge_summary_entries", "edge_entries", "Summary entries that cover this edge's filters."},
@@ -45,6 +48,8 @@ constexpr Scalar kScalars[] = {
     {"gauges", "proxied_links", "proxied_links", "Links to other brokers that a third broker proxies, because the direct one is broken."},
     {"gauges", "journal_segments", "journal_segments", "Files of the journal on disk."},
     {"gauges", "disk_nearly_full", "disk_nearly_full", "1 while publishes are refused for lack of disk."},
+    {"gauges", "broker_slow", "broker_slow", "1 while this broker gives up roles because it is or was far slower than its peers."},
+    {"gauges", "clock_error_ms", "clock_error_seconds", "How far this broker's time of day is from that of most of its peers.", 1e3},
     {"gauges", "disk_slow", "disk_slow", "1 while this broker's disk hangs or is very slow."},
     {"gauges", "disk_recovering", "disk_recovering", "1 while this broker is given no logs because its disk was lately slow."},
     {"gauges", "disk_latency_ms", "disk_latency_seconds", "The wait of the disk's latest or present read or flush.", 1e3},
@@ -55,7 +60,8 @@ constexpr Scalar kScalars[] = {
     {"runtime", "resident_bytes", "resident_bytes", "Memory in use."},
     {"runtime", "allocated_bytes", "allocated_bytes", "Resident memory that holds data, and is not spare."},
     {"runtime", "loop_page_faults", "loop_page_faults_total", "Page faults on the event loop, each of which stalls it."},
-    {"runtime", "busy_us", "loop_busy_seconds_total", "Time that the event loop spent working.", 1e6},
+    {"runtime", "busy_us", "loop_busy_seconds_total", "Time spent in turns, by both of the threads that take them.", 1e6},
+    {"runtime", "lock_wait_us", "loop_lock_wait_seconds_total", "Time that the broker's two threads spent waiting for each other.", 1e6},
     {"runtime", "turns", "loop_turns_total", "Turns of the event loop."},
     {"runtime", "slowdown_percent", "loop_slowdown_ratio", "How many times as long the event loop takes for want of a core. Batches linger by its square root.", 100},
     {"runtime", "bytes_read", "read_bytes_total", "Bytes read from clients and brokers."},
@@ -64,6 +70,7 @@ constexpr Scalar kScalars[] = {
     {"runtime", "sent_at_once", "batches_sent_at_once_total", "Writes that did not linger, because the broker had been idle."},
     {"runtime", "sent_when_full", "batches_sent_when_full_total", "Writes that did not linger, because they were large."},
     {"runtime", "sent_at_deadline", "batches_sent_at_deadline_total", "Writes that lingered."},
+    {"runtime", "writes_paced", "writes_paced_total", "Writes put off because a client's packets were arriving late."},
     {"runtime", "io_busy_us", "io_busy_seconds_total", "Time spent on sockets and TLS, by any thread.", 1e6},
     {"runtime", "accepted", "connections_accepted_total", "Connections accepted."},
     {"runtime", "refused", "connections_refused_total", "Connections refused because there were too many."},
@@ -83,6 +90,9 @@ constexpr Scalar kScalars[] = {
 constexpr Scalar kTenantScalars[] = {
     {"tenants", "deliveries", "tenant_deliveries_total", "Events written to the tenant's sessions, with repeats after a failover."},
     {"tenants", "delivered_bytes", "tenant_delivered_bytes_total", "Their size on the wire, before TLS."},
+    {"tenants", "matching_ns", "tenant_matching_seconds_total", "Time spent on matching the tenant's filters, estimated from samples.", 1e9},
+    {"tenants", "checks", "tenant_checks_total", "Times that one of them was checked against an event, estimated from samples."},
+    {"tenants", "matches", "tenant_matches_total", "Times that one accepted an event, estimated from samples. Many checks for each match mean dear filters."},
     {"tenants", "sessions", "tenant_sessions", "The tenant's sessions in the groups led here."},
     {"tenants", "subscriptions", "tenant_subscriptions", "Their subscriptions."},
     {"tenants", "filter_bytes", "tenant_filter_bytes", "The size of their filters, compiled and stored."},
@@ -92,13 +102,10 @@ constexpr Scalar kTenantScalars[] = {
 
 /// These are written even at zero, because alerts depend on them and Prometheus sees no increase in a series' first
 /// sample.
-constexpr std::string_view kAlarmingNotices[] = {"took_over",
-                                                 "peer_down",
-                                                 "session_fell_behind",
-                                                 "session_expired",
-                                                 "data_lost",
-                                                 "publisher_back_pressured",
-                                                 "stored_filter_invalid"};
+constexpr std::string_view kAlarmingNotices[] = {"took_over",           "peer_down",
+                                                 "session_fell_behind", "session_expired",
+                                                 "data_lost",           "publisher_back_pressured",
+                                                 "keep_cut_short",      "stored_filter_invalid"};
 
 /// Builds a page in Prometheus's text format. Each sample belongs to the family that was begun last.
 class Exposition {

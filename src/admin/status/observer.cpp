@@ -32,15 +32,6 @@ Error error_in(const json::value& error) {
   return result;
 }
 
-Result<json::value> interpret(const Result<std::string>& reply) {
-  if (!reply) return reply.error();
-  json::error_code status;
-  json::value parsed = json::parse(*reply, status);
-  if (status || !parsed.is_object()) return Error{Code::protocol_error, "the reply is not a JSON object"};
-  if (const json::value* error = parsed.get_object().if_contains("error")) return error_in(*error);
-  return parsed;
-}
-
 /// A broker that itself answers `unavailable` is waiting for etcd, which soon recovers from the loss of a member.
 /// The wait for cut-off holders outlasts any order, so the caller must make a new one.
 bool is_worth_repeating(const Result<std::string>& answer, Instant deadline) {
@@ -50,6 +41,15 @@ bool is_worth_repeating(const Result<std::string>& answer, Instant deadline) {
 }
 
 }  // namespace
+
+Reply interpret(const Result<std::string>& reply) {
+  if (!reply) return reply.error();
+  json::error_code status;
+  json::value parsed = json::parse(*reply, status);
+  if (status || !parsed.is_object()) return Error{Code::protocol_error, "the reply is not a JSON object"};
+  if (const json::value* error = parsed.get_object().if_contains("error")) return error_in(*error);
+  return parsed;
+}
 
 Reply ask(ClientOptions cluster, const json::value& question, Timeout timeout) {
   return Conversation(std::move(cluster)).ask(question, timeout);

@@ -13,6 +13,9 @@ inline constexpr Timeout kCheckTimeout = std::chrono::seconds(7);
 
 using Reply = Result<boost::json::value>;
 
+/// A broker's answer as a JSON object, or the error that it holds.
+Reply interpret(const Result<std::string>& reply);
+
 /// Sends one request to the first server that can be reached. A reply that holds an "error" becomes an Error. While
 /// that error is `unavailable`, the request is sent again, to each server in turn, until the time is up. A request must
 /// therefore be idempotent.

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "admin/status/fields.h"
+#include "admin/status/sessions.h"
 #include "base/time.h"
 #include "protocol/order_lifetime.h"
 
@@ -14,7 +15,7 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr Duration kBetweenAttempts = 100ms;
+constexpr Duration kBetweenAttempts = 100ms, kTimeForAFailover = 10s;
 
 Error unknown_outcome(Error error) {
   error.message +=
@@ -76,7 +77,37 @@ Reply give_order(ClientOptions cluster, json::object question, const MakeOrder& 
   }
 }
 
-Error order_recovery(const ClientOptions& cluster, const std::string& address, std::string_view log, bool empty,
+/// A name that is shown as deleted may not be saved as that yet, so only the answer to an order counts.
+Result<bool> delete_publisher(Observer& cluster, std::string_view name, bool may_fence, const OnDoubt& on_doubt) {
+  const auto state_of = [](const PublisherAt& at) { return text(field(at.state, "publisher"), "state"); };
+  Result<PublisherAt> first = find_publisher(cluster, name);
+  for (const Instant deadline = Instant::clock::now() + kTimeForAFailover;
+       !first && first.error().code == Code::unavailable && Instant::clock::now() < deadline;
+       first = find_publisher(cluster, name))
+    std::this_thread::sleep_for(kBetweenAttempts);
+  if (!first) return first.error();
+  if (!first->broker) return false;
+  if (state_of(*first) == "connected" && !may_fence)
+    return Error{Code::invalid_request, "a process has the name open. Stop it, or give --force to fence it out"};
+  std::string told;
+  for (Result<PublisherAt> at = first;; at = find_publisher(cluster, name)) {
+    if (at && !at->broker) return true;
+    if (at && field(at->state, "revision") != field(first->state, "revision") && state_of(*at) != "deleted")
+      return Error{Code::conflict, "another process has opened the name meanwhile, before or after it was deleted"};
+    const Reply reply = !at ? Reply(at.error())
+                            : cluster.ask(*at->broker, {{"op", "delete_publisher"},
+                                                        {"name", name},
+                                                        {"revision", field(at->state, "revision")},
+                                                        {"moment", field(at->state, "moment")}});
+    if (reply) return state_of(*first) != "deleted";
+    const Error& error = reply.error();
+    if (error.code != Code::unavailable && error.code != Code::conflict) return unknown_outcome(error);
+    if (error.code == Code::unavailable && std::exchange(told, error.message) != error.message) on_doubt(error);
+    std::this_thread::sleep_for(kBetweenAttempts);
+  }
+}
+
+Error order_recovery(const ClientOptions& cluster, const std::string& address, std::string_view log, RecoverFrom from,
                      const json::value& placement, Timeout timeout, const OnDoubt& on_doubt) {
   ClientOptions chosen = cluster;
   chosen.servers = {address};
@@ -86,8 +117,9 @@ Error order_recovery(const ClientOptions& cluster, const std::string& address, s
   // Any reader of JSON can hold such a number.
   const std::uint64_t id = std::uniform_int_distribution<std::uint64_t>(1, std::uint64_t{1} << 53)(random);
   const std::uint64_t revision = number(placement, "revision");
-  json::object order{{"op", "recover"}, {"log", log},           {"empty", empty},
+  json::object order{{"op", "recover"}, {"log", log},           {"empty", from == RecoverFrom::nothing},
                      {"order", id},     {"revision", revision}, {"moment", field(*fresh, "moment")}};
+  if (from == RecoverFrom::copy_without_filters) order["void_filters"] = true;
   Reply reply = ask(chosen, order, timeout);
   // The broker waits a while for the holders each time, which paces this.
   for (bool has_told = false; !reply && reply.error().message == kHoldersMayBeCutOff; has_told = true) {

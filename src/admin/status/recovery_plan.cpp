@@ -55,8 +55,13 @@ std::vector<PlannedRecovery> plan_recoveries(const Health& health) {
                         !one.copy.log.empty(), -given[one.broker]);
     });
     ++given[best.broker];
-    plan.push_back(
-        {log, best.broker->name, whole_to(best.copy) == 0, best.copy.holds_role() || older_to(best.copy) != 0});
+    const auto shorter_to = [&](const Candidate& one) {
+      return one.copy.head < best.copy.head ? older_to(one.copy) : 0;
+    };
+    const Candidate next = std::ranges::max(candidates, {}, shorter_to);
+    const bool empty = whole_to(best.copy) == 0;
+    plan.push_back({log, best.broker->name, empty, best.copy.holds_role() || older_to(best.copy) != 0,
+                    empty && shorter_to(next) != 0 ? next.broker->name : ""});
   }
   return plan;
 }

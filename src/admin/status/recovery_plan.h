@@ -10,6 +10,9 @@ struct PlannedRecovery {
   bool empty = false;  ///< No copy in reach has all that was saved.
   /// The broker may accept an order without `empty` all the same, if its copy is older or lacks only damaged entries.
   bool may_do = false;
+  /// The broker with the next best older copy, if any. That will do if the best ends with entries that a failover
+  /// abandoned.
+  std::string runner_up = {};
 
   friend bool operator==(const PlannedRecovery&, const PlannedRecovery&) = default;
 };

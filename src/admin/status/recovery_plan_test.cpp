@@ -27,10 +27,10 @@ TEST(RecoveryPlan, ACopyThatLacksWhatAnotherHasSavedIsNotWhole) {
   EXPECT_EQ(plan_recoveries(health).at(0), (PlannedRecovery{"one", "a2", true}));
 }
 
-TEST(RecoveryPlan, TriesTheLaterOfTwoHoldersThatHaveGoneBack) {
+TEST(RecoveryPlan, TriesTheLaterOfTwoHoldersThatHaveGoneBackAndThenTheOther) {
   const Health health = cluster_of({{.log = "one", .role = "primary", .head = 5, .history_bytes = 100}},
                                    {{.log = "one", .role = "backup", .head = 7}});
-  EXPECT_EQ(plan_recoveries(health).at(0).broker, "a2");
+  EXPECT_EQ(plan_recoveries(health).at(0), (PlannedRecovery{"one", "a2", true, true, "a1"}));
 }
 
 TEST(RecoveryPlan, TriesAThirdBrokersCopyThatHasMoreThanAHolderThatHasGoneBack) {

@@ -15,6 +15,8 @@ namespace json = boost::json;
 /// An answer about sessions is complete only if every group's leader has given its part.
 class Coverage {
  public:
+  explicit Coverage(std::string_view logs = "session groups") : logs_(logs) {}
+
   void add(const Reply& reply) {
     if (!reply) {
       trouble_ = reply.error();
@@ -28,10 +30,11 @@ class Coverage {
     if (all_ == 0) return trouble_;
     if (seen_.size() >= all_) return {};
     return {Code::unavailable,
-            fmt::format("{} of the {} session groups have no leader that answers", all_ - seen_.size(), all_)};
+            fmt::format("{} of the {} {} have no leader that answers", all_ - seen_.size(), all_, logs_)};
   }
 
  private:
+  std::string_view logs_;
   std::set<std::uint64_t> seen_;
   std::uint64_t all_ = 0;
   Error trouble_{Code::unavailable, "no broker is in service"};
@@ -39,32 +42,52 @@ class Coverage {
 
 /// Returns the first page, once it has read the later ones too.
 Reply read_pages(Observer& cluster, const BrokerHealth& broker, json::object question, const Reply& first,
-                 SessionList& found) {
+                 Listing& found) {
+  const std::string kind = text(question, "op");
   for (Reply page = first; page; page = cluster.ask_patiently(broker, question)) {
-    if (field(*page, "groups") != field(*first, "groups")) return Error{Code::unavailable, "sessions are moving"};
-    if (list(*page, "sessions").empty()) return first;
-    for (const json::value& session : list(*page, "sessions")) {
+    if (field(*page, "groups") != field(*first, "groups")) return Error{Code::unavailable, kind + " are moving"};
+    if (list(*page, kind).empty()) return first;
+    for (const json::value& session : list(*page, kind)) {
       if (!session.is_object()) continue;
       question["after"] = text(session, "name");
-      (found.sessions[text(session, "name")] = session.get_object())["broker"] = broker.name;
+      (found.rows[text(session, "name")] = session.get_object())["broker"] = broker.name;
     }
   }
   return Error{Code::unavailable, broker.name + " does not answer"};
 }
 
-}  // namespace
-
-Result<SessionList> list_sessions(Observer& cluster, std::string_view tenant) {
+Result<Listing> list_all(Observer& cluster, std::string_view kind, std::string_view tenant, Coverage coverage) {
   if (Error error = cluster.read_brokers(); error.code != Code::ok) return error;
-  const json::object question{{"op", "sessions"}, {"tenant", tenant}};
+  const json::object question{{"op", kind}, {"tenant", tenant}};
   std::vector<std::pair<std::size_t, Reply>> first_pages;
   cluster.ask_all(
       question, [&](std::size_t index, const Reply& reply) { first_pages.emplace_back(index, reply); }, kCheckTimeout);
-  SessionList found;
-  Coverage coverage;
+  Listing found;
   for (const auto& [index, first] : first_pages)
     coverage.add(first ? read_pages(cluster, cluster.membership().brokers[index], question, first, found) : first);
   found.shortfall = coverage.shortfall();
+  return found;
+}
+
+}  // namespace
+
+Result<Listing> list_sessions(Observer& cluster, std::string_view tenant) {
+  return list_all(cluster, "sessions", tenant, Coverage());
+}
+
+Result<Listing> list_publishers(Observer& cluster, std::string_view tenant) {
+  return list_all(cluster, "publishers", tenant, Coverage("streams"));
+}
+
+Result<PublisherAt> find_publisher(Observer& cluster, std::string_view name) {
+  PublisherAt found;
+  Coverage coverage("streams");
+  const auto on_reply = [&](std::size_t index, const Reply& reply) {
+    coverage.add(reply);
+    if (reply && field(*reply, "publisher").is_object()) found = {&cluster.membership().brokers[index], *reply};
+  };
+  cluster.ask_all(json::object{{"op", "publisher"}, {"name", name}}, on_reply, kCheckTimeout);
+  if (Error error = coverage.shortfall(); !found.broker && error.code != Code::ok) return error;
   return found;
 }
 

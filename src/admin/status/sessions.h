@@ -1,20 +1,29 @@
 #pragma once
 
-// Sessions as the brokers have stored them. A tenant sees only its own, under its own names for them. The brokers are
-// read a page at a time, so what changes meanwhile may be shown as it was before or after.
+// Sessions and publishers as the brokers have stored them. A tenant sees only its own, under its own names for them.
+// The brokers are read a page at a time, so what changes meanwhile may be shown as it was before or after.
 
 #include "admin/status/observer.h"
 #include "base/time.h"
 
 namespace weir::admin {
 
-struct SessionList {
-  std::map<std::string, boost::json::object> sessions;  ///< By name.
-  Error shortfall;                                      ///< Why some may be missing.
+struct Listing {
+  std::map<std::string, boost::json::object> rows;  ///< By name.
+  Error shortfall;                                  ///< Why some may be missing.
 };
 
 /// Whoever may monitor sees all sessions as TENANT/NAME, or if `tenant` is given, that one's.
-Result<SessionList> list_sessions(Observer& cluster, std::string_view tenant = {});
+Result<Listing> list_sessions(Observer& cluster, std::string_view tenant = {});
+/// The same for publishers, under the names that their events' IDs have.
+Result<Listing> list_publishers(Observer& cluster, std::string_view tenant = {});
+
+struct PublisherAt {
+  const BrokerHealth* broker = nullptr;  ///< Its stream's primary. It is null if there is no such name.
+  boost::json::value state;              ///< Its row as the "publisher", and what an order to delete it must quote.
+};
+/// The brokers must have been read.
+Result<PublisherAt> find_publisher(Observer& cluster, std::string_view name);
 
 /// The broker that leads the session's group.
 Result<const BrokerHealth*> edge_of(Observer& cluster, std::string_view session);

@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "core/broker/explain.h"
 #include "core/broker/order_condition.h"
+#include "core/broker/publisher_listing.h"
 #include "core/broker/report.h"
 #include "core/broker/session_listing.h"
 #include "core/broker/tenant_admin.h"
@@ -41,7 +42,7 @@ std::uint64_t number(const json::object& request, std::string_view field) {
   return value ? value->to_number<std::uint64_t>(ignored) : 0;
 }
 
-json::object describe(const ClusterView& cluster) {
+json::object describe(const ClusterView& cluster, bool is_for_outside) {
   const Membership& membership = cluster.membership;
   json::array members;
   json::array former_machines;
@@ -54,7 +55,7 @@ json::object describe(const ClusterView& cluster) {
     members.push_back({{"name", member.name},
                        {"site", member.site},
                        {"site_name", membership.name_of_site(member.site)},
-                       {"client", member.client_address},
+                       {"client", address_for_client(member, is_for_outside)},
                        {"http", member.http_address},
                        {"draining", member.draining},
                        {"retired", member.retired},
@@ -66,7 +67,7 @@ json::object describe(const ClusterView& cluster) {
     log_names.emplace_back(membership.name_of(LogId{log}));
   return {{"revision", cluster.membership_revision},
           {"logs", membership.log_count()},
-          {"names_lost", membership.has_lost_names()},
+          {"names_lost", membership.has_lost_names() || membership.has_lost_publishers},
           {"copies", cluster.layout.keeps_copies_in_two_sites() ? "two-sites" : "one-site"},
           {"log_names", std::move(log_names)},
           {"members", std::move(members)},
@@ -129,7 +130,7 @@ void clear_names_lost(const json::object& request, const Roles& roles, Membershi
     reply(outcome(is_set ? Error{} : Error{Code::unavailable, "etcd did not take the change"}));
   };
   const KnownWrite& newest = roles.services.peers.gossip().known_write();
-  membership_watcher.set_names_lost_in(0, done, directory::revision_of(newest.generation, newest.write.revision));
+  membership_watcher.clear_lost_names(directory::revision_of(newest.generation, newest.write.revision), done);
 }
 
 /// Reads the placement of the log that the request names afresh, and then calls `then`, or replies with an error.
@@ -163,6 +164,7 @@ void placement(const json::object& request, Roles& roles, Reply reply) {
 
 void recover(const json::object& request, Roles& roles, Reply reply) {
   const bool empty = request.contains("empty") && request.at("empty") == true;
+  const bool voids_filters = request.contains("void_filters") && request.at("void_filters") == true;
   with_placement(request, roles, reply, [=, &roles](LogId log, const Placement& present) {
     Error outdated = check_revision(request, present.revision, "the log's placement");
     if (outdated.code == Code::ok) outdated = check_still_holds(request, roles);
@@ -172,7 +174,8 @@ void recover(const json::object& request, Roles& roles, Reply reply) {
                                       .revision = present.revision,
                                       .empty = empty,
                                       .check_expiry = [request, &roles] { return check_still_holds(request, roles); },
-                                      .done = [reply](const Error& error) { reply(outcome(error)); }});
+                                      .done = [reply](const Error& error) { reply(outcome(error)); },
+                                      .voids_filters = voids_filters});
   });
 }
 
@@ -217,16 +220,19 @@ void tenants(const json::object& request, Roles& roles, Reply reply) {
     const ClusterView& cluster = roles.services.context.cluster;
     if (const Member& self = cluster.membership[cluster.self]; self.has_former_machine_here)
       (*answer)["former_machine"] = self.peer_address;
+    const Duration wait = roles.directory.lifetime().twins_lease_ends - roles.services.context.clock.now;
+    if (wait > Duration::zero()) (*answer)["in_force_after_ms"] = wait / 1ms + 1;
     roles.directory.await_flush([reply, written = json::serialize(*answer)](bool is_flushed) {
       reply(is_flushed ? written : outcome({Code::unavailable, "this broker's disk has not saved the record yet"}));
     });
   };
-  const Accounts& accounts = roles.services.context.tenants.accounts;
-  const auto administer = [request, finish, &roles, &accounts](const Offsets& offsets, const Offsets& trimmed) {
+  const Tenancy& tenancy = roles.services.context.tenants;
+  const auto administer = [request, finish, &roles, &tenancy](const Offsets& offsets, const Offsets& trimmed) {
     administer_tenants(
-        request, *roles.front_end.tenants(), accounts, [&roles] { return moment_of(roles); }, offsets, trimmed, finish);
+        request, *roles.front_end.tenants(), tenancy, [&roles] { return moment_of(roles); },
+        roles.services.context.read_time_of_day(), offsets, trimmed, finish);
   };
-  if (needs_offsets(request, accounts)) return roles.offset_queries.ask(administer);
+  if (needs_offsets(request, tenancy.accounts)) return roles.offset_queries.ask(administer);
   administer({}, {});
 }
 
@@ -243,7 +249,7 @@ std::string rebuild(const json::object& request, Roles& roles) {
         if (name.is_string()) without.emplace(name.get_string());
     is_refused = !directory.order_rebuild(std::move(without));
   }
-  json::object state = describe(roles.services.context.cluster);
+  json::object state = describe(roles.services.context.cluster, /*is_for_outside=*/false);
   state["generation"] = directory.generation();
   state["rebuilding"] = directory.rebuild() != nullptr;
   state["trouble"] = is_refused ? "this broker has not saved the membership yet, so ask another" : directory.trouble();
@@ -272,15 +278,40 @@ Result<json::object> explain(const Caller& caller, const json::object& request, 
 }
 
 /// As much of the membership as a tenant needs to ask every broker about its sessions.
-json::object list_brokers(const Membership& membership) {
+json::object list_brokers(const Membership& membership, bool is_for_outside) {
   json::array members;
   for (const Member& member : membership.members)
     if (!member.retired)
       members.push_back({{"name", member.name},
                          {"site", member.site},
                          {"site_name", membership.name_of_site(member.site)},
-                         {"client", member.client_address}});
+                         {"client", address_for_client(member, is_for_outside)}});
   return {{"members", std::move(members)}, {"logs", membership.log_count()}};
+}
+
+std::string publishers(const Caller& caller, const json::object& request, Roles& roles) {
+  const std::string asked = text(request, "tenant"), tenant = caller.may_monitor() ? asked : caller.account->name;
+  if (!asked.empty() && asked != tenant) return outcome({Code::forbidden, "that takes the right to monitor"});
+  return json::serialize(list_publishers(roles.services.context, roles.logs, tenant, text(request, "after")));
+}
+
+/// A name's revision is its claim, which changes whenever another process takes it.
+std::string publisher(const Caller& caller, const json::object& request, Roles& roles) {
+  const auto found = find_publisher(roles.services.context, roles.logs, caller, text(request, "name"));
+  json::object answer = show_publisher(roles.services.context, roles.logs, found);
+  if (found) answer.insert({{"revision", found->record().holder().claim()}, {"moment", moment_of(roles).to_json()}});
+  return json::serialize(answer);
+}
+
+void delete_publisher(const Caller& caller, const json::object& order, Roles& roles, Reply reply) {
+  const auto found = find_publisher(roles.services.context, roles.logs, caller, text(order, "name"));
+  if (!found) return reply(outcome({Code::conflict, "the name has just moved or gone"}));
+  Error outdated = check_revision(order, found->record().holder().claim(), "the name");
+  if (outdated.code == Code::ok) outdated = check_moment(order, moment_of(roles));
+  if (outdated.code != Code::ok) return reply(outcome(outdated));
+  if (!found->writer.can_erase(found->name))
+    return reply(outcome({Code::unavailable, "its stream takes no entries just now; weir status may tell why"}));
+  found->writer.erase(found->name, [reply = std::move(reply)] { reply(outcome({})); });
 }
 
 std::string sessions(const Caller& caller, const json::object& request, Roles& roles) {
@@ -292,7 +323,7 @@ std::string sessions(const Caller& caller, const json::object& request, Roles& r
   } else {
     const std::string asked = text(request, "tenant"), tenant = caller.may_monitor() ? asked : caller.account->name;
     if (!asked.empty() && asked != tenant) return outcome({Code::forbidden, "that takes the right to monitor"});
-    page = list_sessions(roles.edge, tenant.empty() ? "" : tenant + '/', text(request, "after"));
+    page = list_sessions(roles.edge, tenant.empty() ? "" : tenant + '/', text(request, "after"), caller.scope);
   }
   const Membership& membership = roles.services.context.cluster.membership;
   page["group_count"] = membership.log_count() - membership.shape.streams;
@@ -302,10 +333,15 @@ std::string sessions(const Caller& caller, const json::object& request, Roles& r
 Error check_right(const Caller& caller, const json::object& request) {
   const std::string op = text(request, "op");
   if (caller.may_administer() || op == "brokers" || (op == "sessions" && caller.may_monitor())) return {};
+  if (op == "publishers")
+    return caller.may_monitor() || caller.rights().publish ? Error{}
+                                                           : Error{Code::forbidden, "that takes the right to publish"};
+  if (op == "publisher" || op == "delete_publisher")
+    return caller.rights().publish ? Error{} : Error{Code::forbidden, "that takes the right to publish"};
+  if ((op == "session" || op == "explain") && !caller.scope.allows(text(request, "session"))) return kOutOfScope;
   // These confine themselves to the caller's own sessions.
   if (op == "sessions" || op == "session" || op == "explain")
-    return caller.account->tenant.rights.subscribe ? Error{}
-                                                   : Error{Code::forbidden, "that takes the right to subscribe"};
+    return caller.rights().subscribe ? Error{} : Error{Code::forbidden, "that takes the right to subscribe"};
   if ((op != "report" && op != "membership") || request.contains("before_order"))
     return {Code::forbidden, "that takes the right to administer"};
   return caller.may_monitor() ? Error{} : Error{Code::forbidden, "that takes the right to administer or to monitor"};
@@ -313,8 +349,9 @@ Error check_right(const Caller& caller, const json::object& request) {
 
 bool is_order(const json::object& request) {
   const std::string op = text(request, "op"), action = text(request, "action");
+  if (op == "backup") return action == "begin";
   if (op == "tenant") return action != "list" && action != "refresh" && !request.contains("dry_run");
-  return op == "drain" || op == "recover" || op == "settle" || op == "clear_names_lost" ||
+  return op == "drain" || op == "recover" || op == "settle" || op == "clear_names_lost" || op == "delete_publisher" ||
          (op == "rebuild" && request.contains("replace"));
 }
 
@@ -327,6 +364,11 @@ Reply once_flushed(directory::Guard& directory, Reply reply) {
   };
 }
 
+void back_up(const json::object& request, Roles& roles, Reply reply) {
+  if (!roles.back_up) return reply(outcome({Code::invalid_request, "this broker has no files"}));
+  roles.back_up(request, std::move(reply));
+}
+
 void obey(const json::object& order, Roles& roles, MembershipWatcher& membership_watcher, Reply reply) {
   const std::string op = text(order, "op"), action = text(order, "action");
   // These two may lock their sender out, which then could not be answered. It has every broker confirm them afterwards.
@@ -335,6 +377,8 @@ void obey(const json::object& order, Roles& roles, MembershipWatcher& membership
   if (op == "drain") return drain(order, roles, membership_watcher, once_flushed(roles.directory, std::move(reply)));
   if (op == "clear_names_lost")
     return clear_names_lost(order, roles, membership_watcher, once_flushed(roles.directory, std::move(reply)));
+  if (op == "delete_publisher") return delete_publisher({}, order, roles, std::move(reply));
+  if (op == "backup") return back_up(order, roles, std::move(reply));
   if (op == "recover") return recover(order, roles, std::move(reply));
   if (op == "settle") return settle(order, roles, std::move(reply));
   reply(rebuild(order, roles));
@@ -403,6 +447,9 @@ void answer_question(const Caller& caller, std::string_view question, directory:
                                                   context.clock.now);
     return reply(outcome(error));
   }
+  // A tenant can delete only what is its own, which is no order.
+  if (op == "delete_publisher" && !caller.may_administer())
+    return delete_publisher(caller, request, *roles, std::move(reply));
   if (roles && is_order(request)) return audit_and_obey(caller, request, *roles, membership_watcher, std::move(reply));
 
   if (op == "report") {
@@ -419,9 +466,13 @@ void answer_question(const Caller& caller, std::string_view question, directory:
   };
   if (!roles) return reply(unavailable("this broker has not reached etcd yet"));
   if (op == "rebuild") return reply(rebuild(request, *roles));
+  if (op == "backup") return back_up(request, *roles, std::move(reply));
   if (op == "tenant") return tenants(request, *roles, std::move(reply));
-  if (op == "brokers") return reply(json::serialize(list_brokers(roles->services.context.cluster.membership)));
+  if (op == "brokers")
+    return reply(json::serialize(list_brokers(roles->services.context.cluster.membership, caller.is_outside)));
   if (op == "sessions" || op == "session") return reply(sessions(caller, request, *roles));
+  if (op == "publishers") return reply(publishers(caller, request, *roles));
+  if (op == "publisher") return reply(publisher(caller, request, *roles));
   if (op == "explain") {
     const Result<json::object> hop = explain(caller, request, *roles);
     // The answer quotes filters, which may hold any bytes, and may have been cut in the middle of a character.
@@ -430,14 +481,15 @@ void answer_question(const Caller& caller, std::string_view question, directory:
   if (op == "placement") return placement(request, *roles, std::move(reply));
   if (op != "membership") return reply(outcome({Code::invalid_request, "unknown op: " + op}));
   if (request.contains("cached") && request.at("cached") == true)
-    return reply(json::serialize(describe(roles->services.context.cluster)));
+    return reply(json::serialize(describe(roles->services.context.cluster, caller.is_outside)));
   if (!directory.trouble().empty()) return reply(unavailable({}));
-  membership_watcher.refresh([roles, unavailable, reply = std::move(reply)](bool reached) {
-    if (!reached) return reply(unavailable("etcd did not answer"));
-    json::object membership = describe(roles->services.context.cluster);
-    membership["moment"] = moment_of(*roles).to_json();
-    reply(json::serialize(membership));
-  });
+  membership_watcher.refresh(
+      [roles, unavailable, is_outside = caller.is_outside, reply = std::move(reply)](bool reached) {
+        if (!reached) return reply(unavailable("etcd did not answer"));
+        json::object membership = describe(roles->services.context.cluster, is_outside);
+        membership["moment"] = moment_of(*roles).to_json();
+        reply(json::serialize(membership));
+      });
 }
 
 }  // namespace

@@ -31,61 +31,13 @@ Directory::Revision reset_of_group(const Replica& replica, const Membership& mem
 }  // namespace
 
 void BindingAudit::work() {
-  if (context_.clock.housekeeping) tell_peers();
   if (directory_.rebuild()) return;
   for (const auto& [log, replica] : logs_.replicas()) {
     if (!replica->is_leading()) continue;
     if (directory_.generation() > 0 || reset_of_group(*replica, context_.cluster.membership) != 0) advance(*replica);
-    if (!context_.clock.housekeeping) continue;
-    const LogHistory& history = replica->state_machine().history();
-    if (const WholeRestore restore = history.possible_restore(); restore.start != 0)
-      report(log, restore, history.latest_break()->is_lone ? BreakExtent::lone : extent_of(restore));
-    if (context_.cluster.membership.is_stream(log)) judge_suspected_restore(log);
   }
-  // The broken log may be lost before etcd is back.
-  if (const auto [log, restore] = context_.unjudged_break();
-      context_.clock.housekeeping && restore.start != 0 && !logs_.streams().empty())
-    report(log, restore, extent_of(restore));
   if (context_.clock.housekeeping)
     std::erase_if(passes_, [this](const auto& pass) { return !logs_.replicas().contains(pass.first); });
-}
-
-void BindingAudit::tell_peers() {
-  std::uint64_t oldest_run = 0;
-  for (const auto& [log, replica] : logs_.replicas()) {
-    if (!replica->is_leading()) continue;
-    const std::uint64_t run = replica->placement().start.number + 1;
-    if (context_.cluster.membership.is_stream(log) && (oldest_run == 0 || run < oldest_run)) oldest_run = run;
-    // A primary that has been deposed finds breaks that there are not, but cannot save them.
-    const LogHistory& history = replica->state_machine().history();
-    const LogStart* const latest = history.latest_break();
-    if (latest && !latest->is_lone && std::max(latest->first, latest->found_at) <= replica->committed())
-      context_.hear_of({log, history.possible_restore()});
-  }
-  gossip_.set_oldest_run(oldest_run);
-}
-
-void BindingAudit::report(LogId log, WholeRestore restore, BreakExtent extent) {
-  const KnownWrite& newest = directory_.local_copy().header().newest;
-  membership_watcher_.report_break(log, restore, extent,
-                                   directory::revision_of(newest.generation, newest.write.revision));
-}
-
-/// One log's break may be all that shows a restore of everything, but not if some stream has stayed up.
-BreakExtent BindingAudit::extent_of(const WholeRestore& restore) {
-  const Membership& membership = context_.cluster.membership;
-  if (std::ranges::count(membership.lone_breaks, restore.key()) > 0) return BreakExtent::lone;
-  for (std::uint32_t stream = 0; stream < membership.shape.streams; ++stream)
-    if (!restore.may_precede(placements_.of(LogId{stream}).start)) return BreakExtent::unknown;
-  return BreakExtent::whole;
-}
-
-/// Every stream that runs takes part, so the question is open only while some stream is down.
-void BindingAudit::judge_suspected_restore(LogId led_stream) {
-  const WholeRestore suspected = context_.cluster.membership.suspected_restore;
-  if (suspected.start == 0) return;
-  if (!suspected.may_precede(placements_.of(led_stream).start)) return membership_watcher_.rule_out_suspected_restore();
-  if (extent_of(suspected) == BreakExtent::whole) report(led_stream, suspected, BreakExtent::whole);
 }
 
 void BindingAudit::advance(Replica& replica) {
@@ -129,6 +81,8 @@ void BindingAudit::take_step(Replica& replica, const std::shared_ptr<Pass>& pass
       pass->step = Step::report_loss;
       return context_.clock.wake_at(context_.clock.now);
     case Step::report_loss:
+      // The BreakAnnouncer must first say that names are lost, or one of them could be taken for a new one.
+      if (context_.restores.has_unreported_loss(log, replica.state_machine().history())) return;
       if (has_lost_names(replica, *pass))
         return membership_watcher_.set_names_lost_in(pass->generation, expect(pass, Step::write_key));
       [[fallthrough]];

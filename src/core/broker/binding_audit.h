@@ -22,7 +22,7 @@ struct DeletedSessions {
 /// A rebuild misses the names of a log whose copies are away or damaged. So each log's primary puts its names back, and
 /// then writes the log's listed_key(). No name counts as new until all logs have done so (see ListingWatcher). A
 /// session group that has been restarted from nothing cannot put back the names that it lost. If etcd has lost writes
-/// too, its primary first sets Membership::names_lost_in. A log that has a break reports that too, rebuild or not.
+/// too, its primary first sets Membership::names_lost_in.
 ///
 /// Earlier builds could make one name in two logs. The later binding then wins, and the other record is given up.
 class BindingAudit {
@@ -31,7 +31,6 @@ class BindingAudit {
                Edge& edge)
       : context_(services.context),
         placements_(services.placements),
-        gossip_(services.peers.gossip()),
         directory_(directory),
         membership_watcher_(membership_watcher),
         logs_(logs),
@@ -55,11 +54,6 @@ class BindingAudit {
     Instant resume_at;
   };
 
-  /// Sets what heartbeats say of this broker's streams and breaks.
-  void tell_peers();
-  void report(LogId log, WholeRestore restore, BreakExtent extent);
-  BreakExtent extent_of(const WholeRestore& restore);
-  void judge_suspected_restore(LogId led_stream);
   void advance(Replica& replica);
   void take_step(Replica& replica, const std::shared_ptr<Pass>& pass);
   /// Counts a request as in flight. If it succeeds, the pass goes on to `next`.
@@ -75,7 +69,6 @@ class BindingAudit {
 
   Context& context_;
   Placements& placements_;
-  PeerGossip& gossip_;
   directory::Guard& directory_;
   MembershipWatcher& membership_watcher_;
   Logs& logs_;

@@ -2,7 +2,9 @@
 
 #include <boost/json.hpp>
 
+#include "core/broker/publisher_listing.h"
 #include "core/broker/session_listing.h"
+#include "core/edge/sessions/compiled_filter.h"
 #include "matching/filter/nearest.h"
 
 namespace weir {
@@ -11,7 +13,7 @@ namespace {
 namespace json = boost::json;
 
 /// Events wait while a broker explains, so each request examines only a limited number of selectors and entries.
-constexpr std::size_t kMostSelectorBytesRead = 32 << 10;
+constexpr std::size_t kMostSelectorBytesRead = 32 << 10, kMostBytesCharged = 256 << 10;
 constexpr Summary::EntryId kEntriesReadAtOnce = 1024;
 constexpr std::size_t kMostMatchesShown = 20, kMostSelectorBytesShown = 1000;
 
@@ -66,6 +68,7 @@ std::vector<wire::SubscriptionId> read_selectors(json::object& hop, const Sessio
   const EventView event = query.event;
   std::vector<wire::SubscriptionId> accepting;
   Nearest nearest(event);
+  Filter nearest_filter;
   std::size_t bytes = 0, examined = std::min(query.first_selector, record.selectors.size());
   for (auto at = record.selectors.after(examined); at != record.selectors.end() && bytes <= kMostSelectorBytesRead;
        ++at, ++examined) {
@@ -81,9 +84,13 @@ std::vector<wire::SubscriptionId> read_selectors(json::object& hop, const Sessio
              selector.size();
     if (filter->accepts(event)) accepting.push_back(id);
     for (const Term& term : filter->terms())
-      if (nearest.consider(term)) hop["nearest"] = describe_subscription(record, id);
+      if (nearest.consider(term)) {
+        hop["nearest"] = describe_subscription(record, id);
+        nearest_filter = *filter;
+      }
   }
-  if (nearest.term() && !nearest.accepts()) hop["nearest"].as_object()["unmet"] = to_text(nearest.unmet());
+  if (nearest.term() && !nearest.accepts())
+    hop["nearest"].as_object()["unmet"] = to_text(nearest.unmet(), nearest_filter.remainder());
   if (const auto wrong = nearest.wrong_types(); !wrong.empty())
     hop["nearest"].as_object()["wrong_types"] = json::array(wrong.begin(), wrong.end());
   if (const auto [sets, ranges, gap] = nearest.distance(); nearest.term())
@@ -92,18 +99,22 @@ std::vector<wire::SubscriptionId> read_selectors(json::object& hop, const Sessio
   return accepting;
 }
 
-/// An operator may give a publisher as TENANT/NAME, or as it appears in event IDs.
-std::string known_name(Accounts& accounts, std::string_view publisher) {
-  const std::size_t slash = publisher.find('/');
-  const Account* account = slash == publisher.npos ? nullptr : accounts.named(publisher.substr(0, slash));
-  if (!account) return std::string(publisher);
-  const auto name = account->publisher_name(publisher.substr(slash + 1));
-  return name ? *name : "";
+/// Adds what the subscription is charged, and for an administrator how it is indexed. Returns the bytes that it is
+/// charged, which bound the time that this took.
+std::size_t add_costs(json::object& subscription, const SessionTable::Session& record, Edge& edge,
+                      const Account* account, const ExplainQuery& query) {
+  const auto selector = record.selectors.find(json::value_to<wire::SubscriptionId>(subscription.at("id")));
+  if (!selector || selector->size() > kMostSelectorBytesRead) return 0;
+  CompiledFilter compiled;
+  if (FilterCompiler(account).compile(*selector, compiled, SelectorOrigin::stored).code != Code::ok) return 0;
+  subscription.insert({{"bytes", compiled.cost.bytes}, {"work", compiled.cost.work}});
+  if (!query.is_by_tenant) subscription["indexing"] = edge.describe_indexing(account, compiled.filter);
+  return compiled.cost.bytes;
 }
 
 std::string refusal_for(const Account& account, EventView event) {
   if (account.tenant.is_deleted || !account.tenant.rights.publish) return "the tenant may not publish";
-  return account.entitlement.accepts(event) ? "" : "the event is outside the tenant's entitlement";
+  return account.publishable.accepts(event) ? "" : account.refusal_to_publish().message;
 }
 
 const Child* find_child(Downstream& downstream, BrokerId broker, flow::Id flow) {
@@ -147,10 +158,13 @@ Result<json::object> explain_at_edge(Roles& roles, const ExplainQuery& query, st
                    {"state", SessionLookup{record, attached, is_in_doubt}.state()},
                    {"subscriptions", record->selectors.size()}};
   const Account* account = roles.services.context.tenants.accounts.owner_of(session);
-  std::vector<wire::SubscriptionId> accepting = read_selectors(hop, *record, account, query);
+  const bool is_withheld = account && !account->entitlement.accepts(event);
+  if (is_withheld) hop.insert({{"is_withheld", true}, {"examined", record->selectors.size()}});
+  std::vector<wire::SubscriptionId> accepting;
+  if (!is_withheld) accepting = read_selectors(hop, *record, account, query);
   const bool is_indexed =
       !query.is_by_tenant && attached && attached->is_active() && attached->state > Session::State::joining;
-  if (is_indexed) accepting = roles.edge.accepting(*attached, event.bytes());
+  if (is_indexed && !is_withheld) accepting = roles.edge.accepting(*attached, event.bytes());
   if (!is_indexed && accepting.empty() && hop.at("examined") != record->selectors.size())
     hop["next_selector"] = hop.at("examined").as_uint64();
   std::ranges::sort(accepting);
@@ -158,6 +172,10 @@ Result<json::object> explain_at_edge(Roles& roles, const ExplainQuery& query, st
   for (const wire::SubscriptionId id : accepting)
     if (matches.size() < kMostMatchesShown) matches.push_back(describe_subscription(*record, id));
   if (!accepting.empty()) hop.erase("nearest");
+  for (std::size_t bytes = 0; json::value & match : matches)
+    if (bytes < kMostBytesCharged) bytes += add_costs(match.as_object(), *record, roles.edge, account, query);
+  if (json::value* nearest = hop.if_contains("nearest"))
+    add_costs(nearest->as_object(), *record, roles.edge, account, query);
   hop["passes"] = !accepting.empty();
   hop["accepting"] = accepting.size();
   hop["matches"] = std::move(matches);
@@ -173,8 +191,9 @@ Result<json::object> explain_at_parent(Roles& roles, const ExplainQuery& query, 
   for (auto& [tier, relay] : roles.relays) {
     const Child* child = find_child(relay.downstream(), broker, flow);
     if (!child) continue;
+    relay.settle();
     json::object hop{{"role", "relay"},
-                     {"lane", cluster.membership.shape.lane_of(query.stream)},
+                     {"lane", cluster.layout.lane_of(query.stream, cluster.self)},
                      {"passes", relay.downstream().wants(*child, event)}};
     add_upstream(hop, cluster, relay.upstream(), query);
     return hop;

@@ -22,7 +22,11 @@ FrontEnd::FrontEnd(LogServices& services, Network& network, Directory& directory
       connection_limits_(services.context.settings, clock_, network, connections_),
       name_limits_(services.context, led_logs_),
       resolver_(services.context, network, services.placements, limiter_, connections_, name_limits_, led_logs_),
-      load_monitor_(services.context, connections_, led_logs_) {}
+      load_monitor_(services.context, connections_, led_logs_) {
+  if (!tenants()) return;
+  tenant_lease_.emplace(services.context, services.peers, *tenants());
+  context_.tenants.may_be_restored = logs_.began_with_none() || !services.seals.are_all_intact();
+}
 
 void FrontEnd::on_frame(ConnectionId connection, Bytes frame) {
   if (connections_.proxy().owns(connection)) return connections_.proxy().on_frame(connection, frame);
@@ -39,10 +43,21 @@ void FrontEnd::on_frame(ConnectionId connection, Bytes frame) {
   if (!understood) connections_.close_for_protocol_error(connection, "that was not a frame of Weir's client protocol");
 }
 
+bool FrontEnd::is_for_transit(ConnectionId connection, Bytes frame) const {
+  const ConnectionTable::Client* client = connections_.find(connection);
+  return client && client->has_published && wire::dispatch<wire::Publish, wire::Ping>(frame, [](const auto&) {});
+}
+
 void FrontEnd::on_closed(ConnectionId connection) { connections_.on_closed(connection); }
+
+void FrontEnd::on(ConnectionId connection, const wire::Open& open) {
+  for (auto& [log, stream] : logs_.streams()) stream.stream_writer.note_open(connection, open.instance);
+  resolver_.open(connection, open);
+}
 
 void FrontEnd::on(ConnectionId connection, const wire::Publish& publish) {
   connections_.note_publishing(connection);
+  if (context_.turn != Turn::transit && !edge_.has_sessions(connection)) network_.move_to_transit(connection);
   for (auto& [log, stream] : logs_.streams())
     if (stream.stream_writer.publish({connection, publish.channel}, publish)) return;
 }
@@ -52,7 +67,10 @@ void FrontEnd::on(ConnectionId connection, const wire::Change& change) {
 }
 
 void FrontEnd::on(ConnectionId connection, const wire::Confirm& confirm) {
-  edge_.confirm(connection, confirm.checkpoint);
+  if (confirm.checkpoint == 0)
+    edge_.note_client_full(connection, confirm.is_full);
+  else
+    edge_.confirm(connection, confirm.checkpoint);
 }
 
 void FrontEnd::on(ConnectionId connection, const wire::List& list) {
@@ -97,33 +115,16 @@ void FrontEnd::close_channels(ConnectionId connection, bool will_return) {
   for (auto& [log, stream] : logs_.streams()) stream.stream_writer.disconnect(connection, will_return);
 }
 
-/// A connection that a stalled stream has paused cannot confirm checkpoints, and the edge must not blame its sessions.
-/// One that a healthy stream has paused is not excused: its own publishing is the cause, and could go on for ever.
-/// If the cause is its tenant's other publishers, it is read again instead.
-void FrontEnd::report_paused_connections() {
-  std::set<ConnectionId> paused;
-  for (auto& [log, stream] : logs_.streams()) {
-    const std::set<ChannelKey> channels = stream.stream_writer.paused_channels();
-    for (const ChannelKey key : channels) {
-      paused.insert(key.connection);
-      if (stream.stream_writer.is_stalled())
-        edge_.note_unread(key.connection);
-      else if (edge_.has_sessions(key.connection))
-        stream.stream_writer.cut_short_if_throttled(key);
-    }
-  }
-  // Whichever stream has paused it, no other may take its publishers for dead.
-  for (auto& [log, stream] : logs_.streams())
-    for (const ConnectionId connection : paused) stream.stream_writer.note_unread(connection);
-}
-
 void FrontEnd::work() {
+  Tenancy& tenancy = context_.tenants;
+  tenancy.may_be_restored = tenancy.may_be_restored && !logs_.check_for_restore();
+  tenancy.timeline = context_.restores.timeline();
+  gossip_.is_sure_of_timeline = !tenancy.may_be_restored;
   clock_.wake_at(limiter_.work());
   connections_.proxy().work();
   load_monitor_.work();
   resolver_.work();
   if (!clock_.housekeeping) return;
-  report_paused_connections();
   resolver_.do_housekeeping();
   const Counters& counters = context_.telemetry.counters;
   const LoadBalancer::Reading own{.sessions = led_logs_.sessions(),
@@ -132,9 +133,15 @@ void FrontEnd::work() {
   gossip_.set_load(resolver_.update_loads(own, gossip_.loads_in_site()));
   if (tenants()) {
     tenants()->do_housekeeping(clock_.now);
+    tenant_lease_->do_housekeeping();
+    authenticator_.close_doubtful_connections();
+    authenticator_.close_expired_connections();
     name_limits_.recount_if_changed();
     connection_limits_.enforce();
   }
+  const bool gives_up = gossip_.pace_of(context_.cluster.self).gives_up_everything();
+  if (!std::exchange(has_given_up_, gives_up) && gives_up)
+    connections_.close_all({Code::unavailable, "this broker has too little processor time"});
   connections_.announce_new_neighbours();
   connections_.send_heartbeats([this](ConnectionId connection) { return edge_.was_recently_written(connection); });
 }

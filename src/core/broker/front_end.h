@@ -4,6 +4,7 @@
 #include "core/broker/clients/authenticator.h"
 #include "core/broker/clients/connection_limits.h"
 #include "core/broker/led_logs.h"
+#include "core/broker/tenant_lease.h"
 
 namespace weir {
 
@@ -19,6 +20,8 @@ class FrontEnd {
 
   void on_accepted(ConnectionId connection) { connections_.on_accepted(connection); }
   void on_frame(ConnectionId connection, Bytes frame);
+  /// Whether on_frame() would leave the edge alone, so that transit may call it.
+  bool is_for_transit(ConnectionId connection, Bytes frame) const;
   void on_closed(ConnectionId connection);
   void work();
 
@@ -34,7 +37,7 @@ class FrontEnd {
   TenantRegistry* tenants() { return authenticator_.registry(); }
 
  private:
-  void on(ConnectionId connection, const wire::Open& open) { resolver_.open(connection, open); }
+  void on(ConnectionId connection, const wire::Open& open);
   void on(ConnectionId connection, const wire::Publish& publish);
   void on(ConnectionId connection, const wire::Change& change);
   void on(ConnectionId connection, const wire::Confirm& confirm);
@@ -44,12 +47,12 @@ class FrontEnd {
   void on(ConnectionId connection, const wire::AdminRequest& ask);
   void on(ConnectionId connection, const wire::Ping& ping);
   void close_channels(ConnectionId connection, bool will_return);
-  void report_paused_connections();
 
-  const Context& context_;
+  Context& context_;
   TurnClock& clock_;
   Network& network_;
   PeerGossip& gossip_;
+  bool has_given_up_ = false;  ///< See Pace::gives_up_everything().
   Logs& logs_;
   Edge& edge_;
   const Ask ask_;
@@ -59,6 +62,7 @@ class FrontEnd {
   LedLogs led_logs_;
   ConnectionTable connections_;
   Authenticator authenticator_;
+  std::optional<TenantLease> tenant_lease_;
   ConnectionLimits connection_limits_;
   NameLimits name_limits_;
   NameResolver resolver_;

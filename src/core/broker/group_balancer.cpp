@@ -22,8 +22,7 @@ std::optional<GroupBalancer::Move> GroupBalancer::choose_move() {
   std::vector<std::pair<std::uint64_t, LogId>> groups;
   std::uint64_t own = 0;
   for (const auto& [id, group] : edge_.groups())
-    if (cluster.layout.home_of(id) == cluster.self)
-      own += groups.emplace_back(group.session_table().sessions().size(), id).first;
+    if (cluster.layout.home_of(id) == cluster.self) own += groups.emplace_back(group.session_table().size(), id).first;
   // A restart forgets who has joined, but one that has no session at all must be new.
   for (const auto& [broker, load] : peers_.gossip().loads_in_site())
     if (load.takes_sessions && load.sessions == 0)

@@ -3,35 +3,6 @@
 #include "core/cluster/settings.h"
 
 namespace weir {
-namespace {
-
-/// Whether a publisher that has no receipt says that it has had more than the stream has, and no known loss explains
-/// it.
-bool reports_a_new_loss(const PublisherTable& table, const wire::Open& open, bool is_secure) {
-  if (!open.resuming || open.takes_receipts) return false;
-  const PublisherTable::Publisher* const known = table.find(open.name);
-  // With security, a name may be unknown because its spelling has changed.
-  const bool is_ahead = known ? known->holder().has_forgotten(open) ||
-                                    (known->holder().is_unbroken_for(open) && open.answered > known->outcomes.taken)
-                              : !is_secure && open.answered > 0;
-  bool has_started_since = false;
-  for (const LogStart& start : table.history().starts()) {
-    if (known && epoch_of(start.first) <= known->claimed_in) continue;
-    if (start.is_break() || start.is_afresh) return false;
-    has_started_since = true;
-  }
-  return is_ahead && has_started_since;
-}
-
-/// Whether names have been lost since the binding was written, or are about to be.
-bool is_overtaken_by_a_loss(const NameResolver::Binding& binding, const Membership& membership,
-                            const LogHistory& group) {
-  const LogStart* const latest = group.latest_break();
-  const bool is_unreported = latest && latest->must_be_reported() && latest->id > membership.last_reported_break;
-  return is_unreported || (binding.revision != 0 && membership.has_lost_names_since(binding.known_break));
-}
-
-}  // namespace
 
 bool LedLogs::leads(LogId log) const { return streams_.contains(log) || edge_.groups().contains(log); }
 
@@ -55,12 +26,13 @@ bool LedLogs::knows(LogId log, std::string_view name) const {
   return edge_.groups().at(log).session_table().find(name);
 }
 
-NameHolder LedLogs::holder_of(LogId group, std::string_view name) const {
-  return edge_.groups().at(group).session_table().find(name)->holder();
+bool LedLogs::is_deleted(LogId stream, std::string_view name) const {
+  const PublisherTable::Publisher* const known = streams_.at(stream).stream_writer.publisher_table().find(name);
+  return known && known->is_deleted;
 }
 
-std::optional<std::uint64_t> LedLogs::taken_from(LogId stream, std::string_view name, std::uint64_t instance) const {
-  return streams_.at(stream).stream_writer.taken_from(name, instance);
+NameHolder LedLogs::holder_of(LogId group, std::string_view name) const {
+  return edge_.groups().at(group).session_table().find(name)->holder();
 }
 
 LogId LedLogs::find(wire::Role role, std::string_view name) const {
@@ -80,24 +52,24 @@ std::vector<LogId> LedLogs::session_groups() const {
 
 bool LedLogs::show_receipt(LogId stream, Bytes receipt) {
   const std::optional<LogPosition> position = replicas_.at(stream)->read_receipt(receipt);
-  if (!position) return false;
+  if (!position) return replicas_.at(stream)->is_of_another_branch(receipt);
   streams_.at(stream).stream_sender.breaks().note(*position);
-  const LogHistory& history = replicas_.at(stream)->state_machine().history();
-  return history.start_that_lacks(*position) || history.is_of_a_copy(*position);
+  return history_of(stream).start_that_lacks(*position);
+}
+
+std::uint64_t LedLogs::break_that_kept_names(LogId log) const {
+  return context_.restores.break_that_kept_names(log, history_of(log));
 }
 
 void LedLogs::open(LogId log, ChannelKey key, const wire::Open& open, Account* account, NameResolver::Binding binding) {
+  const bool may_have_lost_name = context_.restores.may_have_lost_name(
+      log, history_of(log), binding.revision != 0 ? std::optional(binding.known) : std::nullopt);
   if (streams_.contains(log)) {
     show_receipt(log, open.receipt);
-    // A tenant could make that up, and so stop everybody's sessions.
-    const PublisherTable& table = streams_.at(log).stream_writer.publisher_table();
-    if ((!account || account->tenant.rights.administer) && reports_a_new_loss(table, open, account != nullptr))
-      streams_.at(log).stream_sender.breaks().note({.start = table.history().latest_id() - 1});
-    streams_.at(log).stream_writer.open(key, open, account);
+    streams_.at(log).stream_writer.open(key, open, account, may_have_lost_name || binding.predates_loss);
   } else {
     if (!open.erase && !open.must_be_new() && !wire::is_temporary(open.name, context_.tenants.is_secure()))
-      binding.may_be_lost |= is_overtaken_by_a_loss(binding, context_.cluster.membership,
-                                                    edge_.groups().at(log).session_table().history());
+      binding.may_be_lost |= may_have_lost_name;
     edge_.open(log, key, open, {binding.revision, binding.predates_loss, binding.may_be_lost});
   }
 }
@@ -112,18 +84,18 @@ void LedLogs::release_if_unused(LogId group, const std::string& name, std::uint6
 
 std::size_t LedLogs::sessions() const {
   std::size_t sessions = 0;
-  for (const auto& [log, group] : edge_.groups()) sessions += group.session_table().sessions().size();
+  for (const auto& [log, group] : edge_.groups()) sessions += group.session_table().size();
   return sessions;
 }
 
 std::size_t LedLogs::publishers_in(LogId stream) const {
-  return streams_.contains(stream) ? streams_.at(stream).stream_writer.publisher_table().size() : 0;
+  return streams_.contains(stream) ? streams_.at(stream).stream_writer.publisher_table().names() : 0;
 }
 
 std::size_t LedLogs::publishers_of(const Account& account) const {
   std::size_t publishers = 0;
   for (const auto& [log, stream] : streams_)
-    publishers += stream.stream_writer.publisher_table().usage_of(account.name, account.tenant.deletions).names;
+    publishers += stream.stream_writer.publisher_table().usage_of(account.name, account.tenant.deletions).names();
   return publishers;
 }
 
@@ -142,7 +114,7 @@ std::uint64_t LedLogs::fingerprint(std::uint64_t seed) const {
     if (bytes_between_counts) hash += table.bytes_applied() / bytes_between_counts;
   }
   for (const auto& [log, stream] : streams_)
-    hash = hash * 31 + raw(log) + stream.stream_writer.publisher_table().size();
+    hash = hash * 31 + raw(log) + stream.stream_writer.publisher_table().names();
   return hash;
 }
 

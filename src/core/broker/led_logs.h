@@ -20,6 +20,7 @@ class LedLogs final : public NameResolver::Logs, public NameLimits::Counts, publ
 
   // NameResolver::Logs
   bool show_receipt(LogId stream, Bytes receipt) override;
+  std::uint64_t break_that_kept_names(LogId log) const override;
   bool leads(LogId log) const override;
   bool is_accepting(LogId log) const override;
   bool is_taking_over(LogId log) const override;
@@ -27,8 +28,8 @@ class LedLogs final : public NameResolver::Logs, public NameLimits::Counts, publ
     return detector_.is_down(broker) || detector_.is_about_to_time_out(broker);
   }
   bool knows(LogId log, std::string_view name) const override;
+  bool is_deleted(LogId stream, std::string_view name) const override;
   NameHolder holder_of(LogId group, std::string_view name) const override;
-  std::optional<std::uint64_t> taken_from(LogId stream, std::string_view name, std::uint64_t instance) const override;
   LogId find(wire::Role role, std::string_view name) const override;
   std::vector<LogId> session_groups() const override;
   bool takes_new_session(LogId group) const override;
@@ -52,6 +53,8 @@ class LedLogs final : public NameResolver::Logs, public NameLimits::Counts, publ
   bool has_sessions(ConnectionId connection) const override;
 
  private:
+  const LogHistory& history_of(LogId log) const { return replicas_.at(log)->state_machine().history(); }
+
   const Context& context_;
   const Journal& journal_;
   const FailureDetector& detector_;

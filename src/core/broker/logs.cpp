@@ -56,27 +56,16 @@ void Logs::ask_holders(LogId log) {
 
 /// What tenants have in the log moves between their usage here and their usage elsewhere.
 void Logs::on_leading(LogId log, bool leading) {
-  Context& context = services_.context;
-  Accounts& accounts = context.tenants.accounts;
-  const auto recount = [&] {
-    if (!accounts.empty()) edge_.count_usage();
-    for (auto& [name, account] : accounts) {
-      account.here.publishers = 0;
-      for (const auto& [id, stream] : streams_)
-        account.here.publishers +=
-            stream.stream_writer.publisher_table().usage_of(name, account.tenant.deletions).names;
-    }
-  };
-  const Duration timeout = context.settings[setting::heartbeat_timeout];
-  accounts.unsettle(context.clock.now, timeout);
-  accounts.has_moved_a_log = true;
-  if (leading) accounts.double_counted_until = context.clock.now + 2 * timeout;
-  recount();
-  std::vector<std::pair<Account*, Usage>> before;
-  for (auto& [name, account] : accounts) before.emplace_back(&account, account.usage_here());
   start_or_stop_serving(log, leading);
-  recount();
-  for (const auto& [account, usage] : before) account->note_moved_usage(usage);
+  Accounts& accounts = services_.context.tenants.accounts;
+  if (!accounts.empty() && !is_stream(log)) edge_.count_usage();
+  for (auto& [name, account] : accounts) {
+    account.here.publishers = 0;
+    for (const auto& [id, stream] : streams_)
+      account.here.publishers +=
+          stream.stream_writer.publisher_table().usage_of(name, account.tenant.deletions).names();
+  }
+  accounts.note_leading(log, leading);
 }
 
 void Logs::start_or_stop_serving(LogId log, bool leading) {
@@ -105,6 +94,30 @@ void Logs::give_to_keepers(const MarkWriter::Offsets& marks) {
       replica->mark_keepers().give(std::min(marks.at(log), replica->committed()));
 }
 
+bool Logs::check_for_restore() {
+  if (began_with_none_ && services_.peers.gossip().has_heard_a_sure_timeline) return true;
+  const Membership& membership = services_.context.cluster.membership;
+  bool is_in_doubt = began_with_none_ || !found_.empty();
+  for (const auto& [log, replica] : replicas_) {
+    if (!services_.seals.is_intact(log)) {
+      is_in_doubt = true;
+    } else if (replica->is_trusted() && (!began_with_none_ || membership.is_stream(log))) {
+      services_.context.restores.hear_from(replica->state_machine().history(), replica->local_log().saved());
+      return true;
+    }
+  }
+  return !is_in_doubt;
+}
+
+/// This is done while etcd is awaited. The sessions' replay comes from the streams' primaries, to most of which an edge
+/// has no link.
+void Logs::prepare_to_lead(SessionTable& table) {
+  if (table.size() == 0) return;
+  table.compact(services_.context.workers);
+  for (std::uint32_t stream = 0; stream < services_.context.cluster.membership.shape.streams; ++stream)
+    services_.peers.reach(services_.placements.of(LogId{stream}).primary);
+}
+
 void Logs::keep_warm_backups() {
   for (const auto& [log, replica] : replicas_) {
     if (services_.context.cluster.membership.is_stream(log) || replica->is_leading()) continue;
@@ -114,6 +127,7 @@ void Logs::keep_warm_backups() {
     if (replica->learner() != kNoBroker) {
       situation.need = at_once;
       situation.partner = replica->learner();
+      prepare_to_lead(static_cast<SessionTable&>(replica->state_machine()));
     }
     if (replica->is_trusted())
       edge_.warm_backups().keep(log, static_cast<SessionTable&>(replica->state_machine()), situation);
@@ -122,18 +136,28 @@ void Logs::keep_warm_backups() {
   }
 }
 
-void Logs::work() {
-  create_own_replicas();
+void Logs::work_on_streams() {
   for (auto& [log, stream] : streams_) stream.stream_writer.work();
-  for (const auto& [log, replica] : replicas_) replica->work();
+  for (const auto& [log, replica] : replicas_)
+    if (is_stream(log)) replica->work();
   for (auto& [log, stream] : streams_) {
     if (services_.context.clock.housekeeping) stream.stream_sender.set_trim_limit(stream.query_server.trim_limit());
     stream.stream_sender.work();
     stream.query_server.work();
   }
+}
+
+void Logs::work_on_groups() {
+  create_own_replicas();
+  for (const auto& [log, replica] : replicas_)
+    if (!is_stream(log)) replica->work();
   keep_warm_backups();
   if (!services_.context.clock.housekeeping) return;
   for (const LogId log : services_.placements.take_unanswered()) ask_holders(log);
+  drop_finished_replicas();
+}
+
+void Logs::drop_finished_replicas() {
   std::erase_if(replicas_, [this](const auto& held) {
     if (!held.second->is_finished()) return false;
     WEIR_CHECK(!streams_.contains(held.first) && !edge_.groups().contains(held.first));  // They refer to the replica.

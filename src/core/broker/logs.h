@@ -16,7 +16,9 @@ class Logs {
         : stream_writer(services.context, network, replica),
           stream_sender(services.context, services.peers, membership_watcher, replica),
           query_server(services.context, services.peers, replica, stream_writer.entry(),
-                       stream_sender.low_watermarks()) {}
+                       stream_sender.low_watermarks()) {
+      stream_sender.on_delivered = std::bind_front(&StreamWriter::on_delivered, &stream_writer);
+    }
     StreamWriter stream_writer;
     StreamSender stream_sender;
     QueryServer query_server;
@@ -35,11 +37,22 @@ class Logs {
   std::map<LogId, Stream>& streams() { return streams_; }
   MarkWriter::Offsets saved_offsets_of_led() const;
   void give_to_keepers(const MarkWriter::Offsets& marks);
-  void work();
+  /// Whether Restores::timeline() now shows any restore that this broker's folder was a part of. That is so once a log
+  /// here runs with its seal intact, since it has then either saved its break or had no need of one.
+  /// A broker that began with no logs learns nothing from a group that it has founded. It needs a stream, or the word
+  /// of a peer that is sure.
+  bool check_for_restore();
+  bool began_with_none() const { return began_with_none_; }
+  /// Transit calls the first, and the shard the second.
+  void work_on_streams();
+  void work_on_groups();
 
  private:
+  bool is_stream(LogId log) const { return services_.context.cluster.membership.is_stream(log); }
   void create_own_replicas();
+  void drop_finished_replicas();
   void ask_holders(LogId log);
+  void prepare_to_lead(SessionTable& table);
   void keep_warm_backups();
   void on_leading(LogId log, bool leading);
   void start_or_stop_serving(LogId log, bool leading);
@@ -49,6 +62,7 @@ class Logs {
   MembershipWatcher& membership_watcher_;
   Edge& edge_;
   Found found_;
+  const bool began_with_none_ = found_.empty();
   std::map<LogId, std::unique_ptr<Replica>> replicas_;
   std::map<LogId, Stream> streams_;
   std::uint32_t logs_considered_ = 0;

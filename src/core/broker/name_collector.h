@@ -4,12 +4,12 @@
 
 namespace weir {
 
-/// Deletes the names of deleted tenants' publishers, from the directory and from the streams that this broker leads.
-/// Roles owns it.
+/// Removes the publishers' names that nobody can use again, from the directory and from the streams that this broker
+/// leads. It also deletes the generated names whose processes have been away too long. Roles owns it.
 ///
 /// A name's record keeps its event IDs and sequence numbers from being used again, so it may go only if nobody can open
-/// the name again. That is so for a pseudonym, whose key went with its tenant, but not for a public name. The record
-/// also stays until its events are trimmed, since a replay may begin at one of their IDs.
+/// the name again. That is so for a deleted tenant's pseudonym, whose key has gone, and for a generated name that has
+/// been deleted. The record also stays until its events are trimmed, since a replay may begin at one of their IDs.
 class NameCollector {
  public:
   NameCollector(Context& context, Directory& directory, Logs& logs)
@@ -31,14 +31,27 @@ class NameCollector {
     bool must_repeat = false, is_over = false;
   };
 
+  /// The endless walk through a stream's generated names.
+  struct Sweep {
+    Epoch epoch = 0;
+    std::string last_visited = {};
+    std::size_t in_flight = 0;
+    std::map<std::string, Instant, std::less<>> away_since = {};
+  };
+
+  void collect_for_deleted_tenants();
   void advance(const std::shared_ptr<Pass>& pass, const PublisherTable& table);
-  void collect(const std::shared_ptr<Pass>& pass, const std::string& name);
-  void finish(Pass& pass, const std::string& name, bool is_unbound);
+  void advance(const std::shared_ptr<Sweep>& sweep, const Replica& replica, StreamWriter& writer);
+  /// Deletes the name if it has been away too long.
+  void note_presence(Sweep& sweep, StreamWriter& writer, const std::string& name);
+  /// `done` is told whether the name has gone.
+  void collect(LogId stream, const std::string& name, std::function<void(bool)> done);
 
   Context& context_;
   Directory& directory_;
   Logs& logs_;
   std::map<LogId, std::shared_ptr<Pass>> passes_;
+  std::map<LogId, std::shared_ptr<Sweep>> sweeps_;
 };
 
 }  // namespace weir

@@ -5,6 +5,7 @@
 #include <boost/json.hpp>
 #include <cmath>
 
+#include "core/broker/publisher_listing.h"
 #include "core/cluster/findings.h"
 #include "core/cluster/settings.h"
 #include "core/log/settings.h"
@@ -37,6 +38,11 @@ json::array logs_of(Roles& roles) {
                     {"snapshot_bytes", local_log.snapshot_bytes()},
                     {"history_bytes", local_log.history_bytes()},
                     {"entries_kept", local_log.end() - local_log.after(local_log.trimmed())}});
+    const auto led = roles.logs.streams().find(log);
+    if (led == roles.logs.streams().end() || !context.tenants.is_secure()) continue;
+    json::object& ownerless = logs.back().get_object()["ownerless_values"].emplace_object();
+    for (const auto& [name, table] : led->second.stream_writer.publisher_table().last_values().tables())
+      if (const std::uint64_t count = table.ownerless_values()) ownerless[name] = count;
   }
   return logs;
 }
@@ -58,10 +64,10 @@ json::array links_of(Roles& roles) {
   };
   for (auto& [log, stream] : roles.logs.streams())
     add(stream.stream_sender.downstream(), "stream",
-        [&, log = log](const Child&) { return context.cluster.membership.shape.lane_of(raw(log)); });
+        [&, log = log](const Child& child) { return context.cluster.layout.lane_of(raw(log), child.link.peer); });
   for (auto& [tier, relay] : roles.relays)  // A flow that carries several lanes is listed under the first.
     add(relay.downstream(), "relay", [&, &relay = relay](const Child& child) {
-      return context.cluster.membership.shape.lane_of(relay.first_stream_of(child));
+      return context.cluster.layout.lane_of(relay.first_stream_of(child), context.cluster.self);
     });
   return links;
 }
@@ -97,6 +103,7 @@ json::value sites_heard_by(Roles& roles) {
 }
 
 json::object gauges_of(Roles& roles) {
+  const PeerGossip& gossip = roles.services.peers.gossip();
   const LoadShedder& shedder = roles.services.context.tenants.shedder;
   std::size_t sessions = 0, publishers = 0, awaiting_room = 0, entries = roles.edge.upstream().summary().entries();
   std::size_t stored_subscriptions = 0;
@@ -109,8 +116,21 @@ json::object gauges_of(Roles& roles) {
     publishers += stream.stream_writer.publishers();
     awaiting_room += stream.stream_writer.publishers_awaiting_room();
   }
-  for (const auto& [place, relay] : roles.relays) entries += relay.upstream().summary().entries();
+  for (const auto& [tier, relay] : roles.relays) {
+    relay.settle();
+    entries += relay.upstream().summary().entries();
+  }
+  const Context& context = roles.services.context;
+  const FeedFigures feeds = figures_of_feeds(context, roles.logs);
+  Duration oldest_kept{};
+  for (const auto& [log, stream] : roles.logs.streams())
+    if (const Duration time = stream.query_server.time_of_oldest_event() * 1ns; time > 0s)
+      oldest_kept = std::min(oldest_kept > 0s ? oldest_kept : Duration::max(),
+                             std::max<Duration>(context.read_time_of_day() - time, 1ms));
   return {{"sessions", sessions},
+          {"feed_idle_ms", feeds.longest_silence / 1ms},
+          {"feeds_without_standby", feeds.without_standby},
+          {"oldest_kept_ms", oldest_kept / 1ms},
           {"publishers", publishers},
           {"publishers_awaiting_room", awaiting_room},
           {"subscriptions", roles.edge.filters()},
@@ -137,6 +157,8 @@ json::object gauges_of(Roles& roles) {
           {"disk_slow", roles.services.journal.disk_health().is_slow() ? 1 : 0},
           {"disk_recovering", roles.services.journal.disk_health().state == DiskHealth::State::recovering ? 1 : 0},
           {"disk_latency_ms", roles.services.journal.disk_health().latency_ms},
+          {"broker_slow", gossip.pace_of(roles.services.context.cluster.self).gives_up_streams() ? 1 : 0},
+          {"clock_error_ms", std::chrono::abs(gossip.clock_error()) / 1ms},
           {"disk_unflushed_bytes", roles.services.journal.unflushed_bytes()},
           {"retention_used_percent", roles.services.journal.space().used_percent},
           {"sessions_at_risk", roles.edge.retention().sessions_at_risk()},
@@ -181,6 +203,16 @@ json::array recent_notices_of(const Context& context) {
   return recent;
 }
 
+void add_unconfirmed_tenants(Findings& findings, const Tenancy& tenants) {
+  const auto is_kept_out = [&](const auto& entry) {
+    return !entry.second.tenant.hashes.empty() && tenants.awaits_confirmation(entry.second);
+  };
+  if (std::ranges::any_of(tenants.accounts, is_kept_out))
+    findings.problems.emplace_back(
+        "tenants are kept out, since the cluster has been restored: repeat the revocations and changes of terms that "
+        "came after the backup, and then run weir tenant confirm");
+}
+
 /// A tenant that is unloaded gets no deliveries, which is a problem even if it has only itself to blame.
 void add_shedding(Findings& findings, Roles& roles) {
   const LoadShedder& shedder = roles.services.context.tenants.shedder;
@@ -190,9 +222,8 @@ void add_shedding(Findings& findings, Roles& roles) {
                                 std::to_string(reading.limit >> 20) + " MiB");
   for (const auto& [tenant, shed] : shedder.shed()) {
     const std::string who = tenant.empty() ? "all clients" : "the tenant " + tenant;
-    const std::string why = shed.cause == LoadShedder::Cause::memory
-                                ? " to keep within its memory_limit"
-                                : ", whose filters took more than its share of the time for matching";
+    const std::string why = shed.cause == LoadShedder::Cause::memory ? " to keep within its memory_limit"
+                                                                     : ", whose filters took too long for one event";
     if (shed.stage == LoadShedder::Stage::unloaded)
       findings.problems.push_back("it has disconnected the sessions of " + who + why);
     else
@@ -287,8 +318,28 @@ void note_logs_without_room(Roles& roles, Findings& findings) {
                       roles.services.context.cluster.membership.name_of(log), *bytes / 1024 + 1));
 }
 
+void note_pace(Pace pace, Findings& findings) {
+  if (!pace.gives_up_streams()) return;
+  const std::string_view roles = pace.gives_up_sessions ? "streams and sessions" : "streams";
+  const std::string_view lack = pace.gives_up_lanes() ? "too little processor time" : "slow flushes";
+  if (pace.is_on_probation)
+    findings.warnings.push_back(fmt::format("it had {} a short while ago, so it is given no {} for now", lack, roles));
+  else
+    findings.problems.push_back(
+        fmt::format("it is far slower than the other brokers, since it has {}; it gives up its {}", lack, roles));
+}
+
+void note_clock(Duration error, Findings& findings) {
+  if (std::chrono::abs(error) < 1s) return;
+  findings.warnings.push_back(
+      fmt::format("its clock is {:.1f} s {} the other brokers', so replays from a time may be refused",
+                  std::chrono::abs(error) / 1.0s, error > 0s ? "ahead of" : "behind"));
+}
+
 Findings findings_of(Roles& roles) {
   Findings findings;
+  note_pace(roles.services.peers.gossip().pace_of(roles.services.context.cluster.self), findings);
+  note_clock(roles.services.peers.gossip().clock_error(), findings);
   note_shared_domains(roles, findings);
   note_two_hosts(roles.services.context.cluster, findings);
   note_logs_without_room(roles, findings);
@@ -326,6 +377,7 @@ Findings findings_of(Roles& roles) {
   roles.listing_watcher.add_to(findings);
   roles.edge.retention().add_to(findings);
   add_shedding(findings, roles);
+  add_unconfirmed_tenants(findings, roles.services.context.tenants);
   return findings;
 }
 
@@ -342,8 +394,26 @@ json::object histogram_of(const DurationHistogram& durations) {
 }
 
 std::string_view state_of(const Session* session) {
-  static constexpr std::array kNames{"opening", "joining", "behind", "catching up", "live", "ending", "gone"};
-  return session ? kNames[raw(session->state)] : "away";
+  if (!session) return "away";
+  switch (session->state) {
+    using enum Session::State;
+    case opening:
+    case at_gap:
+      return "opening";
+    case joining:
+      return "joining";
+    case behind:
+      return "behind";
+    case catching_up:
+      return "catching up";
+    case live:
+      return "live";
+    case ending:
+      return "ending";
+    case gone:
+      break;
+  }
+  return "gone";
 }
 
 json::object empty_report() {
@@ -362,6 +432,10 @@ json::object report_of(Roles& roles, HealthCheck::Number check) {
     return status.settled || status.has_complete_backup ||
            (status.role == "spare" && held.second->placement().has_holders());
   });
+  const bool has_unreported_loss = std::ranges::any_of(roles.logs.replicas(), [&](const auto& held) {
+    const auto& [log, replica] = held;
+    return replica->is_leading() && context.restores.has_unreported_loss(log, replica->state_machine().history());
+  });
   Findings findings = findings_of(roles);
   add_refusing_streams(roles, findings);
   roles.health_check.add_findings(check, findings);
@@ -374,6 +448,8 @@ json::object report_of(Roles& roles, HealthCheck::Number check) {
           {"incarnation", std::to_string(roles.services.peers.incarnation())},
           {"check_unfinished", !roles.health_check.has_finished(check)},
           {"membership_revision", context.cluster.membership_revision},
+          {"timeline", std::to_string(context.restores.timeline())},
+          {"has_unreported_loss", has_unreported_loss},
           {"uptime_ms", (context.clock.now - context.clock.started) / 1ms},
           {"room_for_history", roles.services.journal.room_for_history()},
           {"file_system", roles.services.journal.file_system()},

@@ -38,14 +38,15 @@ SessionLookup find_session(const Edge& edge, std::string_view name) {
   return {};
 }
 
-json::object list_sessions(const Edge& edge, const std::string& prefix, std::string_view after) {
+json::object list_sessions(const Edge& edge, const std::string& prefix, std::string_view after,
+                           const SessionScope& scope) {
   std::map<std::string_view, std::pair<const SessionGroup*, const SessionTable::Session*>> page;
   for (const auto& [log, group] : edge.groups()) {
     const auto& names = group.session_table().by_name();
     for (auto at = names.upper_bound(prefix + std::string(after)); at != names.end(); ++at) {
       const bool is_full = page.size() == kSessionsInAPage;
       if (!at->first.starts_with(prefix) || (is_full && at->first > page.rbegin()->first)) break;
-      if (edge.is_a_deleted_tenants(*at->second)) continue;
+      if (edge.is_a_deleted_tenants(*at->second) || !scope.has(at->first.substr(prefix.size()))) continue;
       if (is_full) page.erase(std::prev(page.end()));
       page.try_emplace(at->first, &group, at->second);
     }
@@ -97,10 +98,13 @@ json::array tenant_figures(const Edge& edge, const Accounts& accounts) {
   json::array figures;
   for (const auto& [name, account] : accounts) {
     const Held& held = by_tenant[name];
-    if (held.sessions == 0 && account.delivered.events == 0) continue;
+    if (held.sessions == 0 && account.delivered.events == 0 && account.matched.nanoseconds == 0) continue;
     figures.push_back({{"tenant", name},
                        {"deliveries", account.delivered.events},
                        {"delivered_bytes", account.delivered.bytes},
+                       {"matching_ns", account.matched.nanoseconds},
+                       {"checks", account.matched.checks},
+                       {"matches", account.matched.matches},
                        {"sessions", held.sessions},
                        {"subscriptions", held.subscriptions},
                        {"filter_bytes", held.filter_bytes},

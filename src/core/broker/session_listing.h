@@ -11,7 +11,8 @@ namespace weir {
 
 /// The sessions of the groups that are led here whose names begin with `prefix`, in order, from the first after
 /// `after`. The names are given without that prefix.
-boost::json::object list_sessions(const Edge& edge, const std::string& prefix, std::string_view after);
+boost::json::object list_sessions(const Edge& edge, const std::string& prefix, std::string_view after,
+                                  const SessionScope& scope);
 
 /// A session's subscriptions by ascending id, from `first` on. It has no "subscriptions" if the session is not here.
 boost::json::object list_subscriptions(const Edge& edge, std::string_view session, wire::SubscriptionId first);

@@ -6,10 +6,10 @@
 namespace weir {
 namespace {
 
-using Kind = UsageAggregator::UsageReport::Kind;
-
 /// The least time between a node's updates, so that one message covers the changes of many children.
 constexpr Duration kUpdateInterval = 50ms;
+/// A tenant that keeps asking beyond its quota makes every broker report so often.
+constexpr Duration kCensusInterval = 20ms;
 constexpr LogId kFirstStream{0};
 /// Usage is rounded down to these steps, because most modifications alter a filter too little to be worth reporting.
 constexpr std::uint64_t kFilterBytesStep = 4096, kFilterWorkStep = 64;
@@ -23,19 +23,18 @@ Usage usage_to_report(const Account& account, Usage usage) {
   return usage;
 }
 
-/// Usage that is not being reported just now counts as reserved, so that nobody else takes its room.
 Tally tally_of(const Usage& reported, const Account& account) {
-  const Usage used = usage_to_report(account, account.usage_here());
   Usage reserved = usage_to_report(account, account.reservation.ceiling());
   for (const Resource& resource : kResources) {
     const auto amount = resource.amount;
-    reserved.*amount = std::max({reserved.*amount, used.*amount, reported.*amount}) - reported.*amount;
+    reserved.*amount = std::max(reserved.*amount, reported.*amount) - reported.*amount;
   }
   reserved.connections = 0;
   return {reserved, account.reservation.is_short(), account.fatal_sessions};
 }
 
 bool is_in_use(const Usage& usage) { return usage.connections > 0 && usage.sessions + usage.publishers > 0; }
+bool is_publishing(const Usage& usage) { return usage.connections > 0 && usage.publishers > 0; }
 
 }  // namespace
 
@@ -47,12 +46,12 @@ UsageAggregator::UsageAggregator(Context& context, Peers& peers, Placements& pla
 
 void UsageAggregator::receive(Link from, const UsageReport& message) {
   if (message.to_tier > kLeaf) return peers_.disconnect(from, "it spoke of a tier that does not exist");
-  if (message.kind > Kind::leaving) return peers_.disconnect(from, "it sent an unknown kind of usage report");
+  if (message.kind > Kind::reported) return peers_.disconnect(from, "it sent an unknown kind of usage report");
   Node& node = nodes_[message.to_tier];
   const bool is_from_child = message.from_tier > message.to_tier;
   const UsageNode::SideId side = is_from_child ? std::uint64_t{raw(from.peer)} << 32 | message.from_tier : kParent;
   if (is_from_child && message.kind == Kind::joining) {
-    node.is_unsettled |= node.attachments.contains(side);
+    detach(node, side);
     node.attachments[side] = {from, message.from_tier, message.attachment};
     return node.usage_node.join(side);
   }
@@ -60,43 +59,112 @@ void UsageAggregator::receive(Link from, const UsageReport& message) {
   if (attachment == node.attachments.end() || attachment->second.link != from ||
       attachment->second.number != message.attachment)
     return;
-  node.is_unsettled |= message.is_unsettled || message.kind == Kind::leaving;
   if (!message.route.empty()) {
-    if (!is_from_child) return pass_down(message.to_tier, message.route);
-    std::vector<std::uint64_t> route = message.route;
+    if (message.kind == Kind::report_now) return begin_census(message.to_tier, message.route.front());
+    if (message.kind == Kind::reported) {
+      if (message.route.front() == node.census) node.unreported.erase(side);
+      return;
+    }
+    if (!is_from_child) return pass_down(message.to_tier, message.kind, message.route);
+    Route route = message.route;
     route.push_back(side);
-    return pass_up(message.to_tier, std::move(route));
+    return pass_up(message.to_tier, message.kind, std::move(route));
   }
-  if (message.kind != Kind::leaving) return node.usage_node.receive(side, message.readings);
-  node.attachments.erase(attachment);
+  if (message.kind == Kind::leaving) return detach(node, side);
+  node.usage_node.receive(side, message.readings);
+}
+
+/// What a node has kept, its former parent now keeps.
+void UsageAggregator::detach(Node& node, UsageNode::SideId side) {
+  if (!node.attachments.erase(side)) return;
+  node.unreported.erase(side);
+  if (side == kParent)
+    node.usage_node.release_kept();
+  else
+    node.usage_node.keep_reserved(side);
   node.usage_node.leave(side);
 }
 
-/// A question or an answer that finds no way on is dropped, and the question is repeated.
-void UsageAggregator::pass_up(std::uint32_t tier, std::vector<std::uint64_t> route) {
-  if (tier == 0) return pass_down(tier, std::move(route));
-  Node& node = nodes_[tier];
-  if (!node.attachments.contains(kParent)) set_parent(tier, choose_parent(tier));
-  const auto parent = node.attachments.find(kParent);
-  if (parent == node.attachments.end()) return;
-  if (node.usage_node.has_updates()) send_updates(tier);
-  const Attachment& up = parent->second;
-  peers_.send(up.link, UsageReport{Kind::readings, tier, up.tier, up.number, {}, false, std::move(route)});
+void UsageAggregator::review_logs() {
+  LogSum& all = context_.tenants.accounts.all_logs;
+  const std::uint32_t count = context_.cluster.membership.log_count();
+  if (logs_summed_ != count) {
+    all = {};
+    for (logs_summed_ = 0; logs_summed_ < count; ++logs_summed_) all += LogSum::of(LogId{logs_summed_});
+  }
+  for (Node& node : nodes_) node.usage_node.review_kept(all);
+  may_answer_ = placements_.of(kFirstStream).primary == context_.cluster.self &&
+                (may_answer_ || nodes_[0].usage_node.logs() == all);
 }
 
-void UsageAggregator::pass_down(std::uint32_t tier, std::vector<std::uint64_t> route) {
+/// It follows the node's updates. One that finds no way on is dropped, and the question is repeated.
+void UsageAggregator::send(std::uint32_t tier, UsageNode::SideId side, Kind kind, Route route) {
   Node& node = nodes_[tier];
+  const auto found = node.attachments.find(side);
+  if (found == node.attachments.end()) return;
+  const Attachment to = found->second;
   if (node.usage_node.has_updates()) send_updates(tier);
-  if (tier == kLeaf) {
-    is_root_silent_ = false;
-    if (question_ && question_->number == route.front()) grant_reservations();
-    return;
+  peers_.send(to.link, UsageReport{kind, tier, to.tier, to.number, {}, std::move(route)});
+}
+
+void UsageAggregator::ask(std::optional<Question>& question, Kind kind) {
+  if (!question || context_.clock.now < question->repeat_at) return;
+  question->repeat_at = context_.clock.now + context_.settings[setting::heartbeat];
+  pass_up(kLeaf, kind, {question->number});
+}
+
+void UsageAggregator::pass_up(std::uint32_t tier, Kind kind, Route route) {
+  if (tier > 0) {
+    if (!nodes_[tier].attachments.contains(kParent)) set_parent(tier, choose_parent(tier));
+    return send(tier, kParent, kind, std::move(route));
   }
-  const auto child = node.attachments.find(route.back());
-  if (child == node.attachments.end()) return;
-  route.pop_back();
-  const Attachment& down = child->second;
-  peers_.send(down.link, UsageReport{Kind::readings, tier, down.tier, down.number, {}, false, std::move(route)});
+  if (kind == Kind::census) return for_next_census_.push_back(std::move(route));
+  review_logs();
+  if (may_answer_) pass_down(tier, kind, std::move(route));
+}
+
+void UsageAggregator::pass_down(std::uint32_t tier, Kind kind, Route route) {
+  if (tier != kLeaf) {
+    const UsageNode::SideId child = route.back();
+    route.pop_back();
+    return send(tier, child, kind, std::move(route));
+  }
+  if (nodes_[kLeaf].usage_node.has_updates()) send_updates(kLeaf);
+  if (question_ && question_->number == route.front()) grant_reservations();
+  if (!census_question_ || census_question_->number != route.front()) return;
+  context_.tenants.accounts.census_at = std::exchange(census_question_, {})->asked_at;
+  for (auto& [name, account] : context_.tenants.accounts) account.reservation.on_census();
+  context_.clock.wake_at(context_.clock.now);
+}
+
+void UsageAggregator::begin_census(std::uint32_t tier, std::uint64_t number) {
+  if (tier == kLeaf && context_.tenants.accounts.has_unreported_usage) report_own_usage();
+  Node& node = nodes_[tier];
+  node.census = number;
+  node.unreported.clear();
+  for (const auto& [side, attachment] : node.attachments)
+    if (side != kParent) node.unreported.insert(side);
+  for (const UsageNode::SideId child : std::set(node.unreported)) send(tier, child, Kind::report_now, {number});
+}
+
+void UsageAggregator::advance_censuses() {
+  const Instant now = context_.clock.now;
+  if (!census_question_ && std::exchange(context_.tenants.accounts.wants_census, false))
+    census_question_ = {++questions_asked_, now, now};
+  ask(census_question_, Kind::census);
+  if (in_census_.empty() && !for_next_census_.empty() && context_.clock.due(next_census_)) {
+    next_census_ = now + kCensusInterval;
+    in_census_.swap(for_next_census_);
+    begin_census(0, ++censuses_begun_);
+  }
+  for (std::uint32_t tier = kLeaf + 1; tier-- > 0;) {
+    Node& node = nodes_[tier];
+    if (node.census == 0 || !node.unreported.empty()) continue;
+    send(tier, kParent, Kind::reported, {std::exchange(node.census, 0)});
+    if (tier > 0) continue;
+    for (Route& route : std::exchange(in_census_, {})) pass_down(tier, Kind::census, std::move(route));
+    if (!for_next_census_.empty()) context_.clock.wake_at(next_census_);
+  }
 }
 
 void UsageAggregator::review_reservations() {
@@ -109,35 +177,24 @@ void UsageAggregator::review_reservations() {
   }
 }
 
-/// New sessions and publishers must not depend on the first stream. So if the root does not answer, the broker goes by
-/// the counts that it has.
+/// Only the root's answer grants room, however long that takes. Brokers that cannot reach it could all take the same.
 void UsageAggregator::ask_for_reservations() {
   Accounts& accounts = context_.tenants.accounts;
   const Instant now = context_.clock.now;
-  // The last question is repeated, or the next one would not be waited for, however long ago the root had come back.
-  if (is_root_silent_ && has_quotas_ && context_.clock.housekeeping) pass_up(kLeaf, {questions_asked_});
   if (!question_ && std::exchange(accounts.has_new_wants, false)) {
     // Even if every broker has its share, half of the room is left for those that need more.
     const std::size_t shares = 2 * context_.cluster.membership.members.size();
     bool has_asked = false;
     for (auto& [name, account] : accounts) {
       if (!account.reservation.is_pending()) continue;
-      has_asked |= account.reservation.ask(account.usage_here(), accounts.available_here(account, now),
+      has_asked |= account.reservation.ask(account.usage_here(), account.available_here(),
                                            account.tally_elsewhere.brokers_short > 0 ? 0 : shares);
     }
     if (!has_asked) return;
     report_own_usage();
-    question_ = {++questions_asked_, now,
-                 is_root_silent_ ? now : now + 2 * context_.settings[setting::heartbeat_timeout]};
+    question_ = {++questions_asked_, now, now};
   }
-  if (!question_) return;
-  if (now >= question_->repeat_at) {
-    question_->repeat_at = now + context_.settings[setting::heartbeat];
-    pass_up(kLeaf, {question_->number});
-  }
-  if (!question_ || !context_.clock.due(question_->give_up_at)) return;
-  is_root_silent_ = true;
-  grant_reservations();
+  ask(question_, Kind::readings);
 }
 
 void UsageAggregator::grant_reservations() {
@@ -145,22 +202,27 @@ void UsageAggregator::grant_reservations() {
   question_.reset();
   for (auto& [name, account] : accounts)
     if (account.reservation.is_pending())
-      account.reservation.on_answer(accounts.available_here(account, context_.clock.now), context_.clock.now,
-                                    context_.settings[setting::heartbeat], context_.random);
+      account.reservation.on_answer(account.available_here(), context_.clock.now, context_.settings[setting::heartbeat],
+                                    context_.random);
   report_own_usage();
   context_.clock.wake_at(context_.clock.now);
 }
 
 void UsageAggregator::work() {
+  advance_censuses();
   if (context_.tenants.accounts.empty()) return;
   if (context_.clock.housekeeping) {
     review_reservations();
     for (auto& [name, account] : context_.tenants.accounts)
       account.review_quarantine(context_.clock.now, context_.settings[setting::heartbeat_timeout]);
   }
+  review_logs();
   ask_for_reservations();
   if (context_.clock.housekeeping && context_.tenants.accounts.has_unreported_usage) report_own_usage();
-  if (context_.clock.housekeeping) context_.tenants.accounts.has_several_in_use = count_tenants_in_use() > 1;
+  if (context_.clock.housekeeping) {
+    context_.tenants.accounts.has_several_in_use = count_tenants(is_in_use) > 1;
+    context_.tenants.accounts.do_several_publish = count_tenants(is_publishing) > 1;
+  }
   for (std::uint32_t tier = kLeaf + 1; tier-- > 0;) {
     Node& node = nodes_[tier];
     if (context_.clock.housekeeping) {
@@ -168,30 +230,32 @@ void UsageAggregator::work() {
       const bool is_needed = tier == kLeaf ? has_quotas_ : node.attachments.size() > node.attachments.count(kParent);
       set_parent(tier, is_needed && tier > 0 ? choose_parent(tier) : Attachment{});
     }
-    node.is_unsettled &= node.usage_node.has_updates();
     if (node.usage_node.has_updates() && (tier == kLeaf || context_.clock.due(node.next_update))) send_updates(tier);
   }
 }
 
-std::size_t UsageAggregator::count_tenants_in_use() const {
+std::size_t UsageAggregator::count_tenants(bool (*test)(const Usage&)) const {
   std::size_t tenants = 0;
   for (const auto& [name, account] : context_.tenants.accounts) {
     Usage total = account.here;
     total += account.elsewhere;
-    tenants += is_in_use(total);
+    tenants += test(total);
   }
-  for (const auto& [name, reading] : elsewhere_) tenants += is_in_use(reading.usage);
+  for (const auto& [name, reading] : elsewhere_) tenants += test(reading.usage);
   return tenants;
 }
 
 void UsageAggregator::report_own_usage() {
-  const bool may_be_double_counted = context_.clock.now < context_.tenants.accounts.double_counted_until;
-  context_.tenants.accounts.has_unreported_usage = may_be_double_counted;
-  if (!may_be_double_counted)
-    nodes_[kLeaf].is_unsettled |= std::exchange(context_.tenants.accounts.has_moved_a_log, false);
+  Accounts& accounts = context_.tenants.accounts;
+  accounts.has_unreported_usage = false;
+  if (std::exchange(accounts.has_lost_a_log, false)) nodes_[kLeaf].usage_node.keep_reserved(kOwnAccounts);
   has_quotas_ = false;
   std::vector<Reading> readings;
-  for (auto& [name, account] : context_.tenants.accounts) {
+  if (Tally& reported = reported_[UsageNode::kLogs].tally; reported.logs != accounts.logs_here) {
+    reported.logs = accounts.logs_here;
+    readings.push_back({.tenant = UsageNode::kLogs, .tally = reported});
+  }
+  for (auto& [name, account] : accounts) {
     const Quotas& quotas = account.tenant.quotas;
     has_quotas_ |= quotas.most != Usage{} || quotas.changes_per_second != 0 || quotas.limits_publishing() ||
                    quotas.lookups_per_second != 0;
@@ -201,7 +265,7 @@ void UsageAggregator::report_own_usage() {
       account.tally_elsewhere = received.mapped().tally;
     }
     Reading& reported = reported_[name];
-    const Usage usage = may_be_double_counted ? reported.usage : usage_to_report(account, account.usage_here());
+    const Usage usage = usage_to_report(account, account.usage_here());
     const Tally tally = tally_of(usage, account);
     const Spending spent{account.changes.take_unreported_ns(), account.publishing.take_unreported_ns(),
                          account.lookups.take_unreported_ns(), account.placement_reads.take_unreported_ns(),
@@ -216,7 +280,9 @@ void UsageAggregator::report_own_usage() {
 
 void UsageAggregator::apply_usage_elsewhere(const std::vector<Reading>& elsewhere) {
   for (const Reading& reading : elsewhere) {
-    if (Account* account = context_.tenants.accounts.named(reading.tenant)) {
+    if (reading.tenant == UsageNode::kLogs) {
+      context_.tenants.accounts.logs_elsewhere = reading.tally.logs;
+    } else if (Account* account = context_.tenants.accounts.named(reading.tenant)) {
       elsewhere_.erase(reading.tenant);
       account->elsewhere = reading.usage;
       account->tally_elsewhere = reading.tally;
@@ -235,12 +301,10 @@ void UsageAggregator::apply_usage_elsewhere(const std::vector<Reading>& elsewher
 }
 
 void UsageAggregator::drop_dead_attachments(Node& node) {
-  std::erase_if(node.attachments, [&](const auto& attachment) {
-    if (peers_.is_alive(attachment.second.link)) return false;
-    node.usage_node.leave(attachment.first);
-    node.is_unsettled = true;
-    return true;
-  });
+  for (auto next = node.attachments.begin(); next != node.attachments.end();) {
+    const auto [side, attachment] = *next++;
+    if (!peers_.is_alive(attachment.link)) detach(node, side);
+  }
 }
 
 UsageAggregator::Attachment UsageAggregator::choose_parent(std::uint32_t tier) {
@@ -257,9 +321,7 @@ void UsageAggregator::set_parent(std::uint32_t tier, Attachment parent) {
     const Attachment old = found->second;
     if (old.link == parent.link && old.tier == parent.tier) return;
     peers_.send(old.link, UsageReport{Kind::leaving, tier, old.tier, old.number});
-    node.attachments.erase(found);
-    node.usage_node.leave(kParent);
-    node.is_unsettled = true;
+    detach(node, kParent);
   }
   if (!parent.link) return;
   WEIR_CHECK(parent.tier < tier);  // Otherwise the tree could have a cycle.
@@ -272,14 +334,11 @@ void UsageAggregator::set_parent(std::uint32_t tier, Attachment parent) {
 void UsageAggregator::send_updates(std::uint32_t tier) {
   Node& node = nodes_[tier];
   node.next_update = context_.clock.now + kUpdateInterval;
-  const bool is_unsettled = std::exchange(node.is_unsettled, false);
   node.usage_node.send_updates([&](UsageNode::SideId side, std::vector<Reading> readings) {
-    if (side == kOwnAccounts && is_unsettled)
-      context_.tenants.accounts.unsettle(context_.clock.now, context_.settings[setting::heartbeat_timeout]);
     if (side == kOwnAccounts) return apply_usage_elsewhere(readings);
     const Attachment& attachment = node.attachments.at(side);
-    peers_.send(attachment.link, UsageReport{Kind::readings, tier, attachment.tier, attachment.number,
-                                             std::move(readings), is_unsettled});
+    peers_.send(attachment.link,
+                UsageReport{Kind::readings, tier, attachment.tier, attachment.number, std::move(readings)});
   });
 }
 

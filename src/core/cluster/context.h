@@ -4,10 +4,12 @@
 
 #include "core/cluster/cluster_view.h"
 #include "core/cluster/name_listing.h"
+#include "core/cluster/restores.h"
 #include "core/cluster/settings.h"
 #include "core/cluster/telemetry.h"
 #include "core/cluster/tenancy.h"
 #include "core/cluster/turn_clock.h"
+#include "ports/state_lock.h"
 #include "ports/workers.h"
 
 namespace weir {
@@ -30,15 +32,19 @@ struct Context {
   /// its logs. It is zero until etcd is first rebuilt. Only the Guard and its Rebuild set it.
   std::uint64_t names_listed_in = 0;
   NameListing listing = {};
-  UnjudgedBreak heard_break = {};  ///< The latest, which the membership may have judged since.
+  Restores restores{cluster, listing};
+  Turn turn = Turn::whole;    ///< That of the thread which holds the lock.
+  StateLock* lock = nullptr;  ///< See BrokerOptions.
 
-  UnjudgedBreak unjudged_break() const {
-    return cluster.membership.has_judged(heard_break.restore) ? UnjudgedBreak{} : heard_break;
+  /// Runs heavy work of the edge while the transit thread is free to take turns, and returns its result. The task may
+  /// use what the edge owns, the session groups' tables, `settings`, `workers` and `work_clock`. It must not use the
+  /// rest of this, the network, links or flows. Afterwards `clock.now` may be later. Calls must not be nested.
+  template <class Task>
+  auto unlocked(const Task& task) const {
+    const Unlocked guard(turn == Turn::shard ? lock : nullptr);
+    return task();
   }
-  void hear_of(const UnjudgedBreak& other) {
-    if (other.restore.start > unjudged_break().restore.start && !cluster.membership.has_judged(other.restore))
-      heard_break = other;
-  }
+
   /// Without security all clients count as one tenant, so that tenant is allowed more.
   std::uint64_t most_pending_bytes() const { return settings[setting::pending_bytes] * (tenants.is_secure() ? 1 : 8); }
 };

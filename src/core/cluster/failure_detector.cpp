@@ -13,6 +13,11 @@ constexpr Duration kFirstRedial = 10ms;
 constexpr Duration kHandshakeTimeout = 5 * kLongestRoundTrip;
 constexpr Duration kBetweenPaddedHeartbeats = 5s;
 
+/// A peer may send any number.
+Duration duration_of(std::uint64_t ms) {
+  return 1ms * std::int64_t(std::min<std::uint64_t>(ms, Duration::max() / 2ms));
+}
+
 }  // namespace
 
 std::vector<FailureDetector::Unreachable> FailureDetector::unreachable() const {
@@ -69,8 +74,10 @@ void FailureDetector::fail(ConnectionId connection, std::string_view why) {
   const bool was_established = connection == state.established, was_dialling = connection == state.dialling;
   links_.close(connection);
   if (was_established) state.was_short_lived = is_young(state);
-  if (was_established && !path.is_proxied && context_.clock.now - state.wanted_at <= LinkTable::kIdleTimeout / 2)
+  if (was_established && !path.is_proxied && context_.clock.now - state.wanted_at <= LinkTable::kIdleTimeout / 2) {
     context_.telemetry.notice("peer_down", context_.cluster.name_of(path.peer) + ": " + std::string(why));
+    context_.clock.hurries_until = context_.clock.now + waits::hurry;
+  }
   // When two brokers dial each other at once, one connection is closed. That is no failure while the other is open.
   const bool may_have_crossed =
       !state.down && !state.handshakes.empty() &&
@@ -217,7 +224,9 @@ void FailureDetector::send_heartbeat(PeerPath path, bool is_answer) {
               Heartbeat{stamps, context_.clock.now - state.wanted_at < LinkTable::kIdleTimeout / 2, is_answer,
                         gossip_.spare_bytes(context_.cluster.self), gossip_.disk_of(context_.cluster.self),
                         is_padded ? kPadding : Bytes{}, is_alone_in_site_, own.load, own.oldest_run,
-                        context_.unjudged_break()});
+                        context_.restores.timeline(), gossip_.is_sure_of_timeline, own.pace,
+                        std::uint64_t(std::max(context_.read_time_of_day(), Duration{}) / 1ms),
+                        std::uint64_t(state.clock_lead / 1ms)});
 }
 
 void FailureDetector::on_heartbeat(PeerPath path, const Heartbeat& heartbeat) {
@@ -225,9 +234,13 @@ void FailureDetector::on_heartbeat(PeerPath path, const Heartbeat& heartbeat) {
   state.round_trip.on_received(heartbeat.stamps, context_.clock.now);
   gossip_.note_spare_bytes(state, heartbeat.spare_bytes);
   state.disk = heartbeat.disk;
+  state.pace = heartbeat.pace;
+  state.clock_lead = std::max(duration_of(heartbeat.time_of_day_ms) - context_.read_time_of_day(), Duration{});
+  state.clock_lag = duration_of(heartbeat.receivers_lead_ms);
   state.load = heartbeat.load;
   state.oldest_run = heartbeat.oldest_run;
-  context_.hear_of(heartbeat.unjudged);
+  context_.restores.hear_of(heartbeat.timeline);
+  gossip_.has_heard_a_sure_timeline |= heartbeat.is_sure_of_timeline;
   state.accepted_us_at = std::min(state.accepted_us_at, context_.clock.now);
   state.is_alone_in_site = heartbeat.is_alone_in_site;
   state.is_wanted_by_peer = heartbeat.wanted;

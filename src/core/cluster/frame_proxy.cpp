@@ -3,7 +3,7 @@
 #include "base/check.h"
 #include "core/cluster/link_messages.h"
 #include "core/cluster/settings.h"
-#include "protocol/client_messages.h"
+#include "protocol/client/connection.h"
 #include "protocol/frame.h"
 
 namespace weir {

@@ -6,7 +6,7 @@
 
 #include "core/cluster/link_messages.h"
 #include "core/cluster/settings.h"
-#include "protocol/client_messages.h"
+#include "protocol/client/connection.h"
 
 namespace weir {
 namespace {

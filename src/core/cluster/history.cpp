@@ -1,23 +1,9 @@
 #include "core/cluster/history.h"
 
 #include <algorithm>
-#include <chrono>
 #include <functional>
-#include <numeric>
-#include <utility>
 
 namespace weir {
-
-constexpr std::uint64_t kRelocationBits = 0xff;
-constexpr std::uint64_t kMostApartNs = std::chrono::nanoseconds(std::chrono::hours(24)).count();
-
-std::uint64_t LogStart::id_above(std::uint64_t least, std::uint32_t relocations) {
-  return (least | kRelocationBits) + 1 + std::min<std::uint64_t>(relocations, kRelocationBits);
-}
-
-bool WholeRestore::is_near(std::uint64_t id) const {
-  return start != 0 && id > std::midpoint(start_before, start) && id + kMostApartNs > start;
-}
 
 void LogHistory::note(const LogStart& start) {
   const auto place = std::ranges::lower_bound(starts_, start.first, {}, &LogStart::first);
@@ -41,14 +27,7 @@ const LogStart* LogHistory::found_at(Offset entry) const {
   return found != starts_.end() ? &*found : nullptr;
 }
 
-/// The time alone would not do, since a machine that has just been restored may well have a slow clock.
-bool LogHistory::is_of_a_copy(LogPosition position) const {
-  const std::uint64_t latest = latest_id();
-  return position.start > latest && (position.start & kRelocationBits) > (latest & kRelocationBits);
-}
-
 const LogStart* LogHistory::start_that_lacks(LogPosition position) const {
-  if (is_of_a_copy(position)) return nullptr;
   const auto is_later = [&](const LogStart& start) { return start.id > position.start; };
   const auto next = std::ranges::find_if(starts_, is_later);
   // The earlier starts are not known any more, and the recovery has told everybody of what it gave up.
@@ -59,41 +38,37 @@ const LogStart* LogHistory::start_that_lacks(LogPosition position) const {
   return starts_.empty() ? nullptr : &starts_.back();  // A clock has been wrong.
 }
 
-std::optional<LogStart> LogHistory::break_widened_by(LogPosition position) const {
-  for (LogStart start : starts_) {
-    if (!start.is_break() || position <= start.lost.after || position.start >= start.lost.id) continue;
-    start.last_seen = std::exchange(start.lost, {}).last_seen;
-    start.is_lone = false;
-    return start;
+/// A break by hearsay explains no position, since what was heard may be of an earlier restore. A lone break explains
+/// only those that the start which it lost may have had: any other may have been lost before, along with everything.
+std::optional<LogStart> LogHistory::proved_by(LogPosition position) const {
+  const LogStart* const lacking = start_that_lacks(position);
+  for (const LogStart& start : starts_) {
+    const bool is_lacking = &start == lacking;
+    const bool was_lost_before =
+        position.start < start.lost.id &&
+        (position > start.lost.after || (is_lacking && position.start != start.lost.after.start));
+    const bool is_newly_proved = is_lacking && (!start.is_break() || start.is_inferred);
+    if (!is_newly_proved && !(start.is_break() && start.is_lone && was_lost_before)) continue;
+    LogStart proved = start;
+    if (!start.is_break()) proved.loss = LogStart::Loss::last_entries;
+    proved.is_inferred = false;
+    proved.is_lone &= !was_lost_before;
+    return proved;
   }
   return std::nullopt;
 }
 
+LogStart LogHistory::recorded_at(Offset entry, LogStart proved) const {
+  const LogStart* const known = at(proved.first);
+  if (known && known->is_break())
+    proved.proved_at = entry;
+  else
+    proved.found_at = entry;
+  return proved;
+}
+
 bool LogHistory::has_break_after(Offset offset) const {
   return std::ranges::any_of(starts_, [&](const LogStart& start) { return start.is_break() && start.first > offset; });
-}
-
-WholeRestore LogHistory::possible_restore() const {
-  const LogStart* const latest = latest_break();
-  if (!latest || !latest->must_be_reported()) return {};
-  return {latest->id, latest == starts_.data() ? 0 : std::prev(latest)->id, latest->last_seen};
-}
-
-const LogStart* LogHistory::after(const WholeRestore& restore) const {
-  if (restore.start == 0 || starts_.empty()) return nullptr;
-  if (const auto known = std::ranges::find(starts_, restore.start, &LogStart::follows); known != starts_.end())
-    return &*known;
-  const auto first = std::ranges::find_if(starts_, [&](const LogStart& start) { return restore.is_near(start.id); });
-  if (first == starts_.end()) return restore.may_precede(starts_.back()) ? &starts_.back() : nullptr;
-  const auto distance = [&](const LogStart& start) {
-    return std::max(start.id, restore.start) - std::min(start.id, restore.start);
-  };
-  auto start = std::ranges::min_element(first, starts_.end(), {}, distance);
-  // The nearest may be from just before the backup, if this log is the one that started late.
-  while (start->id < restore.start && std::next(start) != starts_.end() &&
-         std::next(start)->last_seen <= restore.last_seen)
-    ++start;
-  return &*start;
 }
 
 const LogStart* LogHistory::latest_break() const {
@@ -106,6 +81,11 @@ LogStart::Loss LogHistory::loss_since(std::uint64_t id) const {
   for (const LogStart& start : starts_)
     if (start.id > id) worst = std::max(worst, start.loss);
   return worst;
+}
+
+bool LogHistory::voids_filters_since(std::uint64_t id) const {
+  return std::ranges::any_of(
+      starts_, [id](const LogStart& start) { return start.id > id && start.is_break() && start.voids_filters; });
 }
 
 }  // namespace weir

@@ -28,7 +28,9 @@ void HolderProbe::hang_up() {
 
 void HolderProbe::on_frame(Bytes frame) {
   wire::dispatch<Greeting>(frame, [this](const Greeting& greeting) {
-    was_answered_ |= greeting.cluster == cluster_ && greeting.from == holder_;
+    if (greeting.cluster != cluster_ || greeting.from != holder_) return;
+    was_answered_ = true;
+    versions_ = greeting.versions();
   });
   hang_up();
 }

@@ -2,6 +2,7 @@
 
 #include "core/cluster/context.h"
 #include "ports/network.h"
+#include "protocol/versions.h"
 
 namespace weir {
 
@@ -17,6 +18,8 @@ class HolderProbe {
   void hang_up();
   bool is_calling() const { return raw(connection_) != 0; }
   bool was_answered() const { return was_answered_; }
+  /// Those of the peer protocol that the holder speaks, if it has answered.
+  wire::VersionRange versions() const { return versions_; }
 
   bool owns(ConnectionId connection) const { return connection == connection_; }
   void on_frame(Bytes frame);
@@ -30,6 +33,7 @@ class HolderProbe {
   std::uint64_t cluster_ = 0;
   BrokerId holder_ = kNoBroker;
   bool was_answered_ = false;
+  wire::VersionRange versions_;
 };
 
 }  // namespace weir

@@ -5,8 +5,10 @@
 
 namespace weir {
 
-Layout::Layout(Membership membership, std::uint32_t relay_fanout)
-    : rings_(std::move(membership)), distances_(rings_.membership()), relay_fanout_(relay_fanout) {
+Layout::Layout(Membership membership, std::uint32_t relay_fanout, std::uint32_t relay_percent)
+    : rings_(std::move(membership)), distances_(rings_.membership()) {
+  for (std::uint32_t site = 0; site < rings_.membership().shape.sites; ++site)
+    grids_.emplace_back(rings_, site, RelayLimits{relay_fanout, relay_percent});
   keeps_copies_in_two_sites_ = rings_.membership().asks_for_two_sites() && distances_.sites().size() > 1;
   std::set<std::uint32_t> machines_in_service;
   for (std::uint32_t id = 0; id < rings_.membership().members.size(); ++id)
@@ -41,24 +43,23 @@ BrokerId Layout::home_of(LogId group) const {
   return membership.has(home) && membership[home].is_in_service() ? home : origin;
 }
 
-bool Layout::has_few_relays(const std::vector<BrokerId>& ring) const {
-  const std::size_t relays = rings_.membership().shape.lanes;
-  return ring.size() >= std::max(2 * rings_.streams_in_site() + relays, 5 * relays);
+std::uint32_t Layout::dedicated_lanes(BrokerId broker) const {
+  const std::uint32_t lanes = relay_grid(broker).lanes;
+  return brokers_in_site(broker) >= std::max(2 * rings_.streams_in_site() + lanes, 5 * lanes) ? lanes : 0;
 }
 
 std::optional<std::uint32_t> Layout::dedicated_lane(BrokerId broker) const {
-  const std::vector<BrokerId>& ring = rings_.ring_of(broker);
-  if (relay_fanout_ == 0 || !has_few_relays(ring)) return std::nullopt;
-  for (std::uint32_t lane = 0; lane < rings_.membership().shape.lanes; ++lane)
-    if (ring[2 * rings_.streams_in_site() + lane] == broker) return lane;
-  return std::nullopt;
+  const std::size_t first = 2 * rings_.streams_in_site(), slot = rings_.slot_of(broker);
+  if (relay_tiers(broker) == 0 || slot < first || slot >= first + dedicated_lanes(broker)) return std::nullopt;
+  return slot - first;
 }
 
 /// The brokers that may take over this one's sessions.
 std::vector<BrokerId> Layout::failover_targets_in_site(BrokerId broker) const {
   std::vector<BrokerId> ring = rings_.ring_of(broker);
   const std::size_t first = 2 * rings_.streams_in_site();
-  if (has_few_relays(ring)) ring.erase(ring.begin() + first, ring.begin() + first + rings_.membership().shape.lanes);
+  if (const std::uint32_t lanes = dedicated_lanes(broker))
+    ring.erase(ring.begin() + first, ring.begin() + first + lanes);
   return ring;
 }
 

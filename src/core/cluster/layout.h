@@ -1,8 +1,9 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
-#include "core/cluster/relay_layout.h"
+#include "core/cluster/relay_grid.h"
 #include "core/cluster/site_distances.h"
 
 namespace weir {
@@ -16,7 +17,7 @@ namespace weir {
 class Layout {
  public:
   Layout() = default;
-  Layout(Membership membership, std::uint32_t relay_fanout);
+  Layout(Membership membership, std::uint32_t relay_fanout, std::uint32_t relay_percent = RelayLimits::kUsualPercent);
 
   /// The primary, the backup, and then standbys, those of their sites first.
   std::vector<BrokerId> holders(LogId log) const;
@@ -24,23 +25,20 @@ class Layout {
   std::uint32_t most_streams_held() const;
 
   std::size_t brokers_in_site(BrokerId broker) const { return rings_.ring_of(broker).size(); }
+  const RelayGrid& relay_grid(BrokerId broker) const { return grids_[rings_.site_of(broker)]; }
   /// Relays form tiers below the streams, which are tier 0. This is the tier that `broker`, as an edge, attaches to.
-  std::uint32_t relay_tiers(BrokerId broker) const { return RelayLayout(rings_, relay_fanout_).relay_tiers(broker); }
-  /// Where `child` finds the lane's relay of that tier. It ends with `child`, which can always be its own relay.
+  std::uint32_t relay_tiers(BrokerId broker) const { return relay_grid(broker).tiers; }
+  /// Where `child` finds the lane's relay of that tier. It includes `child`, which can always be its own relay.
   std::vector<BrokerId> relays(BrokerId child, std::uint32_t lane, std::uint32_t tier) const {
-    return RelayLayout(rings_, relay_fanout_).relays(child, lane, tier);
+    return relay_grid(child).relays(rings_, child, lane, tier);
   }
-  /// The lane whose relay it is, if its site is so large that sessions can be kept away from the relays.
+  /// The stream's lane in that tier of the broker's site. Each site's streams are dealt out among the lanes, so that
+  /// the lanes carry alike however unevenly sites publish.
+  std::uint32_t lane_of(std::uint32_t stream, BrokerId broker, std::uint32_t tier = 1) const {
+    return rings_.membership().shape.place_by_site(stream) % relay_grid(broker).lanes_in(tier);
+  }
+  /// The lane that it brings into its site, if the site is so large that sessions can be kept away from such relays.
   std::optional<std::uint32_t> dedicated_lane(BrokerId broker) const;
-  /// The most relays that one stream may have to itself. It is zero if there are no brokers besides the lanes' relays.
-  std::uint32_t most_spread(BrokerId child, std::uint32_t tier) const {
-    return RelayLayout(rings_, relay_fanout_).most_spread(child, tier);
-  }
-  /// Which of the `spread` relays that the stream has to itself is the child's. There is none if `spread` is zero.
-  std::optional<BrokerId> own_relay(BrokerId child, std::uint32_t stream, std::uint32_t spread,
-                                    std::uint32_t tier) const {
-    return RelayLayout(rings_, relay_fanout_).own_relay(child, stream, spread, tier);
-  }
 
   /// The stream for the nth new publisher that comes to `broker`: near it, and spread evenly however clients arrive.
   LogId stream_for(BrokerId broker, std::uint32_t nth) const;
@@ -63,7 +61,8 @@ class Layout {
   bool can_keep_copies_apart() const { return can_keep_copies_apart_; }
 
  private:
-  bool has_few_relays(const std::vector<BrokerId>& ring) const;
+  /// How many brokers of that one's site have a dedicated lane.
+  std::uint32_t dedicated_lanes(BrokerId broker) const;
   std::vector<BrokerId> failover_targets_in_site(BrokerId broker) const;
   std::vector<BrokerId> stream_holders(LogId stream) const;
   std::vector<BrokerId> stream_holders_in_two_sites(LogId stream) const;
@@ -73,7 +72,7 @@ class Layout {
 
   SiteRings rings_;
   SiteDistances distances_;
-  std::uint32_t relay_fanout_ = 1;
+  std::vector<RelayGrid> grids_;  ///< By site.
   bool keeps_copies_in_two_sites_ = false, can_keep_copies_apart_ = false;
   mutable std::uint32_t most_streams_held_ = 0;  ///< Zero until it is asked for.
 };

@@ -100,9 +100,19 @@ TEST(TwoSites, AreInForceWhileMostAskAndASecondSiteIsInService) {
   EXPECT_TRUE(may_pair());
 }
 
+std::map<BrokerId, std::vector<BrokerId>> edges_of_relays(const Membership& membership, const Layout& layout) {
+  std::map<BrokerId, std::vector<BrokerId>> edges;
+  for (std::uint32_t id = 0; id < membership.members.size(); ++id) {
+    const RelayGrid& grid = layout.relay_grid(BrokerId{id});
+    for (std::uint32_t lane = 0; lane < grid.lanes_in(grid.tiers); ++lane)
+      edges[layout.relays(BrokerId{id}, lane, grid.tiers)[0]].push_back(BrokerId{id});
+  }
+  return edges;
+}
+
 TEST(Layout, WithAFanoutOfZeroEdgesAttachToTheStreams) {
   EXPECT_EQ(Layout(membership_of(80), 0).relay_tiers(BrokerId{7}), 0u);
-  EXPECT_EQ(Layout(membership_of(80), 40).relay_tiers(BrokerId{7}), 1u);
+  EXPECT_EQ(Layout(membership_of(9), 40).relay_tiers(BrokerId{7}), 1u);
 }
 
 TEST(Layout, NoneOfEightyBrokersHasTwoHeavyRoles) {
@@ -111,9 +121,8 @@ TEST(Layout, NoneOfEightyBrokersHasTwoHeavyRoles) {
   std::map<BrokerId, int> roles;
   for (std::uint32_t stream = 0; stream < membership.shape.streams; ++stream)
     for (const int copy : {0, 1}) ++roles[layout.holders(LogId{stream})[copy]];
-  for (std::uint32_t site = 0; site < 3; ++site)
-    for (std::uint32_t lane = 0; lane < membership.shape.lanes; ++lane)
-      ++roles[layout.relays(BrokerId{site}, lane, 1)[0]];
+  for (const auto& [relay, edges] : edges_of_relays(membership, layout)) ++roles[relay];
+  EXPECT_EQ(roles.size(), 3 * (8 + 16u));
   for (const auto& [broker, count] : roles) EXPECT_EQ(count, 1);
 }
 
@@ -124,9 +133,9 @@ TEST(Layout, EachLaneHasOneStreamOfEverySiteAndInASmallSiteItsPrimaryIsTheRelay)
     const Shape& shape = membership.shape;
     std::set<std::pair<std::uint32_t, std::uint32_t>> lanes_and_sites;
     for (std::uint32_t stream = 0; stream < shape.streams; ++stream) {
-      lanes_and_sites.emplace(shape.lane_of(stream), stream % shape.sites);
+      lanes_and_sites.emplace(layout.lane_of(stream, BrokerId{0}), stream % shape.sites);
       const BrokerId primary = layout.holders(LogId{stream})[0];
-      EXPECT_EQ(layout.relays(primary, shape.lane_of(stream), 1)[0] == primary, brokers <= 12);
+      EXPECT_EQ(layout.relays(primary, layout.lane_of(stream, primary), 1)[0] == primary, brokers <= 12);
     }
     EXPECT_EQ(lanes_and_sites.size(), shape.lanes * shape.sites);
     EXPECT_EQ(lanes_and_sites.size(), shape.streams);
@@ -138,22 +147,8 @@ TEST(Layout, TheFirstPublishersOfLargeSitesAreInDifferentLanes) {
   const Layout layout(membership, 40);
   std::set<std::uint32_t> lanes;
   for (std::uint32_t site = 0; site < 3; ++site)
-    lanes.insert(membership.shape.lane_of(raw(layout.stream_for(BrokerId{site}, 0))));
+    lanes.insert(layout.lane_of(raw(layout.stream_for(BrokerId{site}, 0)), BrokerId{site}));
   EXPECT_EQ(lanes.size(), 3u);
-}
-
-TEST(Layout, NoStreamOfALargeSiteSpreadsOntoAHolderOfStreams) {
-  const Membership membership = membership_of(80);
-  const Layout layout(membership, 40);
-  std::set<BrokerId> holders;
-  for (std::uint32_t stream = 0; stream < membership.shape.streams; ++stream)
-    for (const int copy : {0, 1}) holders.insert(layout.holders(LogId{stream})[copy]);
-  for (std::uint32_t stream = 0; stream < membership.shape.streams; ++stream) {
-    for (std::uint32_t id = 0; id < 80; ++id) {
-      const BrokerId child{id};
-      EXPECT_FALSE(holders.contains(layout.own_relay(child, stream, layout.most_spread(child, 1), 1).value()));
-    }
-  }
 }
 
 TEST(Layout, NoRelayOfEightyBrokersInheritsSessions) {
@@ -174,21 +169,40 @@ TEST(Layout, NoRelayOfEightyBrokersInheritsSessions) {
       EXPECT_FALSE(inherited.contains(layout.relays(BrokerId{site}, lane, 1)[0]));
 }
 
-TEST(Layout, NoRelayOfEightHundredBrokersHasMoreChildrenThanTheFanout) {
-  const Membership membership = membership_of(800);
-  const Layout layout(membership, 40);
-  std::map<BrokerId, std::set<std::uint32_t>> children;
-  for (std::uint32_t edge = 0; edge < 800; ++edge) {
-    ASSERT_EQ(layout.relay_tiers(BrokerId{edge}), 2u);
-    for (std::uint32_t lane = 0; lane < membership.shape.lanes; ++lane)
-      children[layout.relays(BrokerId{edge}, lane, 2)[0]].insert(edge);
+TEST(Layout, BlocksAndLanesDoubleInTurnAndEachPairHasARelayOfItsOwn) {
+  for (const auto [brokers, lanes, blocks] :
+       {std::array{9u, 3u, 1u}, {33, 4, 1}, {40, 4, 2}, {80, 4, 4}, {160, 4, 8}, {320, 8, 8}, {1000, 8, 16}}) {
+    const Membership membership = membership_of(brokers);
+    const Layout layout(membership, 40);
+    const auto relays = edges_of_relays(membership, layout);
+    EXPECT_EQ(layout.relay_grid(BrokerId{2}).lanes, lanes) << brokers;
+    EXPECT_EQ(relays.size(), 3 * lanes * blocks) << brokers;
+    for (const auto& [relay, edges] : relays) EXPECT_LE(edges.size(), brokers / 3 / blocks + 1) << brokers;
   }
+}
+
+TEST(Layout, ASiteWithFewProcessorsHasOneRelayForEachBlock) {
+  const Membership membership = membership_of(800);
   std::size_t flows = 0;
-  for (const auto& [relay, edges] : children) {
+  for (const auto& [relay, edges] : edges_of_relays(membership, Layout(membership, 40, /*relay_percent=*/6))) {
     EXPECT_LE(edges.size(), 40u);
     flows += edges.size();
   }
-  EXPECT_EQ(flows, 800u);  // Each edge has one relay for all lanes.
+  EXPECT_EQ(flows, 800u);
+}
+
+TEST(Layout, NoOtherRelayMovesWhenABrokerJoinsOrDrains) {
+  const Membership before = membership_of(72);
+  Membership after = membership_of(78);
+  const BrokerId draining = Layout(before, 40).relays(BrokerId{3}, 2, 2)[0];
+  after.members[raw(draining)].draining = true;
+  const Layout old(before, 40), layout(after, 40);
+  for (std::uint32_t id = 0; id < 72; ++id) {
+    for (std::uint32_t lane = 0; lane < 4; ++lane) {
+      const BrokerId was = old.relays(BrokerId{id}, lane, 2)[0], is = layout.relays(BrokerId{id}, lane, 2)[0];
+      EXPECT_TRUE(was == draining ? raw(is) >= 72 : is == was) << id;
+    }
+  }
 }
 
 TEST(Layout, ADrainingBrokerIsOnNoList) {
@@ -210,26 +224,6 @@ Membership membership_on(const std::vector<std::vector<std::uint32_t>>& sites) {
   }
   membership.shape = Shape::suggested(membership.members.size(), sites.size());
   return membership;
-}
-
-TEST(Layout, GivesHeavyStreamsRelaysOfTheirOwnAndSharesOutTheChildrenOfTheHeaviest) {
-  const Membership membership = membership_of(81);
-  const Layout layout(membership, 40);
-  std::set<BrokerId> relays;
-  for (std::uint32_t lane = 0; lane < membership.shape.lanes; ++lane)
-    relays.insert(layout.relays(BrokerId{0}, lane, 1)[0]);
-  for (std::uint32_t stream = 0; stream < membership.shape.streams; ++stream)
-    EXPECT_TRUE(relays.insert(layout.own_relay(BrokerId{0}, stream, 1, 1).value()).second);
-
-  for (std::uint32_t spread = 1; spread <= layout.most_spread(BrokerId{0}, 1); spread *= 2) {
-    std::map<BrokerId, std::uint32_t> children;
-    for (std::uint32_t child = 0; child < 81; child += 3)
-      ++children[layout.own_relay(BrokerId{child}, 5, spread, 1).value()];
-    EXPECT_EQ(children.size(), spread);
-    for (const auto& [relay, count] : children) EXPECT_LE(count, 27 / spread + 1);
-  }
-  EXPECT_EQ(layout.most_spread(BrokerId{0}, 1), 8u);
-  EXPECT_EQ(Layout(membership_of(9), 40).most_spread(BrokerId{0}, 1), 0u);
 }
 
 std::set<std::string> machines_of(const Membership& membership, std::vector<BrokerId> list, std::size_t first) {

@@ -43,6 +43,35 @@ bool LinkTable::is_in_our_site(BrokerId peer) const {
   return context_.cluster.membership[peer].site == context_.cluster.membership[context_.cluster.self].site;
 }
 
+Buffer& LinkTable::output(PathState& state) {
+  Buffer& out = network_.output(state.established);
+  state.written_at = context_.clock.now;
+  if (state.held.empty()) return out;
+  out.append(state.held.view());
+  state.held.clear();
+  return out;
+}
+
+Buffer& LinkTable::held_output(PathState& state) {
+  constexpr std::size_t kWorthAPacket = 16 << 10;
+  if (held_until(state) <= context_.clock.now || state.held.size() >= kWorthAPacket) return output(state);
+  if (state.held.empty()) {
+    if (Buffer& out = network_.output(state.established); !out.empty()) return out;
+    if (std::ranges::count(holding_, state.established) == 0) holding_.push_back(state.established);
+  }
+  return state.held;
+}
+
+void LinkTable::send_held() {
+  std::erase_if(holding_, [this](ConnectionId connection) {
+    const auto found = connections.find(connection);
+    if (found == connections.end()) return true;
+    PathState& state = state_of(found->second);
+    if (!state.held.empty() && context_.clock.due(held_until(state))) output(state);
+    return state.held.empty();
+  });
+}
+
 void LinkTable::close(ConnectionId connection) {
   if (!raw(connection)) return;
   const auto found = connections.find(connection);
@@ -53,7 +82,10 @@ void LinkTable::close(ConnectionId connection) {
   if (path.peer == kNoBroker) return;
   PathState& state = state_of(path);
   std::erase_if(state.handshakes, [&](const OpenHandshake& handshake) { return handshake.connection == connection; });
-  if (state.established == connection) state.established = {};
+  if (state.established == connection) {
+    state.established = {};
+    state.held.release();
+  }
   if (state.dialling == connection) state.dialling = {};
 }
 

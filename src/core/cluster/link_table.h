@@ -37,10 +37,10 @@ struct PathState {
   ConnectionId established{};
   ConnectionId dialling{};  ///< The last that we dialled, until it is overdue. It is among `handshakes`.
   std::vector<OpenHandshake> handshakes;
-  std::uint64_t links_made = 0;                        ///< So far, by this process.
-  std::uint64_t links_made_by_peer = 0;                ///< Before the one that is established.
-  BrokerId via = kNoBroker;                            ///< The proxy of the one that is established, if it has one.
-  wire::Version version = wire::kPeerVersions.newest;  ///< Agreed for the one that is established.
+  std::uint64_t links_made = 0;          ///< So far, by this process.
+  std::uint64_t links_made_by_peer = 0;  ///< Before the one that is established.
+  BrokerId via = kNoBroker;              ///< The proxy of the one that is established, if it has one.
+  wire::ProtocolVersion version = wire::kPeerVersions.newest;  ///< Agreed for the one that is established.
   RoundTrip round_trip;
   SteadyTraffic traffic;
   Instant failing_since = kNever;  ///< Its first failure since it was last steady.
@@ -61,12 +61,18 @@ struct PathState {
   Instant full_until, may_fill_until;
   Backoff<6> filling_backoff;
   DiskHealth disk;
+  Pace pace;
+  /// Its time of day is ahead of ours by at least the first, or behind by at least the second. A heartbeat's delay can
+  /// only make its sender's clock seem behind, so each end measures the other's lead and tells it.
+  Duration clock_lead{}, clock_lag{};
   BrokerLoad load;
   std::uint64_t oldest_run = 0;  ///< As its last heartbeat said.
   std::size_t partial_bytes = 0;
+  Buffer held;  ///< Frames that follow all of the network's output, and wait to share a packet.
+  Instant written_at;
   int failures = 0;
-  std::uint64_t known_write_told = 0;     ///< The value of known_write_changes_ when the peer was last told.
-  Takeovers::Version takeovers_told = 0;  ///< On the one that is established.
+  std::uint64_t known_write_told = 0;        ///< The value of known_write_changes_ when the peer was last told.
+  Takeovers::Generation takeovers_told = 0;  ///< On the one that is established.
 };
 
 /// Whose a connection is, and so which path it belongs to.
@@ -100,6 +106,11 @@ class LinkTable {
   std::size_t linked_peers() const;
   /// How many have a proxied link to it.
   std::size_t proxied_links() const;
+  /// The output of a path that is established, with whatever was held for it.
+  Buffer& output(PathState& state);
+  /// The same, unless the path has just had a packet. What is written then waits for the next, or for send_held().
+  Buffer& held_output(PathState& state);
+  void send_held();
   void close(ConnectionId connection);
   /// Takes out of `met` the peers that have no connection, and have not been wanted for long.
   void forget_unused();
@@ -109,8 +120,13 @@ class LinkTable {
   boost::unordered_flat_map<ConnectionId, PeerPath> connections;
 
  private:
+  Instant held_until(const PathState& state) const {
+    return state.written_at + context_.clock.wait(context_.clock.is_hurrying() ? Duration{} : waits::shared_packet);
+  }
+
   Context& context_;
   Network& network_;
+  std::vector<ConnectionId> holding_;  ///< Every connection for which something is held, and perhaps others.
 };
 
 /// Enough to fill a jumbo packet, and less than TCP sends in its first round trip. A connection's first frame may not

@@ -6,11 +6,10 @@ namespace weir {
 
 Shape Shape::suggested(std::uint32_t brokers, std::uint32_t sites) {
   const std::uint32_t per_site = std::max(1u, brokers / sites);
-  // Every lane costs each edge a link, and every stream costs each fence a message, so both stay few.
-  // Heavy streams leave their lanes for relays of their own. In a site of up to four brokers, each leads one stream and
-  // is the relay of its lane, which saves those events a hop.
-  const std::uint32_t streams_per_site = per_site < 40 ? std::min(per_site, 4u) : 8;
-  return {sites, sites * streams_per_site, per_site < 40 ? streams_per_site : 3, per_site < 12 ? 4u : 2u};
+  // Every lane costs each edge a link, and every stream costs each fence a message, so both stay few. In a site of up
+  // to four brokers, each leads one stream and is the relay of its lane, which saves those events a hop.
+  const std::uint32_t lanes = std::min(per_site, 4u), streams_per_site = per_site < 40 ? lanes : 8;
+  return {sites, sites * streams_per_site, lanes, per_site < 12 ? 4u : 2u};
 }
 
 BrokerId Membership::find(std::string_view name) const {

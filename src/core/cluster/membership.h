@@ -10,8 +10,8 @@
 namespace weir {
 
 struct Member {
-  static constexpr int kFieldNumbers[] = {1,  2,  3,  4,  5,  6,  7,  8,  9,  10, 11,
-                                          12, 13, 14, 15, 16, 17, 18, 30, 31, 32, 40};
+  static constexpr int kFieldNumbers[] = {1,  2,  3,  4,  5,  6,  7,  8,  9,  10, 11, 12, 13,
+                                          14, 15, 16, 17, 18, 30, 31, 32, 40, 33, 34, 19};
   std::string name;
   std::uint32_t site = 0;
   std::string peer_address;    ///< HOST:PORT at which other brokers reach it.
@@ -45,6 +45,11 @@ struct Member {
   bool has_former_machine_here = false;
   /// The data folder that holds the name, once some machine has been replaced at its present address. Otherwise zero.
   std::uint64_t folder = 0;
+  std::uint64_t drill = 0;  ///< The mark that `weir restore --drill` last left in its folder, or zero.
+  /// Another member's mark has begun a drill, so this one's next mark belongs to the same, and draws no branch.
+  bool is_awaited_in_drill = false;
+  /// HOST:PORT at which clients outside the cluster's network reach it, or a balancer that leads to it among others.
+  std::string advertised_address = {};
 
   bool is_in_service() const { return !draining && !retired; }
 };
@@ -66,7 +71,7 @@ struct Shape {
   static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
   std::uint32_t sites = 1;
   std::uint32_t streams = 1;  ///< Stream s serves the publishers of site s % sites.
-  std::uint32_t lanes = 1;    ///< A stream shares the relay of its lane, unless it is heavy.
+  std::uint32_t lanes = 1;    ///< The fewest that a site has. See RelayGrid.
   std::uint32_t groups_per_broker = 4;
 
   /// The stream's place if they are listed site by site.
@@ -74,17 +79,21 @@ struct Shape {
     const std::uint32_t site = stream % sites;
     return site * (streams / sites) + std::min(site, streams % sites) + stream / sites;
   }
-  /// Each site's streams are dealt out among the lanes, so that the lanes carry alike however unevenly sites publish.
-  std::uint32_t lane_of(std::uint32_t stream) const { return place_by_site(stream) % lanes; }
 
   /// Returns a shape that suits a cluster of this size.
   static Shape suggested(std::uint32_t brokers, std::uint32_t sites);
 };
 
+/// How version 0.3.0 stored a timeline. It is only read.
+struct OldRestore {
+  static constexpr int kFieldNumbers[] = {1, 3};
+  std::uint64_t start = 0, last_seen = 0;  ///< The `id` and `last_seen` of the broken LogStart.
+};
+
 /// Who is in the cluster. A BrokerId is an index into `members`, which only grows.
 struct Membership {
   static constexpr const char* kKey = "membership";  ///< In the directory.
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 10, 30, 31, 32, 33, 34, 35, 36};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 10, 30, 31, 32, 33, 34, 36, 37, 38, 39, 70};
 
   Shape shape;
   std::vector<Member> members;
@@ -96,23 +105,27 @@ struct Membership {
   /// it.
   std::uint64_t names_lost_in = 0;
   std::uint64_t names_cleared_at = 0;  ///< The revision of the directory when that was last done.
-  /// As `names_lost_in`, for a session group's break. It is the directory's revision when that was reported.
+  // Restores explains and reads the fields from here to `publishers_cleared_at`.
+  /// As `names_lost_in`, for a break. It is the directory's revision when that was reported.
   std::uint64_t names_lost_at = 0;
   std::uint64_t last_reported_break = 0;  ///< The highest LogStart::id of those breaks. Clearing leaves it.
-  bool has_lost_publishers = false;  ///< Some stream has a break, so an unknown name may have had sequence numbers.
-  WholeRestore last_restore = {};
-  std::vector<std::uint64_t> lone_breaks = {};  ///< The keys of the breaks through which some stream kept running.
-  /// How often all brokers have come up at new addresses at once, as a copy of the cluster does. See LogStart::id.
-  std::uint32_t relocations = 0;
-  /// A break that will become `last_restore` if all streams start from their disks, or else join `lone_breaks`.
-  WholeRestore suspected_restore = {};
+  bool has_lost_publishers = false;  ///< An unknown publisher may have had sequence numbers. An operator clears it.
+  OldRestore old_restore = {};
+  std::vector<std::uint64_t> old_lone_breaks = {};  ///< `id + last_seen` of each that 0.3.0 found lone afterwards.
+  OldRestore old_suspected_restore = {};
+  std::uint64_t timeline = 0;
+  std::uint64_t last_break_of_streams = 0;  ///< As `last_reported_break`, for `has_lost_publishers`.
+  /// A copy of the cluster draws a random *branch*, which TokenCipher makes a key from. These are the branches of this
+  /// cluster's ancestors and then its own. The original has none.
+  std::vector<std::uint64_t> branches = {};
+  std::uint64_t publishers_cleared_at = 0;  ///< As `names_cleared_at`, which version 0.3.0 set only for sessions.
 
-  bool has_judged(const WholeRestore& restore) const {
-    return restore.start <= last_restore.start || std::ranges::count(lone_breaks, restore.key()) > 0;
-  }
   bool has_lost_names() const { return names_lost_in != 0 || names_lost_at != 0; }
-  bool has_lost_names_since(std::uint64_t known_break) const {
-    return names_lost_at != 0 && known_break < last_reported_break;
+  /// From that revision of the directory on, a name that has no binding is a new one.
+  void clear_lost_names(std::uint64_t now) {
+    names_lost_in = names_lost_at = 0;
+    has_lost_publishers = false;
+    names_cleared_at = publishers_cleared_at = std::max(names_cleared_at, now);
   }
 
   const Member& operator[](BrokerId id) const { return members[raw(id)]; }

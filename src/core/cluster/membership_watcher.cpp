@@ -13,7 +13,8 @@ bool is_listed(const Membership& membership, const Member& self) {
   const BrokerId id = membership.find(self.name);
   return id != kNoBroker && membership[id].peer_address == self.peer_address &&
          membership[id].client_address == self.client_address && membership[id].http_address == self.http_address &&
-         membership[id].machine == self.machine && !membership[id].is_stopped;
+         membership[id].machine == self.machine && !membership[id].is_stopped &&
+         (self.drill == 0 || membership[id].drill == self.drill);
 }
 
 }  // namespace
@@ -39,6 +40,15 @@ void move_member(Member& listed, const Member& to) {
   listed.client_address = to.client_address;
   listed.http_address = to.http_address;
   listed.machine = to.machine;
+}
+
+void note_drill(Membership& membership, Member& listed, std::uint64_t mark, std::mt19937_64& random) {
+  if (mark == 0 || std::exchange(listed.drill, mark) == mark) return;
+  if (!listed.is_awaited_in_drill) {
+    membership.branches.push_back(random());
+    for (Member& member : membership.members) member.is_awaited_in_drill = true;
+  }
+  listed.is_awaited_in_drill = false;
 }
 
 MembershipWatcher::MembershipWatcher(Context& context, Directory& directory, Member self, Membership founders,
@@ -86,6 +96,7 @@ void MembershipWatcher::enrol(const Directory::Value& current) {
     Member& listed = membership->members[raw(id)];
     if (must_challenge(*membership, listed) && !has_won_challenge(*membership, id, current)) return;
     move_member(listed, self_);
+    note_drill(*membership, listed, self_.drill, context_.random);
   }
   write(*membership, current);
 }
@@ -192,12 +203,14 @@ void MembershipWatcher::record_configuration() {
   const Member& listed = context_.cluster.membership[context_.cluster.self];
   const bool names_site = !self_.site_name.empty() && listed.site_name.empty() &&
                           context_.cluster.membership.name_of_site(listed.site) == std::to_string(listed.site);
-  if ((listed.asks_for_two_sites == self_.asks_for_two_sites && !names_site) ||
+  if ((listed.asks_for_two_sites == self_.asks_for_two_sites && !names_site &&
+       listed.advertised_address == self_.advertised_address) ||
       std::exchange(is_recording_configuration_, true))
     return;
   const auto change = [this](Member& member) {
     member.asks_for_two_sites = self_.asks_for_two_sites;
     member.site_name = self_.site_name;
+    member.advertised_address = self_.advertised_address;
     return Error{};
   };
   update(self_.name, change, [this](const Error&) { is_recording_configuration_ = false; });
@@ -255,63 +268,39 @@ void MembershipWatcher::apply(const Directory::Value& value) {
   context_.cluster.membership = std::move(*membership);
   context_.cluster.membership_revision = value.revision;
   context_.cluster.membership_bytes = value.bytes;
-  context_.cluster.layout = Layout(context_.cluster.membership, context_.settings[setting::relay_fanout]);
+  context_.cluster.layout = Layout(context_.cluster.membership, context_.settings[setting::relay_fanout],
+                                   context_.settings[setting::relay_percent]);
 }
 
-void MembershipWatcher::set_names_lost_in(std::uint64_t generation, std::function<void(bool)> done,
-                                          Directory::Revision cleared_at) {
-  const ClusterView& cluster = context_.cluster;
-  const auto is_set = [generation, &cluster] {
-    return generation == 0 ? !cluster.membership.has_lost_names() : cluster.membership.names_lost_in == generation;
-  };
-  const auto finish = [=, this](const Directory::Answer& answer) {
-    if (answer.reached) apply(answer.value);
-    done(answer.reached && is_set());
-  };
-  if (is_set()) return directory_.get(Membership::kKey, finish);
-  Membership membership = cluster.membership;
-  membership.names_cleared_at = std::max(membership.names_cleared_at, cleared_at);
-  membership.names_lost_in = generation;
-  if (generation == 0) membership.names_lost_at = 0;
-  directory_.swap(Membership::kKey, cluster.membership_revision,
-                  encode_directory_value(membership, cluster.membership_bytes), finish);
+void MembershipWatcher::set_names_lost_in(std::uint64_t generation, std::function<void(bool)> done) {
+  const Membership& present = context_.cluster.membership;
+  const auto finish = [=, &present](bool reached) { done(reached && present.names_lost_in == generation); };
+  if (present.names_lost_in == generation) return refresh(finish);
+  Membership next = present;
+  next.names_lost_in = generation;
+  replace(next, [finish](const Directory::Answer& answer) { finish(answer.reached); });
 }
 
-void MembershipWatcher::report_break(LogId log, WholeRestore restore, BreakExtent extent, Directory::Revision now) {
-  const ClusterView& cluster = context_.cluster;
-  const std::uint64_t start = restore.start;
-  const bool is_stream = cluster.membership.is_stream(log), is_whole = extent == BreakExtent::whole;
-  const bool is_new = start > cluster.membership.last_restore.start;
-  const bool is_new_restore = is_new && is_whole;
-  const bool is_suspected = is_new && extent == BreakExtent::unknown && cluster.membership.suspected_restore.start == 0;
-  const bool loses_names = (!is_stream || is_whole) && start > cluster.membership.last_reported_break;
-  if (!loses_names && !is_new_restore && !is_suspected && (!is_stream || cluster.membership.has_lost_publishers))
-    return;
-  Membership membership = cluster.membership;
-  membership.has_lost_publishers |= is_stream || is_new_restore;
-  if (is_new_restore) membership.last_restore = restore;
-  if (is_new_restore && start >= membership.suspected_restore.start) membership.suspected_restore = {};
-  if (is_suspected) membership.suspected_restore = restore;
-  if (loses_names) {
-    membership.last_reported_break = start;
-    membership.names_lost_at = std::max(now, cluster.membership_revision);
-  }
-  report(membership);
+void MembershipWatcher::clear_lost_names(Directory::Revision now, std::function<void(bool)> done) {
+  Membership next = context_.cluster.membership;
+  next.clear_lost_names(now);
+  replace(next, [done = std::move(done)](const Directory::Answer& answer) { done(answer.swapped); });
 }
 
-void MembershipWatcher::rule_out_suspected_restore() {
-  Membership membership = context_.cluster.membership;
-  membership.lone_breaks.push_back(std::exchange(membership.suspected_restore, {}).key());
-  report(membership);
-}
-
-void MembershipWatcher::report(const Membership& next) {
+void MembershipWatcher::report(const std::function<void(Membership&)>& change) {
   if (!context_.clock.due(next_report_)) return;
   next_report_ = context_.clock.now + context_.settings[setting::heartbeat];
+  Membership next = context_.cluster.membership;
+  change(next);
+  replace(next, [](const Directory::Answer&) {});
+}
+
+void MembershipWatcher::replace(const Membership& next, std::function<void(const Directory::Answer&)> done) {
   const ClusterView& cluster = context_.cluster;
   directory_.swap(Membership::kKey, cluster.membership_revision, encode_directory_value(next, cluster.membership_bytes),
-                  [this](const Directory::Answer& answer) {
+                  [this, done = std::move(done)](const Directory::Answer& answer) {
                     if (answer.reached) apply(answer.value);
+                    done(answer);
                   });
 }
 

@@ -7,13 +7,12 @@
 
 namespace weir {
 
-/// Whether a log's break shows a restore of everything. That is unknown while some stream has yet to start.
-enum class BreakExtent : std::uint8_t { lone, unknown, whole };
-
 /// Makes the entry's peer address a former one, and empties the others. Nobody can call it until it has moved.
 void leave_address(Member& listed);
 /// Gives an entry of the membership another's addresses. A new peer address begins a new tenure.
 void move_member(Member& listed, const Member& to);
+/// Records the mark of a drill, if the member's folder has a new one. The first of a drill draws a branch.
+void note_drill(Membership& membership, Member& listed, std::uint64_t mark, std::mt19937_64& random);
 
 /// Keeps the ClusterView up to date with the directory's membership, and adds this broker to that. The Broker owns it.
 /// The membership is one key, so that a thousand brokers starting together cost one write and one watch each.
@@ -58,17 +57,15 @@ class MembershipWatcher {
   void refresh(std::function<void(bool reached)> done);
   /// Changes one member's entry, unless `change` returns an error. The ClusterView is up to date when that is called.
   void update(std::string name, std::function<Error(Member&)> change, std::function<void(Error)> done);
-  /// Has the membership say that the log has that break, since the directory may have gone back with it. Call it again
-  /// and again. A stream's break loses no session's name unless it shows a restore.
-  void report_break(LogId log, WholeRestore restore, BreakExtent extent, Directory::Revision now);
-  /// Moves it to Membership::lone_breaks. Call it until that has happened.
-  void rule_out_suspected_restore();
-  /// Sets Membership::names_lost_in. It fails unless the directory still has the membership of the ClusterView.
-  void set_names_lost_in(std::uint64_t generation, std::function<void(bool is_set)> done,
-                         Directory::Revision cleared_at = 0);
+  /// Tries to make the change, at most once in a heartbeat. Call it again and again, until the ClusterView shows it.
+  void report(const std::function<void(Membership&)>& change);
+  // These two fail unless the directory still has the membership of the ClusterView.
+  void set_names_lost_in(std::uint64_t generation, std::function<void(bool is_set)> done);
+  void clear_lost_names(Directory::Revision now, std::function<void(bool is_cleared)> done);
 
  private:
-  void report(const Membership& next);
+  /// Calls `done` once the ClusterView has whatever the directory then holds.
+  void replace(const Membership& next, std::function<void(const Directory::Answer&)> done);
   void apply(const Directory::Value& value);
   bool stop_if_replaced(const Membership& membership);
   void enrol(const Directory::Value& current);

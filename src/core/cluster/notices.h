@@ -35,6 +35,7 @@ class Notices {
     return true;
   }
 
+  std::uint64_t count() const { return items_; }
   const std::map<std::string, Kind>& kinds() const { return kinds_; }
 
  private:

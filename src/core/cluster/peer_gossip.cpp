@@ -19,12 +19,39 @@ bool PeerGossip::may_fill_again(BrokerId peer, Duration more) const {
   return until != Instant{} && context_.clock.now < until + more;
 }
 
+Pace PeerGossip::pace_of(BrokerId peer) const {
+  const bool is_linked = raw(peer) < links_.direct.size() && raw(links_.direct[raw(peer)].established);
+  return is_linked ? links_.direct[raw(peer)].pace : Pace{};
+}
+
+bool PeerGossip::gives_up(BrokerId peer, LogId log) const {
+  const Pace pace = pace_of(peer);
+  return context_.cluster.membership.is_stream(log) ? pace.gives_up_streams() : pace.gives_up_sessions;
+}
+
+std::vector<BrokerId> PeerGossip::peers_heard() const {
+  std::vector<BrokerId> peers;
+  for (const BrokerId peer : links_.met)
+    if (pace_of(peer).slowdown_percent != 0) peers.push_back(peer);
+  return peers;
+}
+
+Duration PeerGossip::clock_error() const {
+  std::vector<Duration> errors;
+  for (const BrokerId peer : peers_heard())
+    errors.push_back(links_.direct[raw(peer)].clock_lag - links_.direct[raw(peer)].clock_lead);
+  if (errors.empty()) return {};
+  // The median. Of two, it is the smaller error, so that a broker with two peers is not blamed for the clock of one.
+  std::ranges::sort(errors);
+  return std::clamp(Duration{}, errors[(errors.size() - 1) / 2], errors[errors.size() / 2]);
+}
+
 std::map<BrokerId, BrokerLoad> PeerGossip::loads_in_site() const {
   std::map<BrokerId, BrokerLoad> loads;
   for (const BrokerId peer : links_.met) {
     if (!raw(links_.direct[raw(peer)].established) || !links_.is_in_our_site(peer)) continue;
     loads[peer] = links_.direct[raw(peer)].load;
-    loads[peer].takes_sessions &= !is_full(peer);
+    loads[peer].takes_sessions &= !is_full(peer) && !pace_of(peer).gives_up_streams();
   }
   return loads;
 }
@@ -49,8 +76,7 @@ void PeerGossip::note_spare_bytes(PathState& state, std::uint64_t bytes) {
   state.may_fill_until = now + state.filling_backoff.wait(delay);
 }
 
-Buffer& PeerGossip::output(PathState& state) {
-  Buffer& out = network_.output(state.established);
+Buffer& PeerGossip::add_news(PathState& state, Buffer& out) {
   if (state.known_write_told != known_write_changes_) {
     state.known_write_told = known_write_changes_;
     wire::write(out, news_of_etcd());

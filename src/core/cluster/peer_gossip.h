@@ -9,8 +9,8 @@ namespace weir {
 /// What linked brokers tell each other of their disks, of etcd and of takeovers. Peers owns it.
 class PeerGossip {
  public:
-  PeerGossip(Context& context, Network& network, LinkTable& links, PeerIdentities& identities)
-      : context_(context), network_(network), links_(links), identities_(identities) {}
+  PeerGossip(Context& context, LinkTable& links, PeerIdentities& identities)
+      : context_(context), links_(links), identities_(identities) {}
 
   /// Says how much our disk has free beyond its reserve. Heartbeats pass that on.
   void set_spare_bytes(std::uint64_t bytes) { note_spare_bytes(links_.state_of(context_.cluster.self), bytes); }
@@ -33,6 +33,19 @@ class PeerGossip {
                                                                                          : DiskHealth{};
   }
 
+  /// Says whether this broker keeps up. Heartbeats pass that on.
+  void set_pace(Pace pace) { links_.state_of(context_.cluster.self).pace = pace; }
+  /// As it last told us. A broker that is not linked counts as keeping up.
+  Pace pace_of(BrokerId peer) const;
+  /// Whether it is too slow to hold that log.
+  bool gives_up(BrokerId peer, LogId log) const;
+  /// Whether neither its disk nor its pace speaks against giving it that log.
+  bool is_fit_for(BrokerId peer, LogId log) const { return disk_of(peer).is_healthy() && !gives_up(peer, log); }
+  /// The other brokers that have told their pace on their present links.
+  std::vector<BrokerId> peers_heard() const;
+  /// By how much our time of day is at least ahead of that of most linked brokers. It is negative if ours is behind.
+  Duration clock_error() const;
+
   /// Says how busy this broker is. Heartbeats pass that on.
   void set_load(BrokerLoad load) { links_.state_of(context_.cluster.self).load = load; }
   /// As the other brokers of our site last told us, if they are linked.
@@ -42,6 +55,9 @@ class PeerGossip {
   void set_oldest_run(std::uint64_t run) { links_.state_of(context_.cluster.self).oldest_run = run; }
   /// Whether a linked broker leads a stream that has not started since the start of that number.
   bool has_a_stream_run_since(std::uint64_t number) const;
+
+  /// See Heartbeat::is_sure_of_timeline. The second stays true once any peer has said so.
+  bool is_sure_of_timeline = false, has_heard_a_sure_timeline = false;
 
   /// Sets the newest write to etcd that this broker knows of. A peer is told of it before it is sent anything else, so
   /// no broker hears of what a write led to without hearing of the write.
@@ -54,12 +70,13 @@ class PeerGossip {
   Takeovers& takeovers() { return takeovers_; }
 
   /// The output of a path that is established. The newest write and all takeovers are in it, or were sent before.
-  Buffer& output(PathState& state);
+  Buffer& output(PathState& state) { return add_news(state, links_.output(state)); }
+  /// Writes those to `out`, which must be the end of that path's output, and returns it.
+  Buffer& add_news(PathState& state, Buffer& out);
   void note_spare_bytes(PathState& state, std::uint64_t bytes);
 
  private:
   Context& context_;
-  Network& network_;
   LinkTable& links_;
   PeerIdentities& identities_;
   KnownWrite known_write_;

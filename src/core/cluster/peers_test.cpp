@@ -79,7 +79,7 @@ void call_speaking(OneBroker& broker, wire::VersionRange versions) {
 }
 
 TEST(PeerVersions, ACallerWithNoneInCommonIsReportedUntilItHasOne) {
-  const wire::Version newest = wire::kPeerVersions.newest;
+  const wire::ProtocolVersion newest = wire::kPeerVersions.newest;
   OneBroker broker{0};
   call_speaking(broker, {newest + 1, newest + 2});
   EXPECT_EQ(broker.peers.links().linked_peers(), 0u);
@@ -134,6 +134,85 @@ TEST_F(ProofThatAProcessIsGone, IsItsOwnWordThatItIsStopping) {
   EXPECT_FALSE(is_gone(kAnother));
 }
 
+/// A busy broker 0, which has just sent broker 2 a packet. Takeovers stand for any message, since they have numbers.
+class HeldFrames : public testing::Test {
+ protected:
+  void SetUp() override {
+    call_speaking(broker, wire::kPeerVersions);
+    clock.factor = {waits::usual_linger, /*idle_work=*/0};
+    packet_after(0s);
+  }
+
+  void send(std::uint64_t number) { broker.peers.send(link(), link_messages::Takeover{LogId{9}, number}); }
+  void send_soon(std::uint64_t number) { broker.peers.send_soon(link(), link_messages::Takeover{LogId{9}, number}); }
+  Link link() { return broker.peers.reach(BrokerId{2}); }
+
+  /// Takes a turn so much later, and returns the numbers that have been written since the last call.
+  std::vector<std::uint64_t> packet_after(Duration time) {
+    clock.begin_turn(clock.now + time, /*slowdown_now=*/1);
+    broker.peers.send_held();
+    const Buffer packet = std::move(broker.written[link().connection]);
+    std::vector<std::uint64_t> numbers;
+    for (Bytes frames = packet.view(), frame; wire::split_frame(frames, frame, frames.size()) == wire::Split::frame;)
+      wire::dispatch<link_messages::Takeover>(frame, [&](const auto& row) { numbers.push_back(row.revision); });
+    return numbers;
+  }
+
+  OneBroker broker{0};
+  TurnClock& clock = broker.context.clock;
+};
+
+TEST_F(HeldFrames, ShareTheNextPacketAndKeepTheirOrder) {
+  send_soon(1);
+  EXPECT_THAT(packet_after(waits::turn), ElementsAre());
+  broker.peers.gossip().takeovers().note(LogId{3}, 2);
+  send_soon(3);
+  send(4);
+  send_soon(5);
+  EXPECT_THAT(packet_after(0s), ElementsAre(1, 2, 3, 4, 5));
+}
+
+TEST_F(HeldFrames, AskForATurnAndLeaveByThemselvesInIt) {
+  send_soon(1);
+  EXPECT_THAT(packet_after(waits::turn), ElementsAre());
+  EXPECT_THAT(packet_after(clock.next_turn - clock.now), ElementsAre(1));
+  EXPECT_EQ(clock.next_turn, kNever);
+}
+
+TEST_F(HeldFrames, LeaveAtOnceOnAQuietLinkOrFromAnIdleBroker) {
+  packet_after(waits::shared_packet);
+  send_soon(1);
+  EXPECT_THAT(packet_after(0s), ElementsAre(1));
+  clock.factor = {waits::usual_linger, /*idle_work=*/1000};
+  send_soon(2);
+  EXPECT_THAT(packet_after(0s), ElementsAre(2));
+}
+
+TEST_F(HeldFrames, AreNotSentOnTheNextLink) {
+  packet_after(1min);  // A link that fails young is followed by a longer handshake.
+  send(0);
+  packet_after(0s);
+  send_soon(1);
+  broker.peers.on_closed(link().connection);
+  call_speaking(broker, wire::kPeerVersions);
+  send(2);
+  EXPECT_THAT(packet_after(waits::shared_packet), ElementsAre(2));
+}
+
+TEST_F(HeldFrames, LeaveAtOnceForAMomentAfterAPeerIsLost) {
+  packet_after(1min);
+  broker.peers.on_closed(link().connection);
+  call_speaking(broker, wire::kPeerVersions);
+  send_soon(1);
+  EXPECT_THAT(packet_after(0s), ElementsAre(1));
+
+  packet_after(waits::hurry);
+  send(2);
+  packet_after(0s);
+  send_soon(3);
+  EXPECT_THAT(packet_after(0s), ElementsAre());
+}
+
 /// Broker 0, which is linked to broker 2.
 class TakeoversOnALink : public testing::Test {
  protected:
@@ -175,14 +254,17 @@ TEST_F(TakeoversOnALink, AreSentOnceAndAgainOnTheNextLink) {
 
 TEST_F(TakeoversOnALink, AreReportedAtOnceUnlessALaterOneIsKnown) {
   std::vector<std::uint64_t> reported;
-  takeovers.on_change = [&](LogId group) { reported.push_back(takeovers.revision_of(group)); };
-  for (const std::uint64_t revision : {10, 9, 10, 11}) hear({kGroup, revision});
+  Takeovers::Generation seen = 0;
+  for (const std::uint64_t revision : {10, 9, 10, 11}) {
+    hear({kGroup, revision});
+    takeovers.read_since(seen, [&](LogId, std::uint64_t known) { reported.push_back(known); });
+  }
   EXPECT_THAT(reported, ElementsAre(10, 11));
 }
 
 TEST_F(TakeoversOnALink, OfAStreamEndTheLink) {
   hear({LogId{0}, 10});
-  EXPECT_EQ(takeovers.version(), 0u);
+  EXPECT_EQ(takeovers.generation(), 0u);
   EXPECT_EQ(broker.peers.links().linked_peers(), 0u);
 }
 

@@ -47,6 +47,8 @@ std::uint64_t Placements::stream_resets() const {
 
 std::uint64_t Placements::highest_id_floor() const { return highest_of_streams(&Placement::id_floor); }
 
+std::uint64_t Placements::highest_reset_revision() const { return highest_of_streams(&Placement::reset_revision); }
+
 std::uint64_t Placements::highest_id_lead() const { return highest_of_streams(&Placement::id_lead); }
 
 std::uint64_t Placements::highest_start_number() const {

@@ -93,6 +93,7 @@ class Placements {
   /// The highest of all streams' `id_floor`.
   std::uint64_t highest_id_floor() const;
   std::uint64_t highest_id_lead() const;
+  std::uint64_t highest_reset_revision() const;
   std::uint64_t highest_start_number() const;
   /// That number, as LogStart::last_seen of a log that is running and is saved so far. It is zero until the log's own
   /// start is saved, since the break would otherwise be put at a later start, which would seem to follow a run.

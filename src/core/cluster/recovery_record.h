@@ -8,7 +8,7 @@ namespace weir {
 /// What a placement says of an operator's latest order to recover the log. It is written before the order acts, and
 /// before each range of entries is given up, so no disk ever has to guess how far a recovery came.
 struct RecoveryRecord {
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 60};
   std::uint64_t order = 0;  ///< The order's random id. Zero if there has been none, or it was cancelled.
   /// The order is for a takeover, which has yet to be placed. Meanwhile no other broker may propose holders.
   bool is_pending = false;
@@ -23,6 +23,7 @@ struct RecoveryRecord {
   /// etcd may have lost a later placement of this session group, so the copy may lack sessions. That counts as a reset.
   bool may_be_stale = false;
   bool is_of_a_restore = false;  ///< See RecoveryOrder. It outlasts a cancellation.
+  bool voids_filters = false;    ///< See LogStart.
 
   /// Whether only another order can now replace this one. Until then, a broker with a better copy cancels it.
   bool is_final() const { return is_pending && lost_through != 0; }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/waits.h"
 #include "core/cluster/setting.h"
 #include "protocol/frame.h"
 
@@ -25,15 +26,26 @@ inline const Choice copies("copies", {"one-site", "two-sites"},
                            "Where a log's two copies are kept. With two-sites the cluster carries on without any one "
                            "site of three or more. What most brokers are given is in force.");
 
-/// See base/linger.h.
-inline const Time linger("linger", 250us, {0s, 10ms},
-                         "How long a busy broker waits to fill a batch. More saves CPU, and less saves latency. The "
-                         "wait grows with the square root of the number of connections to write to, and up to "
-                         "eightfold in a broker that has less than three cores.");
+/// See base/waits.h.
+inline const Time linger(
+    "linger", waits::usual_linger, {0s, 10ms},
+    "Scales all the times for which a busy broker waits to fill its batches. A tick is eight times "
+    "this, and up to four times longer again in a broker that has less than three cores. More "
+    "saves CPU, and less saves latency. An idle broker never waits.");
 
-inline const Count relay_fanout("relay_fanout", 40, {0, 100'000},
-                                "A site with more brokers gets a second tier of relays. With 0 there are no relays, "
-                                "which suits only one small site.");
+inline const Count idle_work("idle_work", 15'000, {0, 1'000'000'000},
+                             "A thread that handles fewer frames, events and writes in a second never lingers.",
+                             Audience::tests);
+
+inline const Count relay_fanout(
+    "relay_fanout", 40, {0, 100'000},
+    "The most edges in a block. With 0 there are no relays, which suits only one small site.");
+
+/// See RelayGrid.
+inline const Count relay_percent(
+    "relay_percent", 67, {0, 1000},
+    "Blocks have fewer lanes rather than more than so many relays for 100 brokers. The "
+    "default is lowered in brokers that have less than a core. Give all brokers the same.");
 
 inline const Size pending_bytes("pending_bytes", 256 * kMiB, {kKiB, kMaxMemory},
                                 "Memory for one tenant's unanswered requests. Beyond it they are refused.");

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <map>
 
 #include "base/ids.h"
@@ -15,40 +14,36 @@ namespace weir {
 class Takeovers {
  public:
   /// Counts the changes to the table. A reader keeps the last that it has seen.
-  using Version = std::uint64_t;
+  using Generation = std::uint64_t;
 
   /// Does nothing if a takeover as late is known already.
   void note(LogId group, std::uint64_t revision) {
     if (revision <= revision_of(group)) return;
-    rows_[group] = {revision, ++version_};
-    on_change(group);
+    rows_[group] = {revision, ++generation_};
   }
   /// Zero if no takeover is known.
   std::uint64_t revision_of(LogId group) const {
     const auto found = rows_.find(group);
     return found == rows_.end() ? 0 : found->second.revision;
   }
-  Version version() const { return version_; }
+  Generation generation() const { return generation_; }
   /// Calls `visit(group, revision)` for each row that has changed after `seen`, which it then advances.
   template <class Visit>
-  void read_since(Version& seen, const Visit& visit) const {
-    if (seen == version_) return;
+  void read_since(Generation& seen, const Visit& visit) const {
+    if (seen == generation_) return;
     for (const auto& [group, row] : rows_)
       if (row.changed_in > seen) visit(group, row.revision);
-    seen = version_;
+    seen = generation_;
   }
-
-  /// Called before the frame that follows the news is read.
-  std::function<void(LogId group)> on_change = [](LogId) {};
 
  private:
   struct Row {
     std::uint64_t revision;
-    Version changed_in;
+    Generation changed_in;
   };
 
   std::map<LogId, Row> rows_;
-  Version version_ = 0;
+  Generation generation_ = 0;
 };
 
 }  // namespace weir

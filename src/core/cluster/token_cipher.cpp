@@ -10,18 +10,24 @@ namespace weir {
 namespace {
 
 constexpr int kTagBytes = 16;
+constexpr std::size_t kBranchBytes = sizeof(std::uint64_t);
 
-using CipherContext = std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)>;
+using CipherContext = std::shared_ptr<EVP_CIPHER_CTX>;
 
-CipherContext begin_cipher(const Context& context, Bytes purpose, bool encrypts) {
+Bytes bytes_of(const std::uint64_t& branch) { return {reinterpret_cast<const char*>(&branch), kBranchBytes}; }
+
+Bytes branch_of(Bytes token, std::size_t numbers) {
+  const bool has_branch = token.size() == kBranchBytes + kTagBytes + numbers * sizeof(std::uint64_t);
+  return token.substr(0, has_branch ? kBranchBytes : 0);
+}
+
+CipherContext cipher_for(const std::string& secret, bool encrypts) {
   static const EVP_CIPHER* const cipher = EVP_CIPHER_fetch(nullptr, "AES-128-SIV", nullptr);
-  const std::string secret =
-      fmt::format("{} {} {}", purpose, context.cluster.membership.identity, context.tenants.operator_hash);
   std::array<unsigned char, SHA256_DIGEST_LENGTH> key{};
   WEIR_CHECK(SHA256(reinterpret_cast<const unsigned char*>(secret.data()), secret.size(), key.data()));
   CipherContext state(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free);
   if (!state || !cipher || !EVP_CipherInit_ex2(state.get(), cipher, key.data(), nullptr, encrypts, nullptr))
-    state.reset();  // OpenSSL may be configured without this cipher.
+    state.reset();
   return state;
 }
 
@@ -35,21 +41,47 @@ bool run_cipher(const CipherContext& state, const void* from, std::size_t bytes,
 
 }  // namespace
 
+TokenCipher::State TokenCipher::begin_cipher(Bytes branch, bool encrypts) const {
+  std::string secret =
+      fmt::format("{} {} {}{}", purpose_, context_.cluster.membership.identity, context_.tenants.operator_hash, branch);
+  Key& key = encrypts ? for_encrypting_ : for_decrypting_;
+  if (key.secret != secret) {
+    key.unused = cipher_for(secret, encrypts);
+    key.secret = std::move(secret);
+  }
+  if (!key.unused) return nullptr;
+  State state(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free);
+  WEIR_CHECK(state && EVP_CIPHER_CTX_copy(state.get(), key.unused.get()));
+  return state;
+}
+
 std::string TokenCipher::encrypt(std::span<const std::uint64_t> numbers) const {
-  std::string token(kTagBytes + numbers.size_bytes(), 0);
-  const CipherContext state = begin_cipher(context_, purpose_, /*encrypts=*/true);
+  const std::vector<std::uint64_t>& branches = context_.cluster.membership.branches;
+  const Bytes branch = branches.empty() ? Bytes() : bytes_of(branches.back());
+  const CipherContext state = begin_cipher(branch, /*encrypts=*/true);
   if (!state) return {};
-  WEIR_CHECK(run_cipher(state, numbers.data(), numbers.size_bytes(), token.data() + kTagBytes));
-  WEIR_CHECK(EVP_CIPHER_CTX_ctrl(state.get(), EVP_CTRL_AEAD_GET_TAG, kTagBytes, token.data()));
+  std::string token(branch);
+  token.resize(branch.size() + kTagBytes + numbers.size_bytes());
+  char* const tag = token.data() + branch.size();
+  WEIR_CHECK(run_cipher(state, numbers.data(), numbers.size_bytes(), tag + kTagBytes));
+  WEIR_CHECK(EVP_CIPHER_CTX_ctrl(state.get(), EVP_CTRL_AEAD_GET_TAG, kTagBytes, tag));
   return token;
 }
 
 bool TokenCipher::decrypt(Bytes token, std::span<std::uint64_t> numbers) const {
+  if (is_of_another_branch(token, numbers.size())) return false;
+  const Bytes branch = branch_of(token, numbers.size());
+  token.remove_prefix(branch.size());
   if (token.size() != kTagBytes + numbers.size_bytes()) return false;
   std::string tag(token.substr(0, kTagBytes));
-  const CipherContext state = begin_cipher(context_, purpose_, /*encrypts=*/false);
+  const CipherContext state = begin_cipher(branch, /*encrypts=*/false);
   return state && EVP_CIPHER_CTX_ctrl(state.get(), EVP_CTRL_AEAD_SET_TAG, kTagBytes, tag.data()) &&
          run_cipher(state, token.data() + kTagBytes, numbers.size_bytes(), numbers.data());
+}
+
+bool TokenCipher::is_of_another_branch(Bytes token, std::size_t numbers) const {
+  const Bytes branch = branch_of(token, numbers);
+  return !branch.empty() && std::ranges::count(context_.cluster.membership.branches, branch, bytes_of) == 0;
 }
 
 }  // namespace weir

@@ -52,7 +52,7 @@ bool BrokerLifetime::finish_stepping_aside() {
 }
 
 void BrokerLifetime::report_joining() {
-  if (has_reported_joining_ || !local_.is_any_membership_on_disk()) return;
+  if (has_reported_joining_ || !local_.is_any_membership_on_disk() || !local_.has_flushed_anything()) return;
   has_reported_joining_ = true;
   runtime_.on_joined(local_.header().identity);
 }

@@ -11,7 +11,7 @@ namespace weir::directory {
 /// What the guard needs from whoever runs the broker.
 struct Runtime {
   std::optional<std::uint64_t> cluster;  ///< The identity of the cluster that the disk has served, if any.
-  /// Hears the cluster's identity, once the journal has its membership.
+  /// Hears the cluster's identity, once the journal has its membership, and this process has written to the disk.
   std::function<void(std::uint64_t cluster)> on_joined = [](std::uint64_t) {};
   /// etcd holds another cluster than the one that the disk has served. The broker will not start.
   std::function<void()> on_foreign_etcd = [] {};
@@ -26,6 +26,7 @@ struct Runtime {
   std::string listener = {};
   /// Tells the data folder from a copy of its files. It does not change with a reboot.
   std::uint64_t folder_identity = 0;
+  bool has_earlier_format = false;  ///< An earlier release can still use the disk. See UpgradeGate.
 };
 
 /// Tells the runtime when this broker has joined a cluster, and when it must start again or exit. The Guard owns it.
@@ -60,6 +61,9 @@ class BrokerLifetime {
   /// From then on, the membership shows whether an earlier machine with this address may still be running.
   void note_recorded_as_holder() { is_recorded_as_holder_ = true; }
   bool is_recorded_as_holder() const { return is_recorded_as_holder_; }
+
+  /// Until then a machine whose whole device was cloned for this one may be serving tenants.
+  Instant twins_lease_ends;
 
  private:
   Context& context_;

@@ -137,6 +137,7 @@ void Confirmer::read_membership_if_it_lacks_a_witness() {
 
 Store::Done Confirmer::expect_root(const RootCheck& check) {
   is_reading_root_ = true;
+  poll_.on_read_sent();
   return etcd_.validated([this, check](const Store::Answer& answer) {
     is_reading_root_ = false;
     if (answer.reached) on_root(answer, check);
@@ -184,6 +185,7 @@ void Confirmer::on_root(const Store::Answer& answer, const RootCheck& check) {
   }
   if (etcd_.state() != State::in_use) return;
   etcd_.note_write(answer.newest);
+  poll_.on_read_answered();
   confirmed_at_root_ = std::max(confirmed_at_root_, check.confirmed);
   unconfirmed_.release_through(confirmed_at_root_);
 }
@@ -220,6 +222,13 @@ std::string Confirmer::trouble_with_poll() const {
       "too few brokers answer to confirm that etcd is up to date, so failover and new names wait; there is no reply "
       "from the witnesses {}",
       fmt::join(names, ", "));
+  if (witnesses().can_check([this](BrokerId witness) { return poll_.has_replied(witness); }) &&
+      poll_.rests_on_unsealed_witnesses(witnesses())) {
+    std::vector<BrokerId> unsealed = witnesses().all();
+    std::erase_if(unsealed, [this](BrokerId witness) { return !poll_.has_replied_unsealed(witness); });
+    text += fmt::format(", and the empty or copied folders of {} vouch for nothing",
+                        fmt::join(names_of(context_.cluster.membership, unsealed), ", "));
+  }
   if (!local_.header().has_cluster || names.empty()) return text;
   return fmt::format("{} (start them, or if they are gone for good, run {} --without {})", text,
                      etcd_.rebuild_command(), fmt::join(names, " --without "));

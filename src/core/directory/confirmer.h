@@ -29,6 +29,7 @@ class Confirmer {
   void deliver_when_confirmed(Store::Revision revision, Store::Revision confirmed, HeldAnswers::Deliver deliver);
   void expire_answers() { unconfirmed_.expire(context_.clock.now); }
   PeerPoll& poll() { return poll_; }
+  HeldAnswers& unconfirmed() { return unconfirmed_; }
   std::string trouble_with_poll() const;
 
  private:

@@ -108,7 +108,7 @@ bool EtcdState::accept_root(const std::optional<Root>& root) {
   // If this broker took part in a rebuild that the root does not show, others may have finished it and gone on.
   const LocalCopy::Header& header = local_.header();
   const bool is_expected = root && root->cluster == header.identity && root->generation == generation() &&
-                           root->is_complete && header.contributed_to <= generation();
+                           root->is_complete && !root->is_in_doubt && header.contributed_to <= generation();
   if (!is_expected) begin_rebuilding();
   return is_expected && folder_check_.has_passed(generation());
 }
@@ -117,6 +117,7 @@ void EtcdState::enter(State state) {
   if (state == State::rebuilding || state == State::starting) {
     ++rebuilds_;
     seen_ = {};
+    set_awaiting_comparisons(false);
   }
   state_ = state;
   context_.clock.wake_at(context_.clock.now);
@@ -164,8 +165,30 @@ bool EtcdState::is_out_of_reach(const std::string& broker) {
   return id == kNoBroker || (!peers_.reach(id) && peers_.detector().is_down(id));
 }
 
+bool EtcdState::is_known_to_share_history() const {
+  return has_been_in_use_ || has_joined_a_rebuild_ || (is_enrolled() && !has_only_its_own_membership_);
+}
+
+void EtcdState::set_awaiting_comparisons(bool is_awaiting) {
+  is_awaiting_comparisons_ = is_awaiting;
+  peers_.refuse_new_links(is_awaiting);
+}
+
+void EtcdState::on_awaiting_comparisons() {
+  if (is_awaiting_comparisons_) return;
+  set_awaiting_comparisons(true);
+  context_.telemetry.notice("awaiting_brokers",
+                            fmt::format("etcd cannot show that this folder has missed no restore, so every broker must "
+                                        "start, with an empty folder if need be, or be left out with {} --without",
+                                        rebuild_command()));
+  if (is_enrolled()) return;
+  has_only_its_own_membership_ = true;
+  watches_.tell_watchers_of_local_values();
+}
+
 void EtcdState::on_foreign_root() {
   if (!is_enrolled()) return lifetime_.runtime().on_foreign_etcd();
+  if (!is_known_to_share_history()) return lifetime_.restart_broker("etcd now holds another cluster");
   if (!std::exchange(is_etcd_foreign_, true))
     context_.telemetry.notice("foreign_membership", "etcd now holds another cluster");
 }
@@ -190,6 +213,7 @@ bool EtcdState::on_empty_etcd() {
 
 void EtcdState::on_rebuild_joined() {
   has_joined_a_rebuild_ = true;
+  set_awaiting_comparisons(false);
   is_etcd_foreign_ = false;
   peers_.identities().raise_start(revision_of(generation() + 1, 0));
   context_.telemetry.notice("etcd_rebuilding",

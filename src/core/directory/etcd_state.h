@@ -36,7 +36,7 @@ class EtcdState final : private Rebuild::Owner {
             Names names, WantedMove wanted_move, std::function<void(State)> on_entered);
 
   State state() const { return state_; }
-  bool has_been_in_use() const { return has_been_in_use_; }
+  bool has_been_in_use() const override { return has_been_in_use_; }
   bool is_enrolled() const { return context_.cluster.self != kNoBroker; }
   std::uint64_t generation() const { return local_.header().newest.generation; }
   Store::Writes required() const;
@@ -59,6 +59,8 @@ class EtcdState final : private Rebuild::Owner {
 
   /// Null unless the directory is being rebuilt.
   Rebuild* rebuild() const { return rebuild_.get(); }
+  /// Whether watchers are given the local copy's values, since etcd has none that can be used.
+  bool is_using_local_values() const { return rebuild_ && (rebuild_->has_joined() || is_awaiting_comparisons_); }
   /// As Guard::order_rebuild().
   bool order_rebuild(std::set<std::string> without);
   void obey_recorded_order();
@@ -70,11 +72,13 @@ class EtcdState final : private Rebuild::Owner {
   void tell_peers();
   void on_peers_known_write(const KnownWrite& theirs, const Store::WriteId& confirmed);
   void enter(State state);
+  void set_awaiting_comparisons(bool is_awaiting);
 
   std::optional<Entries> names() override { return names_(); }
   std::optional<Member> wanted_move(const Membership& membership) override { return wanted_move_(membership); }
   bool is_out_of_reach(const std::string& broker) override;
-  bool is_known_to_share_history() const override { return is_enrolled() || has_joined_a_rebuild_; }
+  bool is_known_to_share_history() const override;
+  void on_awaiting_comparisons() override;
   void on_foreign_root() override;
   void on_left_behind() override { lifetime_.stop_as_left_behind(); }
   void on_generation(std::uint64_t generation) override;
@@ -97,6 +101,8 @@ class EtcdState final : private Rebuild::Owner {
   State state_ = State::starting;
   std::string refusal_, logged_refusal_;
   bool has_been_in_use_ = false, has_joined_a_rebuild_ = false, is_etcd_foreign_ = false;
+  bool is_awaiting_comparisons_ = false;
+  bool has_only_its_own_membership_ = false;    ///< It was given that to enrol with, and not etcd's.
   Store::WriteId seen_;                         ///< The newest write in any answer since the last interruption.
   std::optional<RebuildOrder> recorded_order_;  ///< As etcd last showed it, until it is obeyed.
   std::uint64_t interruptions_ = 0;             ///< The highest count in any answer so far.

@@ -31,12 +31,10 @@ void FoundingWait::excuse_from_rebuild() {
   looked_for_rebuild_at_ = context_.clock.now;
   store_.get(LatestStarts::kKey, {}, [this](const Store::Answer& answer) {
     if (!answer.reached || answer.value.revision == 0 || !awaits_founding()) return;
-    auto latest = decode_directory_value<LatestStarts>(answer.value.bytes);
-    if (!latest || !latest->excuse(lifetime_.name())) return;
-    store_.swap(LatestStarts::kKey, answer.value.revision, encode_directory_value(*latest), {},
-                [this](const Store::Answer& swap) {
-                  if (swap.reached && !swap.swapped) looked_for_rebuild_at_ -= kInterval;
-                });
+    const std::string key = compared_key(0, lifetime_.name());
+    store_.get(key, {}, [this, key](const Store::Answer& own) {
+      if (own.reached && own.value.revision == 0) store_.swap(key, 0, kIsExcused, {}, [](const Store::Answer&) {});
+    });
   });
 }
 

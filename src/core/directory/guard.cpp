@@ -37,6 +37,11 @@ Guard::Guard(Context& context, Store& store, Peers& peers, Journal& journal, std
 bool Guard::can_leave_confirming_to_others() const { return etcd_.state() == State::in_use && !is_witness(); }
 
 void Guard::on_entered(State state) {
+  if (state == State::starting) {
+    // A peer's frame can cause this, and transit, which reads that, must not call what waits for etcd.
+    for (HeldAnswers* held : {&confirmer_.unconfirmed(), &unchecked_, &unsent_})
+      next_turn_.emplace_back([failed = std::exchange(*held, {})]() mutable { failed.release_all(false); });
+  }
   confirmer_.on_entered(state);
   unchecked_.release_all(state == State::in_use);
   unsent_.release_all(state == State::checking);
@@ -56,7 +61,9 @@ void Guard::work() {
     unchecked_.expire(context_.clock.now);
     confirmer_.expire_answers();
     unflushed_.expire(context_.clock.now);
-    local_.compact(context_.settings[setting::segment_bytes]);
+    // Until etcd has answered, the folder may turn out to be another cluster's, and must be left as it is.
+    if (etcd_.is_enrolled() || etcd_.state() != State::starting)
+      local_.compact(context_.settings[setting::segment_bytes]);
   }
   if (etcd_.has_been_in_use()) lifetime_.report_joining();
   if (unflushed_.has_any_through(local_.flushed())) unflushed_.release_through(local_.flushed());
@@ -196,7 +203,7 @@ void Guard::await_flush(std::function<void(bool)> done) {
 
 void Guard::watch(std::string prefix, Changed changed) {
   watches_.add(std::move(prefix), std::move(changed));
-  if (!etcd_.rebuild() || !etcd_.rebuild()->has_joined()) return;
+  if (!etcd_.is_using_local_values()) return;
   next_turn_.push_back([this] { watches_.tell_watchers_of_local_values(); });
   context_.clock.wake_at(context_.clock.now);
 }

@@ -30,7 +30,7 @@ HolderRecord::HolderRecord(Context& context, Guard& directory, MembershipWatcher
 
 Holder HolderRecord::own() const {
   return {incarnation_, context_.cluster.membership[context_.cluster.self].tenure, lifetime_.folder(),
-          lifetime_.runtime().listener};
+          lifetime_.runtime().listener, context_.clock.now < lifetime_.twins_lease_ends};
 }
 
 void HolderRecord::work() {
@@ -42,7 +42,9 @@ void HolderRecord::work() {
   if (own_revision_ != 0) {
     lifetime_.note_recorded_as_holder();
     local_.set_recorded_folder(lifetime_.folder());
-    if (others_revision_ > own_revision_) give_way();
+    if (others_revision_ > own_revision_) return give_way();
+    if (has_recorded_twin_ && context_.clock.housekeeping && !own().may_have_twin && !std::exchange(is_writing_, true))
+      write(own_revision_);
     return;
   }
   if (local_.header().folder == 0) {
@@ -71,7 +73,17 @@ bool HolderRecord::may_predecessor_be_running(const Directory::Value& present) c
   return last.folder != ours.folder && last.listener != ours.listener && last.tenure == ours.tenure;
 }
 
+/// The margin lets this process meet the twin's peers, and lets the twin's clock run a tenth slow.
+void HolderRecord::note_possible_twin(const Holder& last) {
+  constexpr Duration kMargin = 8s;
+  const Holder ours = own();
+  if (last.may_have_twin || (last.folder == ours.folder && last.listener != ours.listener))
+    lifetime_.twins_lease_ends = context_.clock.now + kTenantLease + kMargin;
+}
+
 void HolderRecord::replace(const Directory::Value& present) {
+  if (const auto last = decode_directory_value<Holder>(present.bytes); last && context_.tenants.is_secure())
+    note_possible_twin(*last);
   const bool may_be_running = may_predecessor_be_running(present);
   const std::uint64_t listed = context_.cluster.membership[context_.cluster.self].folder, ours = lifetime_.folder();
   if (!may_be_running && (listed == 0 || listed == ours)) return write(present.revision);
@@ -87,9 +99,13 @@ void HolderRecord::replace(const Directory::Value& present) {
 }
 
 void HolderRecord::write(Directory::Revision expected) {
-  directory_.swap(key_, expected, encode_directory_value(own()), [this](const Directory::Answer& answer) {
+  const Holder ours = own();
+  has_recorded_twin_ |= ours.may_have_twin;
+  directory_.swap(key_, expected, encode_directory_value(ours), [=, this](const Directory::Answer& answer) {
     is_writing_ = false;
-    if (answer.swapped) own_revision_ = answer.value.revision;
+    if (!answer.swapped) return;
+    own_revision_ = answer.value.revision;
+    has_recorded_twin_ = ours.may_have_twin;
   });
 }
 

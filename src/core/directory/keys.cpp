@@ -28,6 +28,10 @@ std::string done_key(std::uint64_t generation, std::string_view broker, std::uin
   return tenure == 0 ? key : fmt::format("{}/{}", key, tenure);
 }
 
+std::string compared_key(Store::Revision root, std::string_view broker) {
+  return fmt::format("compared/{}/{}", root, broker);
+}
+
 std::string empty_disk_key(std::string_view broker) { return fmt::format("empty-disks/{}", broker); }
 
 std::string stored_as_new(std::string_view bytes) { return bytes.empty() ? "" : stored(0, bytes); }

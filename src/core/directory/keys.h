@@ -14,7 +14,7 @@ namespace weir::directory {
 /// which brokers are its witnesses.
 struct Root {
   static constexpr const char* kKey = "root";
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 30};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 30, 60};
 
   std::uint64_t cluster = 0;  ///< Membership::identity
   std::uint64_t generation = 0;
@@ -27,6 +27,9 @@ struct Root {
   std::uint64_t full_rebuilds = 0;  ///< How many rebuilds in a row every broker has taken part in, with its disk.
   /// How many in a row have lacked at most one disk, and so have had a holder of every log that was ever placed.
   std::uint64_t nearly_full_rebuilds = 0;
+  /// A broker that has just started finds that this complete generation lacks writes. All must stop using it, and
+  /// compare their histories, before the next begins.
+  bool is_in_doubt = false;
 };
 
 /// An operator's order to rebuild, which `weir rebuild-etcd --plan` leaves in etcd. It holds for one generation.
@@ -48,6 +51,12 @@ std::string prefix_of(std::uint64_t generation);
 std::string done_key(std::uint64_t generation, std::string_view broker, std::uint32_t tenure = 0);
 /// The key with the new addresses of the broker that has that "done" key.
 inline std::string moving_key(const std::string& done) { return done + "/moving"; }
+
+/// The key which says that a broker has shown what it knows of the streams' starts, or need not be awaited for that.
+/// `root` is the root's revision, so that the key counts for one rebuild only.
+std::string compared_key(Store::Revision root, std::string_view broker);
+/// Its values.
+inline constexpr const char *kHasCompared = "compared", *kIsExcused = "excused";
 
 /// The key with which a broker tells `weir init` that it is running, and has no data of any cluster.
 std::string empty_disk_key(std::string_view broker);

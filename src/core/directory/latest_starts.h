@@ -8,7 +8,7 @@ namespace weir::directory {
 /// rebuilt cannot show that a folder has missed a restore, so brokers show each other this before they take part.
 struct LatestStarts {
   static constexpr const char* kKey = "latest-starts";  ///< It belongs to no generation.
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
+  static constexpr int kFieldNumbers[] = {1, 2, 3};
   struct Stream {
     static constexpr int kFieldNumbers[] = {1};
     std::vector<Restart> restarts;
@@ -17,11 +17,7 @@ struct LatestStarts {
   std::uint64_t cluster = 0;  ///< Membership::identity
   std::vector<Stream> streams;
   std::vector<std::string> members;
-  std::vector<std::string> compared_by;  ///< The first few brokers that came to an empty etcd.
-  std::vector<std::string> excused;      ///< Those that have come with an empty disk, or that an operator has given up.
 
-  /// Returns whether the broker was not excused yet.
-  bool excuse(const std::string& broker);
   std::uint64_t latest_id() const;
 };
 

@@ -27,6 +27,12 @@ void LocalCopy::restore(const Record& record, Location location) {
   note_record(*update, location);
 }
 
+void LocalCopy::end_restoring(std::uint64_t copy_id, std::vector<LogId> logs) {
+  const bool is_copy = std::exchange(header_.copy_id, copy_id) != copy_id;
+  if (is_copy) header_.broken_seals = std::move(logs);
+  header_.is_unsealed |= is_copy || !header_.has_cluster;
+}
+
 Directory::Revision LocalCopy::revision_of(std::string_view key) const {
   const auto found = values_.find(key);
   return found == values_.end() ? 0 : found->second.revision;
@@ -41,7 +47,7 @@ void LocalCopy::set_cluster(std::uint64_t identity) {
 }
 
 void LocalCopy::forget_cluster() {
-  header_ = {.enrolment = header_.enrolment};
+  header_ = {.enrolment = header_.enrolment, .copy_id = header_.copy_id, .is_unsealed = true};
   marks_.clear();
   forget_values();
 }
@@ -54,6 +60,15 @@ void LocalCopy::set_unchecked_streams(std::vector<LogPosition> streams) {
 Journal::Mark LocalCopy::set_left_behind(bool is_left_behind) {
   if (std::exchange(header_.is_left_behind, is_left_behind) != is_left_behind) write({.header = header_});
   return journal_.written();
+}
+
+void LocalCopy::set_broken_seals(const std::vector<LogId>& logs) {
+  header_.broken_seals = logs;
+  write({.header = header_});
+}
+
+void LocalCopy::note_etcd_checked() {
+  if (std::exchange(header_.is_unsealed, false)) write({.header = header_});
 }
 
 void LocalCopy::set_enrolment(Enrolment enrolment) {

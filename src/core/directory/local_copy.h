@@ -21,7 +21,7 @@ class LocalCopy {
   static constexpr LogId kLog{raw(kNoLog) - 1};
 
   struct Header {
-    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 10, 11, 30, 31, 32, 40, 41};
+    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 10, 11, 30, 31, 32, 40, 41, 50, 51, 52};
     bool has_cluster = false;
     std::uint64_t identity = 0;
     KnownWrite newest;
@@ -38,6 +38,10 @@ class LocalCopy {
     std::uint64_t folder = 0;          ///< A random id of this data folder, which its copies share.
     /// BrokerLifetime::folder(), as it was when this folder was last known to be its name's holder.
     std::uint64_t recorded_folder = 0;
+    std::uint64_t copy_id = 0;             ///< The Disk::copy_id() under which this was written.
+    std::vector<LogId> broken_seals = {};  ///< See Seals.
+    /// The folder was empty or a copy, and this broker has not checked etcd since. As a witness it vouches for nothing.
+    bool is_unsealed = false;
   };
   /// The body of one journal record.
   struct Update {
@@ -64,6 +68,10 @@ class LocalCopy {
   /// Takes a record that the journal found at start.
   void restore(const Record& record, Location location);
 
+  /// Call it after the last restore(), with the logs that the journal has. It writes nothing, since a restart would
+  /// conclude the same.
+  void end_restoring(std::uint64_t copy_id, std::vector<LogId> logs);
+
   const Header& header() const { return header_; }
   const Values& values() const { return values_; }
   Directory::Revision revision_of(std::string_view key) const;
@@ -76,6 +84,8 @@ class LocalCopy {
   void set_unchecked_streams(std::vector<LogPosition> streams);
   /// Returns the mark at which the journal has that.
   Journal::Mark set_left_behind(bool is_left_behind);
+  void set_broken_seals(const std::vector<LogId>& logs);
+  void note_etcd_checked();
   void set_enrolment(Enrolment enrolment);
   /// It counts as a part of the enrolment.
   void set_folder(std::uint64_t id);
@@ -94,6 +104,7 @@ class LocalCopy {
   /// The same for all the values that have been remembered.
   Journal::Mark newest_value_mark() const { return newest_value_mark_; }
   Journal::Mark flushed() const { return journal_.flushed(); }
+  bool has_flushed_anything() const { return journal_.has_flushed_anything(); }
   bool is_on_disk(Journal::Mark mark) const { return mark <= flushed(); }
   void set_contributed_to(std::uint64_t generation, std::uint64_t time_of_day_ns);
   /// Whether a restart would find the present value of `contributed_to`.

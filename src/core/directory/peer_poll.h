@@ -33,11 +33,14 @@ class PeerPoll {
   };
   struct Reply {
     static constexpr auto kType = wire::PeerType::poll_reply;
-    static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
+    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 50, 51};
     std::uint64_t number;
     std::uint64_t generation;
     Store::Writes unconfirmed;
     bool may_have_forgotten = false;  ///< It has not checked etcd since it started, and its disk may be old or empty.
+    bool is_unsealed = false;         ///< Its disk is known to be one of those: see LocalCopy::Header.
+    /// It is using etcd, and has read it since the query came. So it knows of whatever an unsealed witness has lost.
+    bool has_read_etcd = false;
   };
 
   PeerPoll(const Settings& settings, TurnClock& clock, Peers& peers, LocalCopy& local)
@@ -54,6 +57,9 @@ class PeerPoll {
   /// Whether it has taken so long that an operator should be told.
   bool is_overdue() const { return clock_.now - began_ >= settings_[setting::failback_delay]; }
   bool has_replied(BrokerId broker) const;
+  bool has_replied_unsealed(BrokerId broker) const { return has_replied(broker) && asked_.at(broker).is_unsealed; }
+  /// Whether a write could have been confirmed by only unsealed witnesses and silent ones, who may still know of it.
+  bool rests_on_unsealed_witnesses(const Witnesses& witnesses) const;
 
   /// Returns false if the frame is not part of a poll.
   bool on_frame(Link from, Bytes frame);
@@ -61,18 +67,22 @@ class PeerPoll {
   void send_replies();
   /// Says that this broker has finished a check, and so knows of every write that its disk may have lost.
   void on_caught_up();
+  /// Call these when this broker sends a read of the root, and when it gets the answer while it is using etcd.
+  void on_read_sent();
+  void on_read_answered();
   /// Whether some broker has polled this one since the last call.
   bool take_was_asked() { return std::exchange(was_asked_, false); }
 
  private:
   struct Asked {
     Link link;
-    bool has_replied = false, may_have_forgotten = false;
+    bool has_replied = false, may_have_forgotten = false, is_unsealed = false, has_read_etcd = false;
   };
   struct OwedReply {
     Link link;
     std::uint64_t number;
     Journal::Mark after;
+    bool has_read_etcd = false;
   };
 
   const Settings& settings_;
@@ -87,6 +97,8 @@ class PeerPoll {
   std::map<BrokerId, Asked> asked_;
   std::map<BrokerId, OwedReply> owed_;        ///< Only a peer's latest poll matters.
   std::map<BrokerId, OwedReply> owed_again_;  ///< Once this broker has caught up.
+  /// Checks are owed a further reply after a read of etcd. For the second, that read has been sent.
+  std::map<BrokerId, OwedReply> owed_after_next_read_, owed_after_read_;
 };
 
 }  // namespace weir::directory

@@ -78,11 +78,13 @@ void Rebuild::on_root(const Store::Value& stored) {
   if (!root || root->cluster != cluster) return owner_.on_foreign_root();
   // Only a whole etcd can show that the cluster has been restored once more.
   if (local_.header().is_left_behind && (stored.revision == 0 || !root->is_complete)) return owner_.on_left_behind();
-  if (!root->is_complete && !attempt_->has_compared_histories)
-    return get(LatestStarts::kKey, [=, this](const Store::Answer& answer) { compare_histories(answer.value, stored); });
-  if (root->generation < next) {
-    if (root->is_complete && !owner_.is_known_to_share_history() && attempt_->checked_root != stored.revision)
-      return check_for_another_history(*root, stored);
+  const bool is_old = root->generation < next;
+  if (is_old && root->is_complete && !owner_.is_known_to_share_history() && attempt_->checked_root != stored.revision)
+    return check_for_another_history(*root, stored);
+  if ((is_old || !root->is_complete) && !attempt_->has_compared_histories)
+    return get(LatestStarts::kKey,
+               [=, this](const Store::Answer& answer) { compare_histories(answer.value, stored, *root); });
+  if (is_old) {
     const bool has_gone_back = !root->is_complete || root->generation + 1 < next;
     Root begun{cluster, next, false, {}, has_gone_back ? next : root->lost_writes_in, root->intact_rebuilds};
     begun.emptied_in = stored.revision == 0 ? next : root->emptied_in;

@@ -17,7 +17,7 @@ using Entries = std::vector<std::pair<std::string, Directory::Value>>;
 /// One broker's share of writing a new generation of etcd's contents. EtcdState owns it for as long as the rebuild
 /// lasts. There is no coordinator, and every broker takes these steps:
 ///
-///  0. It makes sure that its folder has not missed a restore (rebuild_histories.cpp).
+///  0. It makes sure that its folder has not missed a restore, for which it may wait for all (rebuild_histories.cpp).
 ///  1. It marks the root as incomplete at the next generation, unless another has. That stops all other brokers too.
 ///  2. It writes every value that it knows, unless etcd has a newer one for that key by then.
 ///  3. It writes its "done" key, which says whether etcd still had the newest write that this broker knew of.
@@ -44,6 +44,10 @@ class Rebuild {
     virtual void on_left_behind() = 0;
     /// Whether etcd has shown this process all that its folder knew of, or the process has joined a rebuild.
     virtual bool is_known_to_share_history() const = 0;
+    /// Whether this process has had etcd's contents confirmed by the witnesses, so that it need wait for nobody.
+    virtual bool has_been_in_use() const = 0;
+    /// The broker waits in step 0. It should answer the operator, but may link to no peer until it has joined.
+    virtual void on_awaiting_comparisons() = 0;
     /// etcd has no root. Returns whether this broker has enough of its cluster to begin a rebuild.
     virtual bool on_empty_etcd() = 0;
     /// A later generation than this broker's has been completed.
@@ -68,7 +72,7 @@ class Rebuild {
   void go_without(std::set<std::string> brokers) { given_up_ = std::move(brokers); }
 
   bool has_joined() const { return attempt_->generation != 0; }
-  /// The brokers that were not done when this one last looked.
+  /// The brokers that had not compared, or were not done, when this one last looked.
   const std::vector<std::string>& waiting_for() const { return attempt_->waiting_for; }
 
  private:
@@ -76,6 +80,7 @@ class Rebuild {
   struct Attempt {
     std::uint64_t generation = 0;  ///< Zero until step 1 is done.
     bool has_compared_histories = false;
+    std::set<std::string> compared;  ///< The "compared" keys that have been seen.
     std::optional<std::uint64_t> interruptions;
     Store::WriteId newest;
     std::deque<Entries::value_type> unwritten;
@@ -119,8 +124,9 @@ class Rebuild {
   void read_done_key(const std::string& key);
 
   // Step 0 (rebuild_histories.cpp). `stored` is etcd's LatestStarts.
-  void compare_histories(const Store::Value& stored, const Store::Value& root);
-  void report_wait_for(const std::vector<std::string>& brokers);
+  void compare_histories(const Store::Value& stored, const Store::Value& stored_root, const Root& root);
+  bool have_all_compared(const Membership& membership, Store::Revision root);
+  void await_comparisons(const Membership& membership, const Store::Value& stored_root, Root root);
 
   // Before step 3, at a new address (rebuild_moves.cpp).
   void move_with_others(Membership membership, const Store::Value& stored);
@@ -139,8 +145,6 @@ class Rebuild {
   std::shared_ptr<Attempt> attempt_ = std::make_shared<Attempt>();
   std::set<std::string> given_up_;
   Instant next_root_read_;
-  Instant waits_until_ = kNever;  ///< For other brokers to reach step 0.
-  bool has_reported_wait_ = false;
 };
 
 }  // namespace weir::directory

@@ -1,20 +1,18 @@
 // Before a broker writes anything into a rebuild, or links to a peer, it compares what it knows of the streams' starts
 // with what the others know. A folder that has missed a restore would otherwise put its values in the place of newer
-// ones, since the revisions of an abandoned history may be the higher.
+// ones, since the revisions of an abandoned history may be the higher. Any number of such folders may come first, so a
+// broker that has just started waits until all have compared. No rebuild could end sooner. tests/model/folders.pml
+// models this.
 
+#include "core/cluster/routine_interval.h"
+#include "core/cluster/settings.h"
 #include "core/directory/folder_check.h"
 #include "core/directory/latest_starts.h"
-#include "core/directory/listed.h"
 #include "core/directory/rebuild.h"
 #include "protocol/directory_value.h"
 
 namespace weir::directory {
 namespace {
-
-/// A broker that finds etcd empty waits for this many, or for most of its cluster. After a while it makes do with half,
-/// or with all that have a disk and have not been given up.
-constexpr std::size_t kEnoughBrokers = 5;
-constexpr Duration kWaitForMost = 10s;
 
 Membership known_membership(const LocalCopy& local) {
   const auto found = local.values().find(Membership::kKey);
@@ -29,22 +27,7 @@ bool is_left_behind_by(const LatestStarts& latest, const std::vector<Placement>&
   return false;
 }
 
-std::vector<std::string> absent_brokers(const Membership& membership, const LatestStarts& latest) {
-  std::vector<std::string> absent;
-  for (const Member& member : membership.members) {
-    if (member.retired || std::ranges::count(latest.compared_by, member.name) > 0) continue;
-    if (std::ranges::count(latest.excused, member.name) == 0) absent.push_back(member.name);
-  }
-  return absent;
-}
-
 }  // namespace
-
-bool LatestStarts::excuse(const std::string& broker) {
-  if (std::ranges::count(excused, broker) > 0) return false;
-  excused.push_back(broker);
-  return true;
-}
 
 std::uint64_t LatestStarts::latest_id() const {
   std::uint64_t latest = 0;
@@ -53,44 +36,59 @@ std::uint64_t LatestStarts::latest_id() const {
   return latest;
 }
 
-void Rebuild::compare_histories(const Store::Value& stored, const Store::Value& root) {
+void Rebuild::compare_histories(const Store::Value& stored, const Store::Value& stored_root, const Root& root) {
   const std::vector<Placement> known = known_streams(local_);
   const Membership membership = known_membership(local_);
+  const std::uint64_t cluster = local_.header().identity;
   LatestStarts latest = decode_directory_value<LatestStarts>(stored.bytes).value_or(LatestStarts{});
-  if (latest.cluster != local_.header().identity) latest = {local_.header().identity};
-  const bool is_unchecked = !owner_.is_known_to_share_history() && !known.empty();
-  if (is_unchecked && is_left_behind_by(latest, known, name_)) return owner_.on_left_behind();
+  if (latest.cluster != cluster) latest = {};
+  if (!owner_.is_known_to_share_history() && is_left_behind_by(latest, known, name_)) return owner_.on_left_behind();
 
-  LatestStarts own{.cluster = latest.cluster, .compared_by = latest.compared_by, .excused = latest.excused};
+  LatestStarts own{cluster};
   for (const Placement& placement : known) own.streams.push_back({placement.restarts});
   for (const Member& member : membership.members) own.members.push_back(member.name);
-  const bool knows_more = own.latest_id() > latest.latest_id() && !own.members.empty();
-  if (knows_more) latest = std::move(own);
+  // Members are never removed, so of two that know of the same start, the one with more has the later membership.
+  if (std::pair(own.latest_id(), own.members.size()) > std::pair(latest.latest_id(), latest.members.size()) &&
+      !own.members.empty())
+    return swap(LatestStarts::kKey, stored.revision, encode_directory_value(own),
+                [=, this](const Store::Answer& answer) { compare_histories(answer.value, stored_root, root); });
 
-  // Whoever has written the root has waited already, or was running.
-  const std::size_t brokers = std::ranges::count(membership.members, false, &Member::retired);
-  const bool must_wait =
-      is_unchecked && root.revision == 0 && latest.compared_by.size() < std::min(brokers / 2 + 1, kEnoughBrokers);
-  const bool is_new = must_wait && std::ranges::count(latest.compared_by, name_) == 0;
-  if (is_new) latest.compared_by.push_back(name_);
-  if (knows_more || is_new)
-    return swap(LatestStarts::kKey, stored.revision, encode_directory_value(latest),
-                [this, root](const Store::Answer& answer) { compare_histories(answer.value, root); });
-
-  if (must_wait) waits_until_ = std::min(waits_until_, context_.clock.now + kWaitForMost);
-  if (must_wait && context_.clock.now < waits_until_) return;
-  if (const auto absent = absent_brokers(membership, latest);
-      must_wait && 2 * latest.compared_by.size() < brokers && !absent.empty())
-    return report_wait_for(absent);
+  // Whoever has begun a rebuild has waited already, or was running.
+  const bool has_begun = stored_root.revision != 0 && !root.is_complete;
+  if (!has_begun && !owner_.has_been_in_use() && !have_all_compared(membership, stored_root.revision))
+    return await_comparisons(membership, stored_root, root);
+  attempt_->waiting_for.clear();
   attempt_->has_compared_histories = true;
-  on_root(root);
+  on_root(stored_root);
 }
 
-void Rebuild::report_wait_for(const std::vector<std::string>& brokers) {
-  if (std::exchange(has_reported_wait_, true)) return;
-  context_.telemetry.notice("awaiting_brokers",
-                            "etcd is empty, and this folder may have missed a restore. Start " + listed(brokers) +
-                                ", with empty folders if need be, or run weir rebuild-etcd --plan DIR --without them");
+/// The keys that count here were read before the latest starts were, so those have all that their brokers know.
+bool Rebuild::have_all_compared(const Membership& membership, Store::Revision root) {
+  attempt_->waiting_for.clear();
+  for (const Member& member : membership.members) {
+    if (member.retired || member.name == name_ || given_up_.contains(member.name)) continue;
+    if (!attempt_->compared.contains(compared_key(root, member.name))) attempt_->waiting_for.push_back(member.name);
+  }
+  // A broker without a membership has nothing to write, and cannot say who is missing.
+  return attempt_->waiting_for.empty() && !membership.members.empty();
+}
+
+void Rebuild::await_comparisons(const Membership& membership, const Store::Value& stored_root, Root root) {
+  // Brokers that are using this etcd would not come otherwise. The generation stays, since ours may be an abandoned
+  // one.
+  if (root.is_complete && !std::exchange(root.is_in_doubt, true))
+    return swap(Root::kKey, stored_root.revision, encode_directory_value(root),
+                [this](const Store::Answer& answer) { on_root(answer.value); });
+  if (const std::string own = compared_key(stored_root.revision, name_); !attempt_->compared.contains(own))
+    swap(own, 0, kHasCompared, [this, own](const Store::Answer&) { attempt_->compared.insert(own); });
+  for (const std::string& broker : attempt_->waiting_for) {
+    const std::string key = compared_key(stored_root.revision, broker);
+    get(key, [this, key](const Store::Answer& answer) {
+      if (answer.value.revision != 0) attempt_->compared.insert(key);
+    });
+  }
+  next_root_read_ = context_.clock.now + routine_interval(membership, context_.settings[setting::heartbeat]);
+  if (!membership.members.empty()) owner_.on_awaiting_comparisons();
 }
 
 }  // namespace weir::directory

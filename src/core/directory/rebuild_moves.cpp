@@ -11,6 +11,7 @@ namespace weir::directory {
 void Rebuild::move_with_others(Membership membership, const Store::Value& stored) {
   Attempt& attempt = *attempt_;
   attempt.waiting_for.clear();
+  const std::size_t ancestors = membership.branches.size();
   std::vector<Member*> retired;
   std::vector<std::pair<Member*, const Member*>> returning;
   for (Member& member : membership.members) {
@@ -20,6 +21,7 @@ void Rebuild::move_with_others(Membership membership, const Store::Value& stored
         returning.emplace_back(&member, &move->second);
       else
         move_member(member, move->second);
+      note_drill(membership, member, move->second.drill, context_.random);
       continue;
     }
     if (member.retired) retired.push_back(&member);
@@ -37,7 +39,7 @@ void Rebuild::move_with_others(Membership membership, const Store::Value& stored
   if (!attempt.waiting_for.empty()) return;
   // If all others have moved, this may be a copy, and a retired broker's address may still be in use in the original.
   if (attempt.staying.empty()) {
-    ++membership.relocations;
+    if (membership.branches.size() == ancestors) membership.branches.push_back(context_.random());
     for (Member* member : retired) leave_address(*member);
     // Nor is an empty disk at a former address then a replaced machine that has come back alone.
     for (const auto& [member, to] : returning) move_member(*member, *to);

@@ -54,6 +54,31 @@ TEST_F(EdgeTest, ASessionIsOpenedSubscribesGetsItsEventsAndCloses) {
   EXPECT_THAT(*log->table.find("s")->cursor, ElementsAre(102));
 }
 
+TEST_F(EdgeTest, AConfirmedChangeAndAFenceLeaveBeforeTheRound) {
+  struct : StateLock {
+    void unlock() override {
+      if (in_the_round) std::exchange(in_the_round, nullptr)();
+    }
+    void lock() override {}
+    std::function<void()> in_the_round;
+  } lock;
+  publish(1);
+  edge.change({kClient, 1}, {.channel = 1, .number = 2, .id = 8, .selector = "x > 1"});
+  run();
+  edge.confirm(kClient, 1);
+  const flow::FenceNumber fence = edge.request_fence();
+  publish(1);
+  lock.in_the_round = [&] {
+    EXPECT_EQ(log->table.find("s")->selectors.size(), 2u);
+    EXPECT_EQ(edge.upstream().last_sent(), fence);
+  };
+  context.turn = Turn::shard;
+  context.lock = &lock;
+  run();
+  context.lock = nullptr;
+  EXPECT_FALSE(lock.in_the_round);
+}
+
 TEST_F(EdgeTest, ADisconnectionLeavesOnlyTheRecord) {
   clients.unread[kClient] = 500;
   publish(1);

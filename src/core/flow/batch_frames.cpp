@@ -16,7 +16,8 @@ void send_to_self(Peers& peers, Batch batch) {
 }  // namespace
 
 void send(Peers& peers, Link link, const Batch& batch) {
-  if (!batch.events.owner || batch.events.empty() || !peers.is_alive(link)) return peers.send(link, batch);
+  if (batch.events.empty()) return peers.send_soon(link, batch);
+  if (!batch.events.owner || !peers.is_alive(link)) return peers.send(link, batch);
   if (link == peers.self()) return send_to_self(peers, batch);
   Buffer& out = peers.output(link);
   const std::size_t start = wire::begin_frame(out, Batch::kType);

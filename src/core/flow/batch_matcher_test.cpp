@@ -30,7 +30,7 @@ int passed_unmatched(Duration for_each_group) {
 
 TEST(BatchMatcher, GivesUpOnlyIfMatchingIsVeryDear) {
   EXPECT_EQ(passed_unmatched(10us * Matches::kMaxEvents), 0);
-  EXPECT_EQ(passed_unmatched(10ms), 1000 - int(Matches::kMaxEvents));
+  EXPECT_EQ(passed_unmatched(80us * Matches::kMaxEvents), 1000 - int(Matches::kMaxEvents));
 }
 
 TEST(BatchMatcher, MissesNothingInALongString) {

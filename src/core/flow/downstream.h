@@ -21,6 +21,7 @@ struct Child : ChildSummary {
   flow::EventWriter events;  ///< The events of the batch that is being built for it.
   Buffer deferred;           ///< Frames from it that the parent has not handled yet. See Parent::handle_deferred().
   std::uint64_t forwarded = 0, offered = 0;
+  bool is_too_dear = false;  ///< Its entries have made the parent bypass matching. The parent may clear this.
 
   /// A fence from the child that the parent has not answered yet.
   struct PendingFence {
@@ -49,8 +50,8 @@ struct Child : ChildSummary {
 
 /// The children of one Parent, which owns this. It selects the events for each.
 ///
-/// To forward batches, call offer(), and then take() for each child and batch. No child may be added or changed in
-/// between.
+/// To forward batches, call offer(), and then take() for each child and batch. No child's summary may be changed in
+/// between, and a child that is added meanwhile must take nothing.
 class Downstream {
  public:
   /// `summary` is as for SummaryIndex.
@@ -60,26 +61,40 @@ class Downstream {
   /// Indexed by slot. A slot is null if it has no child.
   const std::vector<std::unique_ptr<Child>>& children() const { return children_; }
   bool is_idle() const { return free_slots_.size() == children_.size(); }
+  /// The children that pass the test, and have asked for any events.
+  std::vector<const Child*> subscribers(const std::function<bool(const Child&)>& test) const;
   Child* find(Link link, flow::Id flow) const;
   Child& add(std::unique_ptr<Child> child, Link link, flow::Id flow);
   void remove(Child& child);
   /// Applies changes to the child's summary. Malformed changes close the child's link.
-  void apply(Child& child, const flow::Entries& entries);
+  void apply(Child& child, const flow::Entries& entries) { on_indexed(child, index(child, entries)); }
+  /// The same in two steps, of which a worker may take the first. That returns whether the changes are well formed.
+  [[nodiscard]] bool index(Child& child, const flow::Entries& entries);
+  void on_indexed(Child& child, bool is_well_formed);
 
   /// Selects from the batches what each of the `filtered` children wants. Nothing is decoded or matched if they all
   /// want everything.
   void offer(std::span<const flow::Batch> batches, std::span<Child* const> filtered);
+  /// The same in two steps, between which the workers select if that is worth it. The batches must outlive that, and
+  /// only find(), add() and remove() may be called meanwhile.
+  void begin_offer(std::span<const flow::Batch> batches, std::span<Child* const> filtered, bool may_start_job = true);
+  const Selection& selection() const { return selection_; }
+  void end_offer();
   /// Gives the child its share of `batch`, which was offered in that place. Returns true if that is the batch as it is.
   /// Otherwise the events that were selected are added to `child.events`. Either way `withheld` is raised by the events
   /// of the range that the child does not get.
   bool take(Child& child, const flow::Batch& batch, std::size_t place, std::uint64_t& withheld);
 
   /// Calls visit(event, slots) with the slots of the children that may match each event, and forwards nothing. A slot
-  /// may be listed more than once.
-  template <class Next, class Visit>
-  void match(Next next, Visit visit) {
-    if (bypass_.is_active(context_.clock.now)) return BatchMatcher::pass_all(children_.size(), next, visit);
-    if (!matcher_.run(index_, children_.size(), context_.work_clock, next, visit)) bypass_.begin(context_.clock.now);
+  /// may be listed more than once. It runs on the caller's thread, so it matches only for as long as that pays, given
+  /// that the events are for so many `recipients`. The remaining events get every slot, and nobody is blamed.
+  template <class Visit>
+  void match(const flow::EventList& events, std::size_t recipients, Visit visit) {
+    constexpr Duration kToWarmCaches = 500us;
+    if (bypass_.is_active(context_.clock.now)) return BatchMatcher::pass_all(children_.size(), events.each(), visit);
+    const std::size_t bytes_of_each = events.bytes() / std::max<std::size_t>(events.size(), 1);
+    matcher_.run(index_, children_.size(), context_.work_clock, events.each(), visit,
+                 {kToWarmCaches, MatchBypass::worthwhile(1, bytes_of_each * recipients)});
     matcher_.report_to(index_);
   }
 
@@ -99,6 +114,8 @@ class Downstream {
   void use_spare_time();
 
  private:
+  void begin_bypass();
+
   Context& context_;
   Peers& peers_;
   SummaryIndex summaries_;
@@ -109,6 +126,12 @@ class Downstream {
   std::vector<std::uint32_t> free_slots_;
   std::vector<bool> selected_slots_;  ///< The children for which the last offer() selected events.
   MatchBypass bypass_;
+  std::vector<Work> work_by_slot_;  ///< Of late.
+  struct Offer {
+    std::uint64_t events = 0, bytes_to_select = 0;
+    bool is_selected = false;
+    Duration work{};
+  } offer_;
   Selection selection_{context_.workers};
   std::uint64_t events_ = 0, events_wanted_ = 0;
   Instant selecting_until_, next_adaptation_;

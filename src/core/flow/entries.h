@@ -17,7 +17,7 @@ inline void write_put(Buffer& out, Summary::EntryId id, const SummaryEntry& entr
   out.append_varint(Summary::EntryId{entry.similar + 1});
   encode_term(out, entry);
   encode(out, entry.alternatives);
-  encode(out, entry.exclusions);
+  encode(out, entry.remainder);
 }
 inline void write_put(Buffer& out, Summary::EntryId id, const Term& term) { write_put(out, id, SummaryEntry{term}); }
 
@@ -61,7 +61,7 @@ bool read_entries(Bytes bytes, SummaryEntry& scratch, Prefetch&& prefetch, Chang
     if (!is_drop) scratch.similar = in.varint() - 1;
     if (!in.ok() || word / 2 >= kMostEntries || (!is_drop && !decode_term(in, scratch))) return false;
     if (!is_drop) scratch.alternatives = in.sized_bytes();
-    if (!is_drop) scratch.exclusions = in.sized_bytes();
+    if (!is_drop) scratch.remainder = in.sized_bytes();
     if (!in.ok()) return false;
     change(static_cast<Summary::EntryId>(word / 2), is_drop ? nullptr : &scratch);
   }

@@ -17,22 +17,22 @@ bool is_out_of_proportion(const wire::DeltaDecoder& event) {
 
 }  // namespace
 
-char* EventWriter::write_with_new_shape(char* to, const Event& event) {
+char* EventWriter::write_with_new_shape(char* to, wire::SplitPublication parts, const wire::DictionaryIds& ids) {
   if (!shape_places_) shape_places_ = std::make_unique<ShapePlaces>();
-  auto parts = wire::SplitPublication::of(event.publication, event.dictionary_ids.shape_bytes);
   const Bytes shape = parts.shape;
   std::uint32_t& place = (*shape_places_)[XXH3_64bits(shape.data(), shape.size()) % shape_places_->size()];
   const std::uint32_t distance = to - bytes_.data() - place;
   // append() rewrites the first offset, so nothing may refer to that.
   const bool is_there = !shape.empty() && place >= kMaxVarintBytes && place + shape.size() <= bytes_.size() &&
                         bytes_.view().substr(place, shape.size()) == shape;
-  const bool gives_its_size = EventView(event.publication.event).shape().size() == shape.size();
+  const bool gives_its_size =
+      shape.size() >= event_format::kHeaderBytes && size_of_shape_at(shape.data()) == shape.size();
   if (is_there && gives_its_size && distance >> 8 * kShapeReferenceBytes == 0) {
     parts.shape = {reinterpret_cast<const char*>(&distance), kShapeReferenceBytes};
-    return delta_encoder_.write(to, parts, event.dictionary_ids);
+    return delta_encoder_.write(to, parts, ids);
   }
-  char* const end = delta_encoder_.write(to, parts, event.dictionary_ids);
-  place = end - bytes_.data() - event.publication.event.size();
+  char* const end = delta_encoder_.write(to, parts, ids);
+  place = end - bytes_.data() - shape.size() - parts.values.size();
   return end;
 }
 

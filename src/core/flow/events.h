@@ -26,6 +26,11 @@ struct Event {
 
 inline constexpr std::size_t kShapeReferenceBytes = 3;
 
+/// The size that a shape's header gives.
+inline std::size_t size_of_shape_at(const char* header) {
+  return event_format::kHeaderBytes + (load<std::uint32_t>(header) >> event_format::kCountBits);
+}
+
 /// Reads the publications of one batch. The caller reads the offset before each.
 struct EventDecoder : wire::DeltaDecoder {
   [[gnu::always_inline]] bool read_next(Reader& in) {
@@ -35,8 +40,7 @@ struct EventDecoder : wire::DeltaDecoder {
     if (shape.size() != kShapeReferenceBytes) return true;
     const std::ptrdiff_t distance = load<std::uint32_t>(shape.data() - 1) >> 8;
     if (distance > here - first || distance < std::ptrdiff_t{event_format::kHeaderBytes}) return false;
-    shape = {here - distance,
-             event_format::kHeaderBytes + (load<std::uint32_t>(here - distance) >> event_format::kCountBits)};
+    shape = {here - distance, size_of_shape_at(here - distance)};
     return std::ssize(shape) <= distance;
   }
 
@@ -47,13 +51,17 @@ struct EventDecoder : wire::DeltaDecoder {
 class EventWriter {
  public:
   void add(const Event& event) {
-    char* to = bytes_.room(kMaxVarintBytes + wire::DeltaEncoder::most_bytes(event.publication));
-    to = store_varint(to, event.offset - offset_);
-    offset_ = event.offset;
-    if (delta_encoder_.will_write_shape(event.dictionary_ids) && (shape_places_ || count_ >= kEventsWorthReferences))
-      bytes_.commit_to(write_with_new_shape(to, event));
+    add(event.offset, wire::SplitPublication::of(event.publication, event.dictionary_ids.shape_bytes),
+        event.dictionary_ids);
+  }
+  void add(Offset offset, const wire::SplitPublication& event, const wire::DictionaryIds& ids) {
+    char* to = bytes_.room(kMaxVarintBytes + event.size() + wire::SplitPublication::kMostExtraBytes);
+    to = store_varint(to, offset - offset_);
+    offset_ = offset;
+    if (delta_encoder_.will_write_shape(ids) && (shape_places_ || count_ >= kEventsWorthReferences))
+      bytes_.commit_to(write_with_new_shape(to, event, ids));
     else
-      bytes_.commit_to(delta_encoder_.write(to, event.publication, event.dictionary_ids));
+      bytes_.commit_to(delta_encoder_.write(to, event, ids));
     ++count_;
   }
   /// Adds all of another writer's events, without decoding them.
@@ -85,7 +93,7 @@ class EventWriter {
   static constexpr std::uint32_t kEventsWorthReferences = 32;
   using ShapePlaces = std::array<std::uint32_t, 1024>;
 
-  char* write_with_new_shape(char* to, const Event& event);
+  char* write_with_new_shape(char* to, wire::SplitPublication parts, const wire::DictionaryIds& ids);
   void append(Bytes events, std::uint32_t count, Offset base, Offset last);
 
   Buffer bytes_;

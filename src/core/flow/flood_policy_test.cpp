@@ -9,7 +9,7 @@ class FloodPolicyTest : public testing::Test {
  protected:
   struct Load {
     double wanted = 0.1, pulled = 0.13;  ///< Shares of the feed, the second under a precise summary.
-    std::uint64_t feed = 500'000, changes = 2000;
+    std::uint64_t feed = 500'000, changes = 2000, updates = 0;
   };
 
   /// Returns for how many of the seconds it flooded.
@@ -23,6 +23,7 @@ class FloodPolicyTest : public testing::Test {
       totals.wanted += load.feed * load.wanted;
       totals.added += load.changes;
       totals.removed += load.changes;
+      totals.updates += floods ? 0 : load.updates;
       now += 1s;
       floods = policy.decide(now, totals, situation);
       flooded += floods;
@@ -38,9 +39,26 @@ class FloodPolicyTest : public testing::Test {
 };
 
 TEST_F(FloodPolicyTest, FloodsWhileMostOfTheFeedIsWanted) {
-  EXPECT_EQ(run(10, {}), 0);
   EXPECT_EQ(run(10, {.wanted = 0.85, .pulled = 0.9}), 10);
   EXPECT_EQ(run(10, {}), 2);
+}
+
+TEST_F(FloodPolicyTest, KeepsASummaryThatHasPaidWhenItIsSentEverythingForAMoment) {
+  for (const std::size_t siblings : {27, 3}) {
+    situation.siblings = siblings;
+    EXPECT_EQ(run(5, {.changes = 100}) + run(2, {.pulled = 1}) + run(5, {.changes = 100}), 0);
+  }
+  EXPECT_EQ(run(10, {.wanted = 0.85, .pulled = 0.9}), 8);
+}
+
+TEST_F(FloodPolicyTest, FloodsOnlyWhileThatIsGrantedEvenIfItIsBehind) {
+  const Load dear{.changes = 100'000};
+  run(10, dear);
+  situation.is_behind = true;
+  situation.may_flood = false;
+  EXPECT_EQ(run(10, dear), 0);
+  situation.may_flood = true;
+  EXPECT_EQ(run(10, dear), 8);
 }
 
 TEST_F(FloodPolicyTest, FloodsWhenUpkeepCostsMoreThanItSaves) { EXPECT_EQ(run(10, {.changes = 100'000}), 8); }
@@ -62,7 +80,7 @@ TEST_F(FloodPolicyTest, BuildsNoSummaryWhileItIsBehind) {
 TEST_F(FloodPolicyTest, StaysAsItIsBetweenTheTwoThresholds) {
   const Load between{.wanted = 0.48, .pulled = 0.6};
   EXPECT_EQ(run(60, between), 0);
-  run(1, {.wanted = 1, .pulled = 1});
+  run(3, {.wanted = 1, .pulled = 1});
   EXPECT_EQ(run(60, between), 60);
 }
 
@@ -85,6 +103,22 @@ TEST_F(FloodPolicyTest, WithNoEventsToJudgeByOnlyOneOfAFewSiblingsFloods) {
   situation.siblings = 3;
   EXPECT_EQ(run(10, {.feed = 0}), 10);
   EXPECT_EQ(run(10, {.wanted = 0.01, .pulled = 0.02, .changes = 100}), 3);
+}
+
+TEST_F(FloodPolicyTest, ARelayKeepsBoxesThatKeepMuchBackUnlessTheyKeepChanging) {
+  situation = {.members = 170'000, .siblings = 4, .is_relay = true};
+  EXPECT_EQ(run(20, {.wanted = 0.45, .pulled = 0.5, .changes = 50'000}), 20);
+  EXPECT_EQ(run(20, {.wanted = 0.17, .pulled = 0.18, .changes = 50'000, .updates = 200}), 2);
+  EXPECT_EQ(run(5, {.wanted = 0.17, .pulled = 0.18, .changes = 2000, .updates = 50'000}), 0) << "a sweep";
+  EXPECT_EQ(run(5, {.wanted = 0.17, .pulled = 0.18, .changes = 50'000, .updates = 50'000}), 3);
+}
+
+TEST_F(FloodPolicyTest, FloodsWhenThatIsRequiredAndEachTimeForTwiceAsLong) {
+  situation.may_flood = false;
+  for (const int seconds : {30, 60, 120}) {
+    policy.require_flooding(now + 1s);
+    EXPECT_EQ(run(seconds + 10, {}), seconds);
+  }
 }
 
 TEST_F(FloodPolicyTest, NeverFloodsForNobody) {

@@ -6,10 +6,18 @@
 
 namespace weir {
 
-void FlowTable::receive(Link from, flow::Batch batch) {
-  if (flow::complete(peers, from, batch)) return receive<flow::Batch>(from, batch);
+bool FlowTable::complete(Link from, flow::Batch& batch) {
+  if (flow::complete(peers, from, batch)) {
+    context.clock.count_work(batch.count);
+    return true;
+  }
   context.telemetry.notice("malformed_batch", "from " + context.cluster.name_of(from.peer));
   peers.disconnect(from, "it sent a malformed batch");
+  return false;
+}
+
+void FlowTable::keep_links() {
+  for (const auto& [id, end] : ends) peers.keep(end->link());
 }
 
 void ChildEnd::on(const flow::FlowEnded& ended) {

@@ -20,17 +20,27 @@ struct FlowTable {
   Placements& placements;
 
   boost::unordered_flat_map<flow::Id, ChildEnd*> ends;  ///< Each adds and removes itself.
+  /// Transit and the shard have a table each. The ids of one are odd, and those of the other even.
   flow::Id last_flow = 0;
   ReplayAllowance replay_allowance{context.settings[setting::chunk_bytes]};
 
-  /// A malformed batch closes its link. Every flow on that link then resumes from its cursor, so nothing is lost.
-  void receive(Link from, flow::Batch batch);
+  bool has_issued(flow::Id id) const { return id % 2 == last_flow % 2; }
+  /// Checks a batch that is being reported, and gives it its count and owner. A malformed one closes its link. Every
+  /// flow on that link then resumes from its cursor, so nothing is lost.
+  [[nodiscard]] bool complete(Link from, flow::Batch& batch);
   template <class Message>
-  void receive(Link from, const Message& message);
+  void pass_on(Link from, const Message& message);
+  /// Does both.
+  void receive(Link from, flow::Batch batch) {
+    if (complete(from, batch)) pass_on(from, batch);
+  }
+  /// Call it at every round of housekeeping. A link that nobody wants is closed, whatever flows on it.
+  void keep_links();
 };
 
 /// The base class for the child's end of a flow. It attaches to one parent at a time, and can attach to another when
 /// that one fails. Each attachment has a new flow id, so late messages for an earlier one are ignored.
+/// Its link stays open for as long as it is attached.
 class ChildEnd {
  public:
   explicit ChildEnd(FlowTable& flows) : flows_(flows) {}
@@ -44,7 +54,7 @@ class ChildEnd {
   virtual void on(const flow::Batch& batch) = 0;
   virtual void on(const flow::Advertisement&) {}
   virtual void on(const flow::ShortOfRoom&) {}
-  virtual void on(const flow::MoveStream&) {}
+  virtual void on(const flow::FloodGrant&) {}
   virtual void on(const flow::QueryAnswer&) {}
   void on(const flow::FlowEnded&);
 
@@ -57,7 +67,8 @@ class ChildEnd {
   void attach(Link link, Request request) {
     detach();
     link_ = link;
-    id_ = ++flows_.last_flow;
+    flows_.last_flow += 2;
+    id_ = flows_.last_flow;
     request.flow = id_;
     flows_.ends[id_] = this;
     send(request);
@@ -70,6 +81,10 @@ class ChildEnd {
   void send(const Message& message) {
     flows_.peers.send(link_, message);
   }
+  template <class Message>
+  void send_soon(const Message& message) {
+    flows_.peers.send_soon(link_, message);
+  }
 
   FlowTable& flows_;
 
@@ -81,7 +96,7 @@ class ChildEnd {
 };
 
 template <class Message>
-void FlowTable::receive(Link from, const Message& message) {
+void FlowTable::pass_on(Link from, const Message& message) {
   const auto found = ends.find(message.flow);
   if (found != ends.end() && found->second->link() == from) found->second->on(message);
 }

@@ -100,7 +100,8 @@ struct HoldStart {
   std::uint64_t log_start = 0;  ///< As in LowWatermark.
 };
 
-/// From a relay whose children cannot keep up, to a primary: the log is a better place to wait than their links.
+/// From an edge or a relay that cannot keep up: the log is a better place to wait than its memory. A primary stops
+/// sending to it. A relay has no log, so it goes on, but pauses its own parents if most of its children are backed up.
 struct Pause {
   static constexpr auto kType = PeerType::pause;
   static constexpr int kFieldNumbers[] = {1, 2};
@@ -117,7 +118,7 @@ struct Streams {
 };
 
 /// Changes to the child's summary: each a varint (entry id * 2, plus 1 for a drop), and for a put a varint (the id
-/// of a similar entry plus 1, or 0), the term, its alternatives and its exclusions.
+/// of a similar entry plus 1, or 0), the term, its alternatives and its remainder.
 struct Entries {
   static constexpr auto kType = PeerType::entries;
   static constexpr int kFieldNumbers[] = {1, 2};
@@ -135,10 +136,12 @@ struct SummarySynced {
 
 struct Fence {
   static constexpr auto kType = PeerType::fence;
-  static constexpr int kFieldNumbers[] = {1, 2, 3};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
   Id flow;
   FenceNumber number;
   std::uint32_t membership_size;  ///< So that no primary trims in ignorance of a new broker's sessions.
+  /// Nobody beyond the child wants leaves, so the values that events replace may be left out until its next fence.
+  bool omits_replaced = false;
 };
 
 /// One more batch of a replay may be sent.
@@ -189,9 +192,12 @@ struct Batch {
   /// About how many events of the range were left out, on this flow or above it. It is only for the FloodPolicy.
   std::uint64_t withheld = 0;
   /// Unless it is zero, this `lost` range is only the notice of an earlier loss. It concerns the sessions that have
-  /// read the stream since before that epoch. Relays pass this and the next on in replays only.
+  /// read the stream since before that epoch. Relays pass this and the next two on in replays only.
   Epoch lost_before = 0;
   bool is_loss_of_values = false;  ///< The notice concerns only those of them that want leaves.
+  /// Unless it is zero, this `lost` range has lost nothing, and only orders two streams. It is one more than the number
+  /// of a stream that must be read into the epoch `lost_before` first. A session that stops there stops here too.
+  Stream other_stream = 0;
 };
 
 struct QueryAnswer {
@@ -226,14 +232,13 @@ struct ShortOfRoom {
   Shortage shortage;
 };
 
-/// A relay's advice to its children. A stream's *spread* is zero while it shares the relay of its lane. Otherwise it is
-/// the number of relays that it has to itself, each with some of the children. The spread is to be doubled or halved.
-struct MoveStream {
-  static constexpr auto kType = PeerType::move_stream;
+/// From a relay: whether the child may ask for every event. Until it is told, it may.
+struct FloodGrant {
+  static constexpr auto kType = PeerType::flood_grant;
   static constexpr int kFieldNumbers[] = {1, 2, 3};
   Id flow;
-  Stream stream;
-  bool spreads;
+  bool is_granted;
+  bool is_required = false;  ///< Its entries are too dear to match, so it must flood for a while, granted or not.
 };
 
 /// Dismisses the child, because the parent is not, or is no longer, what the child took it for.

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "core/flow/downstream.h"
+#include "core/flow/delivered.h"
+#include "core/flow/indexing_job.h"
 
 namespace weir {
 
@@ -8,7 +9,7 @@ namespace weir {
 /// from a child to the subclass, and limits how many summary entries are indexed in one turn.
 ///
 /// Once one of a child's messages has been deferred, its later ones are deferred too, so that they are handled in
-/// order. The exceptions are Detach, Pause, and a fence from a child that gets every event.
+/// order. The exceptions are Detach, Pause, Delivered, and a fence from a child that gets every event.
 class Parent {
  public:
   Parent(Context& context, Peers& peers) : context_(context), peers_(peers) {}
@@ -22,6 +23,7 @@ class Parent {
   virtual void on(Child&, const flow::ReplayCredit&) {}
   virtual void on(Child&, const flow::Streams&) {}
   virtual void on(Child&, const flow::Pause&) {}
+  virtual void on(Child&, const flow::Delivered&) {}
 
   /// Returns false if the message is for a flow that this parent does not have.
   template <class Message>
@@ -41,6 +43,15 @@ class Parent {
   /// are not held up meanwhile.
   void handle_deferred();
 
+  /// A parent that calls these two instead leaves entries to a worker, if there are enough to be worth it. It calls the
+  /// first in each turn, and the second if that has returned true.
+  [[nodiscard]] bool handle_deferred_unless_worth_a_job();
+  std::unique_ptr<IndexingJob> start_indexing();
+  /// The job must be done.
+  void finish_indexing(const IndexingJob& indexing);
+  /// While it is, all messages are deferred that may be.
+  virtual bool is_busy() const { return false; }
+
   /// Whether events are sent to the child without matching. If this returns true, it must go on doing so until
   /// `child.has_handled(child.overtaken_until)`.
   virtual bool gets_every_event(const Child&) const { return false; }
@@ -51,12 +62,21 @@ class Parent {
  private:
   template <class Message>
   bool must_defer(Child& child, const Message&) {
-    return !child.deferred.empty();
+    return !child.deferred.empty() || is_busy();
   }
-  bool must_defer(Child& child, const flow::Entries&) { return !child.deferred.empty() || entry_budget_ <= 0; }
+  bool must_defer(Child& child, const flow::Entries&) {
+    return !child.deferred.empty() || entry_budget_ <= 0 || is_busy();
+  }
   bool must_defer(Child& child, const flow::Fence&);
   bool must_defer(Child&, const flow::Detach&) { return false; }
   bool must_defer(Child&, const flow::Pause&) { return false; }
+  bool must_defer(Child&, const flow::Delivered&) { return false; }
+
+  /// Calls take(frame) for the first frames that each child has deferred, which together have about `entry_budget_`
+  /// bytes of entries, and then done(child, bytes).
+  void share_out_budget(auto take, auto done);
+  std::int64_t deferred_bytes();
+  void forget_deferred(Child& child, std::size_t bytes);
 
   template <class Message>
   void handle(Child& child, const Message& message) {

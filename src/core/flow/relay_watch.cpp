@@ -78,13 +78,15 @@ void RelayWatch::pass_over(BrokerId relay, flow::Stream stream) {
 }
 
 bool RelayWatch::is_passed_over(BrokerId relay) const {
+  if (flows_.peers.gossip().pace_of(relay).gives_up_lanes()) return true;
   const auto found = failures_.find(relay);
   return found != failures_.end() && flows_.context.clock.now < found->second.until;
 }
 
 std::vector<BrokerId> RelayWatch::in_order_of_trust(std::vector<BrokerId> relays) const {
   std::ranges::stable_sort(relays, {}, [this](BrokerId relay) {
-    return is_passed_over(relay) ? std::optional(failures_.at(relay).at) : std::nullopt;
+    const Instant failed_at = failures_.contains(relay) ? failures_.at(relay).at : Instant{};
+    return is_passed_over(relay) ? std::optional(failed_at) : std::nullopt;
   });
   return relays;
 }

@@ -73,11 +73,11 @@ void Replay::start(bool may_ask_relay) {
   unfiltered_batches_left_ = 0;
   window_ = flow::kReplayWindow;
   asked_relay_at_ = kNever;
-  if (may_ask_relay && !small_summary && parents_ && parents_->tier() > 0) {
+  if (may_ask_relay && !small_summary && parents_ && parents_->tier_of(stream_) > 0) {
     asked_relay_at_ = flows_.context.clock.now;
     const ChildEnd* live = parents_->relay_of(stream_);
     if (live && may_retry())
-      attach(live->link(), flow::RelayReplay{0, live->id(), parents_->tier(), stream_, received_, until_});
+      attach(live->link(), flow::RelayReplay{0, live->id(), parents_->tier_of(stream_), stream_, received_, until_});
   } else if (const Link primary = find_primary(stream_)) {
     attach(primary, 0, stream_, received_, until_);
     if (encoded_summary_) return send_summary(*encoded_summary_);
@@ -124,7 +124,6 @@ bool Replay::poll() {
     start(/*may_ask_relay=*/!leaves_relay);
     widen_window();
   }
-  if (flows_.context.clock.housekeeping) flows_.peers.keep(link());
   return has_batch();
 }
 

@@ -12,8 +12,8 @@ namespace weir {
 class Parents {
  public:
   virtual ~Parents() = default;
-  /// The tier of the relays that are the parents, or zero if the parents are the streams' primaries.
-  virtual std::uint32_t tier() const = 0;
+  /// The tier of the stream's relay, or zero if the parents are the streams' primaries.
+  virtual std::uint32_t tier_of(flow::Stream stream) const = 0;
   /// The live flow from the relay that now carries the stream, or null. That relay has been sent the whole summary.
   virtual const ChildEnd* relay_of(flow::Stream stream) const = 0;
 };

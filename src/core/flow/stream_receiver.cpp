@@ -15,7 +15,7 @@ bool StreamReceiver::can_pass(flow::Batch& batch, flow::FenceNumber covered) con
 
 void StreamReceiver::on(flow::Batch batch, flow::FenceNumber covered) {
   if (cursor_ == 0) cursor_ = batch.from;
-  if (can_pass(batch, covered)) return pass_on(batch);
+  if (can_pass(batch, covered) && !sink_.is_full()) return pass_on(batch);
   if (waiting_bytes_ > flows_.context.settings[setting::link_backlog_bytes]) {
     // The queue is full. We keep the oldest batches, so that every repair lets some markers through, however long it
     // takes. Of newer batches we keep only the end and the marker, which makes another gap. The first batch in the
@@ -48,7 +48,7 @@ void StreamReceiver::pass_on(flow::Batch batch) {
 }
 
 void StreamReceiver::pass_waiting() {
-  for (; !waiting_.empty(); waiting_.pop_front()) {
+  for (; !waiting_.empty() && !sink_.is_full(); waiting_.pop_front()) {
     if (!can_pass(waiting_.front().head, waiting_.front().covered)) break;
     pass_on(waiting_.front().get());
     waiting_bytes_ -= waiting_.front().events.size() + sizeof(flow::Batch);
@@ -71,10 +71,11 @@ Offset StreamReceiver::end_of_gaps() const {
 }
 
 void StreamReceiver::work() {
-  while (const auto batch = repair_ ? repair_->next() : std::nullopt) pass_on(batch->get());
+  pass_waiting();  // This comes first too, or a long repair that keeps the sink full would let no marker through.
+  while (const auto batch = repair_ && !sink_.is_full() ? repair_->next() : std::nullopt) pass_on(batch->get());
   pass_waiting();
   if (repair_ && cursor_ >= repair_->until()) repair_.reset();  // Another parent may have filled the gap.
-  if (repair_ || waiting_.empty()) return;
+  if (repair_ || waiting_.empty() || sink_.is_full()) return;
   Context& context = flows_.context;
   if (waiting_.front().covered < passed_) {
     // The parent that is ahead in fences will fill the gap in a moment, unless it has gone.

@@ -12,13 +12,16 @@ class BatchSink {
   /// The batch's marker is the latest fence that has passed on its stream. Events at or before `from` are duplicates,
   /// and must be ignored.
   virtual void consume(const flow::Batch& batch) = 0;
+  /// While it is, it is given no batch. There must be a turn when that ends.
+  virtual bool is_full() const { return false; }
   virtual void on_shortage(flow::Stream, const Shortage&) {}
 };
 
 /// Puts the batches of one stream in order. An Upstream owns one for each stream that it wants.
 ///
 /// Batches may come from several parents, and may overlap or leave gaps. An overlap is trimmed. A gap is filled by a
-/// replay, and the batches after it are held back until then, with their fence markers.
+/// replay, and the batches after it are held back until then, with their fence markers. They are also held back while
+/// the sink is full. Those that there is no room to hold become a gap, so a backlog waits in the stream's log.
 class StreamReceiver {
  public:
   StreamReceiver(FlowTable& flows, flow::Stream stream, const Summary& summary, const Parents& parents, BatchSink& sink)

@@ -18,7 +18,7 @@ class StreamReceiverTest : public testing::Test, protected TestBroker, BatchSink
     LiveFlow(FlowTable& flows, Link link) : ChildEnd(flows) { attach(link, 1, 0, 0, 0); }
     void on(const flow::Batch&) override {}
   };
-  std::uint32_t tier() const override { return 1; }
+  std::uint32_t tier_of(flow::Stream) const override { return 1; }
   const ChildEnd* relay_of(flow::Stream) const override { return &live_flow; }
 
   std::vector<Range> repairs_asked_for_within(Duration time) {
@@ -35,7 +35,9 @@ class StreamReceiverTest : public testing::Test, protected TestBroker, BatchSink
     receiver.on({.from = range.first, .to = range.second, .marker = marker}, previous);
   }
   void consume(const flow::Batch& batch) override { consumed.emplace_back(batch.from, batch.to); }
+  bool is_full() const override { return consumed.size() >= room; }
 
+  std::size_t room = SIZE_MAX;
   const std::unique_ptr<Summary> summary = make_summary("flood");
   LiveFlow live_flow{flows, self};
   StreamReceiver receiver{flows, 0, *summary, *this, *this};
@@ -46,6 +48,15 @@ TEST_F(StreamReceiverTest, TrimsWhatTwoParentsBothSend) {
   arrive({10, 20}, 1, 1);
   arrive({15, 30}, 1, 1);
   EXPECT_THAT(consumed, ElementsAre(Range{10, 20}, Range{20, 30}));
+}
+
+TEST_F(StreamReceiverTest, HoldsWhatAFullSinkCannotTakeAndDoesNotTakeThatForAGap) {
+  room = 1;
+  for (const Offset from : {10, 20, 30}) arrive({from, from + 10}, from, from);
+  room = 2;
+  EXPECT_THAT(repairs_asked_for_within(1s), ElementsAre());
+  EXPECT_THAT(consumed, ElementsAre(Range{10, 20}, Range{20, 30}));
+  EXPECT_EQ(receiver.passed(), 20u);
 }
 
 TEST_F(StreamReceiverTest, HoldsWhatFollowsAGapAndItsMarkerUntilTheGapIsFilled) {

@@ -1,7 +1,7 @@
 #include "core/flow/summary_index.h"
 
 #include "base/prefetch.h"
-#include "matching/summary/exclusions.h"
+#include "matching/summary/remainder.h"
 
 namespace weir {
 
@@ -34,7 +34,7 @@ void SummaryIndex::prefetch(const ChildSummary& child, const flow::UpcomingEntri
 }
 
 void SummaryIndex::put(ChildSummary& child, ChildSummary::Entry& entry, std::uint32_t tag, const SummaryEntry& term) {
-  // The bare term is only wider, so malformed alternatives and exclusions do no harm.
+  // The bare term is only wider, so malformed alternatives or a malformed remainder do no harm.
   std::optional<Filter> filter = summary::filter_of(term);
   if (!filter) filter = Filter::of(term);
   const Index::Handle old = entry.handle, similar = child.handle_of(term.similar),
@@ -42,7 +42,7 @@ void SummaryIndex::put(ChildSummary& child, ChildSummary::Entry& entry, std::uin
   entry.handle = beside != ChildSummary::kNone ? index_.add_beside(beside, *filter, tag) : index_.add(*filter, tag);
   const bool exists = old != ChildSummary::kNone, has_one_term = term.alternatives.empty();
   if (exists) index_.remove(old);
-  child.count_ += !exists;
+  child.counts_.entries += !exists;
   if (summary_ && exists && has_one_term && entry.has_one_term) {
     summary_->replace(entry.member, term, std::move(*filter));
   } else if (summary_) {
@@ -51,14 +51,15 @@ void SummaryIndex::put(ChildSummary& child, ChildSummary::Entry& entry, std::uin
     entry.member = added;
   }
   entry.has_one_term = has_one_term;
-  child.true_entries_ -= std::exchange(entry.is_true, has_one_term && term.constraints.empty());
-  child.true_entries_ += entry.is_true;
+  child.counts_.true_entries -=
+      std::exchange(entry.is_true, has_one_term && term.constraints.empty() && term.remainder.empty());
+  child.counts_.true_entries += entry.is_true;
 }
 
 void SummaryIndex::drop(ChildSummary& child, ChildSummary::Entry& entry) {
   if (entry.handle == ChildSummary::kNone) return;
-  --child.count_;
-  child.true_entries_ -= std::exchange(entry.is_true, false);
+  --child.counts_.entries;
+  child.counts_.true_entries -= std::exchange(entry.is_true, false);
   index_.remove(std::exchange(entry.handle, ChildSummary::kNone));
   if (summary_) summary_->remove(entry.member);
 }

@@ -9,9 +9,11 @@ namespace weir {
 /// A parent's copy of one child's summary, whose entries are in a SummaryIndex.
 class ChildSummary {
  public:
-  std::size_t entry_count() const { return count_; }
+  // These two are as of the last publish_counts(), so they may be read while a worker applies more changes.
+  std::size_t entry_count() const { return published_.entries; }
   /// Whether it has the entry TRUE. The child is then sent batches as they are.
-  bool wants_everything() const { return true_entries_ > 0; }
+  bool wants_everything() const { return published_.true_entries > 0; }
+  void publish_counts() { published_ = counts_; }
 
  private:
   friend class SummaryIndex;
@@ -25,7 +27,9 @@ class ChildSummary {
   Index::Handle handle_of(Summary::EntryId id) const { return id < entries_.size() ? entries_[id].handle : kNone; }
 
   std::vector<Entry> entries_;  ///< By the child's entry id.
-  std::size_t count_ = 0, true_entries_ = 0;
+  struct {
+    std::size_t entries = 0, true_entries = 0;
+  } counts_, published_;
 };
 
 /// The entries of all of a parent's children in one index, so that each event is matched once however many children

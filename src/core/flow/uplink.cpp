@@ -58,9 +58,16 @@ void Uplink::flush() {
   changes_.clear();
 }
 
-void Uplink::fence(flow::FenceNumber number, std::uint32_t membership_size) {
+void Uplink::fence(flow::Fence fence) {
   WEIR_CHECK(changes_.empty());  // A fence must follow every change that it stands for.
-  send(flow::Fence{id(), number, membership_size});
+  fence.flow = id();
+  send_soon(fence);
+}
+
+void Uplink::pause(bool is_paused) {
+  if (is_paused == is_paused_) return;
+  is_paused_ = is_paused;
+  send(flow::Pause{id(), is_paused});
 }
 
 void Uplink::send_low_watermarks(const std::vector<flow::LowWatermark>& low_watermarks) {
@@ -72,7 +79,6 @@ void Uplink::send_low_watermarks(const std::vector<flow::LowWatermark>& low_wate
 
 bool StreamUplink::keep_attached() {
   if (is_attached() && !flows_.context.clock.housekeeping) return false;
-  flows_.peers.keep(link());
   const Link primary = find_primary(stream_);
   if (!primary || primary == link()) return false;
   if (link() && link().peer != primary.peer)
@@ -83,12 +89,6 @@ bool StreamUplink::keep_attached() {
   attached_at_ = flows_.context.clock.now;
   is_paused_ = false;
   return true;
-}
-
-void StreamUplink::pause(bool is_paused) {
-  if (is_paused == is_paused_) return;
-  is_paused_ = is_paused;
-  send(flow::Pause{id(), is_paused});
 }
 
 void StreamUplink::on(const flow::Advertisement& advertisement) {
@@ -117,7 +117,7 @@ void StreamUplink::send_summary_slice() {
 
 RelayUplink::RelayUplink(FlowTable& flows, const Summary& summary, const StreamReceivers& receivers, Link relay,
                          std::uint32_t tier, bool throttled)
-    : Uplink(flows, summary, receivers), is_throttled_(throttled) {
+    : Uplink(flows, summary, receivers), tier_(tier), is_throttled_(throttled) {
   attach(relay, tier, 0, 0, 0);
   set_regions({Term{}});
   summary_.for_each_entry(std::bind_front(&RelayUplink::send_entry, this));
@@ -130,8 +130,8 @@ bool RelayUplink::carries(flow::Stream stream) const {
   return stream < streams_.size() && streams_[stream].state != Stream::absent;
 }
 
-void RelayUplink::fence(flow::FenceNumber number, std::uint32_t membership_size) {
-  if (!is_unused()) Uplink::fence(number, membership_size);
+void RelayUplink::fence(flow::Fence fence) {
+  if (!is_unused()) Uplink::fence(fence);
 }
 
 void RelayUplink::on(const flow::Batch& batch) {
@@ -139,9 +139,9 @@ void RelayUplink::on(const flow::Batch& batch) {
   Uplink::on(batch);
 }
 
-void RelayUplink::on(const flow::MoveStream& move) {
-  if (carries(move.stream) && streams_[move.stream].state == Stream::served)
-    streams_[move.stream].advice = move.spreads;
+void RelayUplink::on(const flow::FloodGrant& grant) {
+  may_flood_ = grant.is_granted;
+  must_flood_ |= grant.is_required;
 }
 
 void RelayUplink::add_stream(flow::Stream stream) {
@@ -155,7 +155,6 @@ void RelayUplink::add_stream(flow::Stream stream) {
 void RelayUplink::release_stream(flow::Stream stream) {
   WEIR_CHECK(streams_[stream].state == Stream::served);
   streams_[stream].state = Stream::released;
-  streams_[stream].advice.reset();
 }
 
 void RelayUplink::send_streams() {

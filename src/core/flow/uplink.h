@@ -22,8 +22,11 @@ class Uplink : public ChildEnd {
   void change(Summary::EntryId entry, const Term* term, Bytes encoded);
   /// Sends the queued changes. It must be called before fence().
   void flush();
-  virtual void fence(flow::FenceNumber number, std::uint32_t membership_size);
+  /// It fills in the flow.
+  virtual void fence(flow::Fence fence);
   void send_low_watermarks(const std::vector<flow::LowWatermark>& low_watermarks);
+  void pause(bool is_paused);
+  bool is_paused() const { return is_paused_; }
   /// Adds what has arrived since the last call.
   void take_traffic(FloodPolicy::Totals& totals);
 
@@ -39,10 +42,11 @@ class Uplink : public ChildEnd {
   void send_entry(Summary::EntryId entry, const SummaryEntry& term);
   /// Call after attaching to a new parent, which has none of the entries.
   void forget_summary();
-  virtual void send_entries(Bytes changes) { send(flow::Entries{id(), changes}); }
+  virtual void send_entries(Bytes changes) { send_soon(flow::Entries{id(), changes}); }
 
   const Summary& summary_;
   const StreamReceivers& receivers_;
+  bool is_paused_ = false;  ///< As the present parent has been told.
 
  private:
   std::vector<Term> regions_;
@@ -62,7 +66,6 @@ class StreamUplink final : public Uplink {
   flow::Stream stream() const { return stream_; }
   /// Attaches to the stream's current primary if necessary. Returns true if it has just attached, and so needs a fence.
   bool keep_attached();
-  void pause(bool is_paused);
   /// Whether part of the summary has yet to be sent. The primary sends every event until it has the whole summary, so
   /// the summary can go a slice at a time.
   bool is_syncing_summary() const { return sync_.has_value(); }
@@ -81,7 +84,6 @@ class StreamUplink final : public Uplink {
   const flow::Stream stream_;
   std::optional<SummarySync> sync_;
   Instant attached_at_;
-  bool is_paused_ = false;
 };
 
 /// A live flow from one relay, for any number of streams, which share one copy of the summary there. It never attaches
@@ -94,9 +96,14 @@ class RelayUplink final : public Uplink {
               std::uint32_t tier, bool throttled);
 
   bool carries(flow::Stream stream) const override;
-  void fence(flow::FenceNumber number, std::uint32_t membership_size) override;
+  void fence(flow::Fence fence) override;
   void on(const flow::Batch& batch) override;
-  void on(const flow::MoveStream& move) override;
+  void on(const flow::FloodGrant& grant) override;
+
+  std::uint32_t tier() const { return tier_; }
+  bool may_flood() const { return may_flood_; }
+  /// Whether the relay has required flooding since the last call.
+  bool take_demand_to_flood() { return std::exchange(must_flood_, false); }
 
   /// Whether the whole summary is on its way, so that the relay can be given streams.
   bool is_ready() const { return unsent_.empty(); }
@@ -112,8 +119,6 @@ class RelayUplink final : public Uplink {
   void release_stream(flow::Stream stream);
   /// Tells the relay which streams to carry, if that has changed. It must be called before fence().
   void send_streams();
-  /// Returns the relay's latest advice on the stream, once: whether to spread it.
-  std::optional<bool> take_advice(flow::Stream stream) { return std::exchange(streams_[stream].advice, {}); }
   void do_housekeeping();
 
  private:
@@ -127,12 +132,12 @@ class RelayUplink final : public Uplink {
     /// A stream that has been released goes back one state in each housekeeping turn.
     enum State : std::uint8_t { absent, released_earlier, released, served } state = absent;
     flow::FenceNumber marker = 0;  ///< Of the last batch.
-    std::optional<bool> advice;
   };
 
+  const std::uint32_t tier_;
   std::vector<Stream> streams_ = std::vector<Stream>(receivers_.size());
   std::size_t streams_carried_ = 0;
-  bool have_streams_changed_ = false, has_delivered_ = false, is_throttled_;
+  bool have_streams_changed_ = false, has_delivered_ = false, may_flood_ = true, must_flood_ = false, is_throttled_;
   std::deque<std::string> unsent_;  ///< The frames of a throttled summary that have yet to be sent.
   std::size_t newly_unsent_bytes_ = 0;
 };

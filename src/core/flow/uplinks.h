@@ -6,7 +6,7 @@
 namespace weir {
 
 /// Finds a parent for every stream that an Upstream wants, and moves the stream when its parent fails, a better one
-/// returns, or its relay advises a move (see RelayLoad). The Upstream owns it. The parents are either all primaries or
+/// returns, or the site's RelayGrid changes. The Upstream owns it. The parents are either all primaries or
 /// all relays.
 ///
 /// A new relay would take seconds to index its children's summaries. So it is sent the summary slowly, and is given the
@@ -30,13 +30,21 @@ class Uplinks : public Parents {
   /// Call it in each housekeeping turn, with the last fence that was sent. Returns true if another is needed, to tell a
   /// quiet stream from a relay that passes nothing on.
   bool watch_relays(flow::FenceNumber fence);
-  /// Applies back-pressure. Only primaries are told, since only they have a log in which events can wait.
+  /// Applies back-pressure. See flow::Pause.
   void pause(bool is_paused);
   /// These apply the methods of the same purpose in StreamUplink to all the flows from primaries.
   bool are_syncing_summary() const;
   void send_summary_slices();
 
-  std::uint32_t tier() const override { return tier_; }
+  std::uint32_t tier() const { return tier_; }
+  /// Whether every relay that carries a stream has granted that.
+  bool may_flood() const;
+  /// Whether any has required it since the last call.
+  bool take_demand_to_flood();
+
+  std::uint32_t tier_of(flow::Stream stream) const override {
+    return routes_[stream] ? routes_[stream]->tier() : tier_;
+  }
   const ChildEnd* relay_of(flow::Stream stream) const override;
   /// The link to the parent that carries the stream, or a null link if none is attached.
   Link source_of(flow::Stream stream) const;
@@ -52,19 +60,15 @@ class Uplinks : public Parents {
   /// Returns true if the stream has moved. If a relay is still being sent the summary for it, adds that to `awaited`.
   bool assign_stream(flow::Stream stream, const std::vector<BrokerId>& relays_of_lane,
                      std::vector<const RelayUplink*>& awaited);
-  Link best_relay(flow::Stream stream, std::vector<BrokerId> relays, const RelayUplink* current);
-  void follow_advice(flow::Stream stream, bool spreads);
+  Link best_relay(const std::vector<BrokerId>& relays, const RelayUplink* current);
   RelayUplink* temporary_relay(flow::Stream stream) const;
   bool is_trusted(const RelayUplink* relay) const { return relay && !watch_.is_passed_over(relay->link().peer); }
 
   FlowTable& flows_;
   const Summary& summary_;
   const StreamReceivers& receivers_;
-  struct Route {
-    RelayUplink* relay = nullptr;  ///< The one that serves the stream. Others may still carry it for a moment.
-    std::uint32_t spread = 0;      ///< See flow::MoveStream.
-  };
-  std::vector<Route> routes_ = std::vector<Route>(receivers_.size());  ///< By stream.
+  /// By stream, the relay that serves it. Others may still carry it for a moment.
+  std::vector<RelayUplink*> routes_ = std::vector<RelayUplink*>(receivers_.size());
   std::uint32_t tier_ = 0;
   std::vector<std::unique_ptr<StreamUplink>> streams_;
   std::vector<std::unique_ptr<RelayUplink>> relays_;

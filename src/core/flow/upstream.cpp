@@ -12,9 +12,6 @@
 namespace weir {
 namespace {
 constexpr std::size_t kMostTimedFences = 1024;
-/// What a fence costs, for its Linger. An edge's also sets off a round of packets and a flush for each step of a
-/// change.
-constexpr std::size_t kWritesForARelaysFence = 16, kWritesForAnEdgesFence = 100;
 }  // namespace
 
 Upstream::Upstream(FlowTable& flows, BatchSink& sink) : Upstream(flows, sink, 0) {
@@ -29,7 +26,8 @@ Upstream::Upstream(FlowTable& flows, BatchSink& sink, std::uint32_t tier)
       receivers_(flows.context.cluster.membership.shape.streams),
       flood_policy_({.sample = 6 * flows.context.settings[setting::heartbeat],
                      .sample_events = flows.context.settings[setting::flood_sample_events],
-                     .agreement = flows.context.settings[setting::failback_delay]}) {}
+                     .agreement = flows.context.settings[setting::failback_delay]}),
+      feed_rate_(flows.context.settings[setting::failback_delay], flows.context.clock.now) {}
 
 /// A relay's summary stands for a whole site and goes to every stream, so its members are merged into boxes. Primaries
 /// hold several of them during a failover, and have no tenant to shed for that.
@@ -43,17 +41,15 @@ std::unique_ptr<Summary> Upstream::make_policy() const {
 }
 
 std::size_t Upstream::children_in_site() const {
-  const Context& context = flows_.context;
-  const std::size_t brokers = context.cluster.layout.brokers_in_site(context.cluster.self);
-  if (is_edge()) return brokers;
-  return relay_tier_ == 1 ? 1 : brokers / std::max<std::size_t>(context.settings[setting::relay_fanout], 1) + 1;
+  const RelayGrid& grid = flows_.context.cluster.layout.relay_grid(flows_.context.cluster.self);
+  return is_edge() ? std::max(grid.edges, 1u) : relay_tier_ == 1 ? 1 : grid.blocks;
 }
 
 std::size_t Upstream::siblings() const {
-  const Context& context = flows_.context;
-  const std::size_t in_site = children_in_site(), fanout = context.settings[setting::relay_fanout];
-  return std::max<std::size_t>(
-      parent_tier() == 0 ? in_site * context.cluster.membership.shape.sites : std::min(in_site, fanout), 1);
+  const ClusterView& cluster = flows_.context.cluster;
+  const std::size_t in_site = children_in_site(), blocks = cluster.layout.relay_grid(cluster.self).blocks;
+  if (parent_tier() == 0) return in_site * cluster.membership.shape.sites;
+  return is_edge() ? (in_site + blocks - 1) / blocks : in_site;
 }
 
 std::uint32_t Upstream::parent_tier() const {
@@ -70,9 +66,20 @@ void Upstream::set_streams(const flow::StreamSet& streams) {
   uplinks_.update_streams(parent_tier());
 }
 
+void Upstream::send(flow::Delivered report) {
+  uplinks_.for_each([&](const Uplink& uplink) {
+    report.flow = uplink.id();
+    if (uplink.carries(report.stream)) flows_.peers.send(uplink.link(), report);
+  });
+}
+
 bool Upstream::is_attached() const { return passed() > 0 && uplinks_.are_attached(); }
 
 flow::FenceNumber Upstream::request_fence() { return requested_ = sent_ + 1; }
+
+void Upstream::want_replaced(bool is_wanted) {
+  if (std::exchange(wants_replaced_, is_wanted) != is_wanted) request_fence();
+}
 
 flow::FenceNumber Upstream::passed() const {
   flow::FenceNumber least = sent_;
@@ -81,9 +88,21 @@ flow::FenceNumber Upstream::passed() const {
   return least;
 }
 
-void Upstream::repair_gaps() {
-  for (const auto& receiver : receivers_)
-    if (receiver) receiver->work();
+/// The streams take turns at filling the sink, so that all of them move however long the backlog of one is.
+void Upstream::pass_on_waiting() {
+  for (std::size_t left = receivers_.size(); left > 0 && !sink_.is_full(); --left) {
+    if (receivers_[next_to_pass_]) receivers_[next_to_pass_]->work();
+    next_to_pass_ = (next_to_pass_ + 1) % receivers_.size();
+  }
+  if (is_edge()) pause(sink_.is_full());
+}
+
+bool Upstream::is_flooding_cheap() const {
+  return floods_ || feed_rate_.withheld_per_second() <= flows_.context.settings[setting::brief_flood_events];
+}
+
+void Upstream::note_brief_flood() {
+  brief_flood_ends_ = flows_.context.clock.now + flows_.context.settings[setting::failback_delay];
 }
 
 void Upstream::choose_precision(std::uint64_t wanted) {
@@ -92,6 +111,10 @@ void Upstream::choose_precision(std::uint64_t wanted) {
   totals_.wanted = wanted;
   totals_.added = summary_.added();
   totals_.removed = summary_.removed();
+  totals_.updates = summary_.counters().puts + summary_.counters().drops;
+  feed_rate_.observe(context.clock.now, totals_);
+
+  if (uplinks_.take_demand_to_flood()) flood_policy_.require_flooding(context.clock.now);
 
   // An edge that floods makes its relays flood too, so it answers for its share of what crosses to its site.
   const double sites = context.cluster.membership.shape.sites;
@@ -100,9 +123,12 @@ void Upstream::choose_precision(std::uint64_t wanted) {
                            {.members = summary_.members(),
                             .siblings = siblings(),
                             .share_between_sites = (1 - 1 / sites) / children_in_site(),
-                            .is_settled = !summary_.is_switching() && !uplinks_.are_syncing_summary(),
+                            .is_settled = !summary_.is_switching() && !uplinks_.are_syncing_summary() &&
+                                          context.clock.now >= brief_flood_ends_,
+                            .is_relay = !is_edge(),
                             .is_merged = is_merged(),
-                            .is_behind = behind() > context.settings[setting::heartbeat] + 2 * quickest_fence_});
+                            .is_behind = behind() > context.settings[setting::heartbeat] + 2 * quickest_fence_,
+                            .may_flood = may_flood()});
   if (summary_.is_switching()) return;
   if (floods != floods_) {
     floods_ = floods;
@@ -155,26 +181,29 @@ void Upstream::work(std::uint64_t pulled, std::uint64_t wanted) {
   if (context.clock.housekeeping && uplinks_.watch_relays(sent_)) request_fence();
   if (uplinks_.keep_attached()) request_fence();
   sync_summary();
+  send_fence();
+  if (!context.clock.housekeeping) return;
+  send_changes();  // The changes that narrowing makes are not followed by a fence, so they are sent here.
+  uplinks_.for_each([&](Uplink& uplink) { uplink.send_low_watermarks(low_watermarks_); });
+  low_watermarks_.clear();
+}
 
+void Upstream::send_fence() {
+  Context& context = flows_.context;
   const bool accepts_all = floods_ && !summary_.is_switching() && summary_.members() > 0;
   if (!accepts_all) flood_fence_ = 0;
   if (requested_ > sent_ && may_fence()) {
     WEIR_CHECK(requested_ == sent_ + 1);  // Fences are numbered without gaps.
     send_changes();
     note_membership_size(context.cluster.membership.members.size());
-    uplinks_.for_each([&](Uplink& uplink) { uplink.fence(requested_, membership_size_); });
+    uplinks_.for_each([&](Uplink& uplink) { uplink.fence({0, requested_, membership_size_, !wants_replaced_}); });
     sent_ = requested_;
     if (accepts_all && !flood_fence_) flood_fence_ = sent_;
-    fence_linger_.on_batch(context.clock.now,
-                           context.clock.slowdown * (is_edge() ? kWritesForAnEdgesFence : kWritesForARelaysFence));
+    next_fence_ = context.clock.now + context.clock.wait(waits::fence);
     context.telemetry.counters[metric::fences] += is_edge();
     if (is_edge() && fences_in_flight_.size() < kMostTimedFences)
       fences_in_flight_.emplace_back(sent_, context.clock.now);
   }
-  if (!context.clock.housekeeping) return;
-  send_changes();  // The changes that narrowing makes are not followed by a fence, so they are sent here.
-  uplinks_.for_each([&](Uplink& uplink) { uplink.send_low_watermarks(low_watermarks_); });
-  low_watermarks_.clear();
 }
 
 void Upstream::sync_summary() {

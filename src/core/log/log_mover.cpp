@@ -80,7 +80,7 @@ std::optional<std::uint64_t> LogMover::bytes_of_blocked_move() {
   return planner_.bytes_of_blocked_move();
 }
 
-// ---- Leaving a disk that hangs or crawls ----
+// ---- Leaving a disk that hangs or crawls, or a broker that lags far behind its peers ----
 //
 // A slow backup is replaced as a dead one is, by a learner that need only hold the log's tail. A slow primary first
 // hands the log over to its backup, which then replaces it in that way. Both are ordinary changes of placement, and

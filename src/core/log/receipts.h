@@ -8,7 +8,7 @@
 
 namespace weir {
 
-/// The answer to a process whose receipt LogHistory::is_of_a_copy(). Nothing else that it says of its name holds here.
+/// The answer to a process whose receipt is of another branch. Nothing else that it says of its name holds here.
 inline const Error kHasUsedACopy{
     Code::data_lost, "this process has used a restored copy of the cluster, and what it did there is not here"};
 
@@ -31,6 +31,7 @@ class Receipts {
     if (!cipher_.decrypt(receipt, numbers)) return std::nullopt;
     return LogPosition{numbers[0], numbers[1]};
   }
+  bool is_of_another_branch(Bytes receipt) const { return cipher_.is_of_another_branch(receipt, Numbers{}.size()); }
 
  private:
   using Numbers = std::array<std::uint64_t, 2>;

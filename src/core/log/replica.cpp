@@ -31,8 +31,10 @@ void Replica::work() {
     primary_.lead();
     if (state_.backup()) mover_.consider_moving();
   } else {
-    standby_.stand_by();
+    passive_.stand_by();
   }
+  // The log has saved its start, so no later one needs a break for the same reason.
+  if (state_.is_same_process && epoch_of(local_log().saved()) >= placement_.epoch) storage_.mend_seal();
   third_copy_.work();
   change_.watch_learner();
   recovery_.skip_lost_entries();
@@ -100,7 +102,7 @@ void Replica::adopt_placement(const Placement& next) {
   state_.is_same_process = trusted;
   state_.changed_at = context_.clock.now;
   change_.invite_nobody_until({});
-  standby_.on_new_placement();
+  passive_.on_new_placement();
 
   if (state_.backup()) state_.backup()->unpair(placement_);
   std::unique_ptr<Replicator> new_backup;
@@ -174,7 +176,7 @@ void Replica::on(Link from, const Progress& progress) {
 
 void Replica::on(Link from, const Append& append) {
   const Offset head = local_log().head();
-  standby_.on(from, append);
+  passive_.on(from, append);
   if (local_log().head() != head) third_copy_.on_appended(append);
 }
 

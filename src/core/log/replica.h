@@ -3,10 +3,10 @@
 #include <optional>
 
 #include "core/log/log_mover.h"
+#include "core/log/passive_role.h"
 #include "core/log/placement/recovery.h"
 #include "core/log/primary.h"
 #include "core/log/receipts.h"
-#include "core/log/standby.h"
 #include "core/log/third_copy.h"
 
 namespace weir {
@@ -67,6 +67,12 @@ class Replica {
     const std::uint64_t resets = placements_.stream_resets();
     return context_.names_listed_in == 0 || resets == 0 ? placement_.reset_count : context_.names_listed_in + resets;
   }
+  /// The latest Placement::reset_revision among the resets that record_resets() counts.
+  Directory::Revision latest_record_reset() const {
+    return context_.names_listed_in == 0 ? placement_.reset_revision : placements_.highest_reset_revision();
+  }
+  /// See Placement::recovered_in.
+  Epoch recovered_in(LogId log) const { return placements_.of(log).recovered_in; }
   /// For a stream, what the IDs of a publisher's next process must exceed.
   std::uint64_t least_unused_id() const;
   /// Calls `saved` once the entry may be acknowledged, unless we stop leading first.
@@ -76,6 +82,7 @@ class Replica {
   /// What a client is given with its answers. It is valid until the next call.
   Bytes receipt() { return receipts_.issue({placement_.start.id, committed()}); }
   std::optional<LogPosition> read_receipt(Bytes receipt) const { return receipts_.read(receipt); }
+  bool is_of_another_branch(Bytes receipt) const { return receipts_.is_of_another_branch(receipt); }
   /// Begins a round of asking the backup whether we still lead. When confirmed() has reached the number returned,
   /// committed() is beyond every entry that any primary acknowledged before this call.
   std::uint64_t confirm() { return state_.confirm(); }
@@ -160,7 +167,7 @@ class Replica {
   /// All other messages are from a source to its follower.
   template <class Message>
   void on(Link from, const Message& message) {
-    standby_.on(from, message);
+    passive_.on(from, message);
   }
 
   Context& context_;
@@ -182,7 +189,7 @@ class Replica {
   LogMover mover_{storage_, state_, selector_, planner_, change_, primary_};
   Recovery recovery_{storage_, state_, backfill_, copy_, change_};
   CopyComparison comparison_{storage_, state_, backfill_, copy_, recovery_};
-  Standby standby_{storage_, state_, backfill_, selector_, planner_, copy_, change_, recovery_, comparison_};
+  PassiveRole passive_{storage_, state_, backfill_, selector_, planner_, copy_, change_, recovery_, comparison_};
   Receipts receipts_{context_, id()};
   ThirdCopy third_copy_{storage_, state_, selector_};
 };

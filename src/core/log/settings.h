@@ -30,6 +30,13 @@ inline const Size disk_reserve_bytes("disk_reserve_bytes", 256 * kMiB, {0, kMaxD
                                      "With less free, logs move to brokers with room, and publishes are refused until "
                                      "they have. The reserve is what lets a full disk recover.");
 
+/// This is about 20,000 ordinary filters, whose snapshot takes as long as the rest of a takeover
+/// (journal/third-copy.md).
+inline const Size third_copy_bytes(
+    "third_copy_bytes", 16 * kMiB, {0, kMaxMemory},
+    "A session group with more filters, or a stream with four times as much in last values, is also copied to a third "
+    "broker of its site, so that a failover needs no snapshot. Raise it to save memory and CPU.");
+
 inline const Size segment_bytes("segment_bytes", 16 * kMiB, {kKiB, kLargestSegmentBytes}, "One file of the journal.",
                                 Audience::tests);
 

@@ -1,12 +1,18 @@
 #include "core/log/third_copy.h"
 
 #include "core/cluster/settings.h"
+#include "core/log/settings.h"
 
 namespace weir {
 
+/// A third copy of a stream takes all its events too, so its last values must be larger to be worth one.
 bool ThirdCopy::is_wanted() const {
+  constexpr std::uint64_t kTimesForLastValues = 4;
   const Follower* follower = state_.follower();
-  return follower && follower->is_settled() && state_.is_trusted() && storage_.state_machine().wants_third_copy();
+  if (!follower || !follower->is_settled() || !state_.is_trusted()) return false;
+  const std::uint64_t large = kTimesForLastValues * storage_.services().context.settings[setting::third_copy_bytes];
+  const StateMachine& machine = storage_.state_machine();
+  return machine.wants_third_copy() || machine.bulk_bytes() > large / (replicator_ ? 2 : 1);
 }
 
 BrokerId ThirdCopy::choose_keeper() {
@@ -20,7 +26,7 @@ BrokerId ThirdCopy::choose_keeper() {
     // Bandwidth between sites is dear. The room that is asked for differs, so that the copy does not come and go.
     const std::uint64_t room = (replicator_ ? 1 : 4) * kTimesItsSize * bytes;
     const bool is_fit = cluster.membership[holder].site == cluster.membership[cluster.self].site &&
-                        peers.gossip().disk_of(holder).is_healthy() && peers.gossip().spare_bytes(holder) > room;
+                        peers.gossip().is_fit_for(holder, storage_.id()) && peers.gossip().spare_bytes(holder) > room;
     return is_fit ? holder : kNoBroker;
   }
   return kNoBroker;

@@ -5,8 +5,8 @@
 
 namespace weir {
 
-/// Has the backup of a large session group pass its log on to the broker that would replace either holder. That broker
-/// then needs no snapshot when it becomes a learner. The Replica owns it.
+/// Has the backup of a log with a large state pass its log on to the broker that would replace either holder. That
+/// broker then needs no snapshot when it becomes a learner. The Replica owns it.
 ///
 /// A third copy counts for nothing: no commit waits for it, and it gives its broker no trust. To the protocol it is a
 /// disk that happens to have recent entries. It is kept only by a broker that has no other part in the log, and it

@@ -7,8 +7,6 @@ namespace {
 
 /// This is time enough for a failover, and for the new primary to report what it has taken over.
 constexpr int kTimeoutsToSettle = 8;
-/// A second failure may delay that failover.
-constexpr int kMostTimeoutsToRemember = 2 * kTimeoutsToSettle;
 
 }  // namespace
 
@@ -22,10 +20,6 @@ Result<std::string> Account::publisher_name(std::string_view own_name) const {
   if (!tenant.rights.public_names) return pseudonym(tenant.pseudonym_key, session_name(own_name));
   if (own_name.starts_with(kPseudonymMark)) return Error{Code::invalid_name, "a public name cannot start with ~"};
   return std::string(own_name);
-}
-
-std::string Account::other_publisher_name(std::string_view own_name) const {
-  return tenant.rights.public_names ? pseudonym(tenant.pseudonym_key, session_name(own_name)) : std::string(own_name);
 }
 
 bool Account::spend_change(Instant now) {
@@ -74,42 +68,37 @@ Error Account::reason_for_quarantine() const {
           "is served until those that are in quarantine are deleted"};
 }
 
-void Account::note_moved_usage(const Usage& before) {
-  for (EarlierCount& count : earlier_elsewhere) {
-    for (const Resource& resource : kResources) {
-      const std::uint64_t total = count.usage.*resource.amount + before.*resource.amount;
-      count.usage.*resource.amount = total - std::min(total, usage_here().*resource.amount);
-    }
+Usage Account::available_here() const {
+  Usage available = tenant.quotas.most;
+  for (const Resource& resource : kResources) {
+    const auto amount = resource.amount;
+    available.*amount -= std::min(available.*amount, elsewhere.*amount + tally_elsewhere.reserved.*amount);
   }
+  return available;
 }
 
-void Accounts::unsettle(Instant now, Duration heartbeat_timeout) {
-  const Instant forgotten_at = now + kMostTimeoutsToRemember * heartbeat_timeout;
-  for (auto& [name, account] : *this) {
-    auto& counts = account.earlier_elsewhere;
-    std::erase_if(counts, [&](const auto& count) { return now >= std::min(unsettled_until, count.forgotten_at); });
-    // Counts that are close in time share an entry, so that there are few.
-    if (counts.empty() || counts.back().forgotten_at + heartbeat_timeout <= forgotten_at)
-      counts.push_back({{}, forgotten_at});
-    Usage& latest = counts.back().usage;
-    for (const Resource& resource : kResources)
-      latest.*resource.amount = std::max(latest.*resource.amount, reported_elsewhere(account, resource, now));
-    latest.connections = 0;  // Those of a dead broker must be made again.
-    // The others may have lost sight of it, or its usage may be moving to them.
-    has_unreported_usage |= account.reservation.release();
-  }
-  unsettled_until = now + kTimeoutsToSettle * heartbeat_timeout;
+/// A reservation is a ceiling on this broker's usage, so it does not outlast a change in what that usage covers.
+void Accounts::note_leading(LogId log, bool is_leading) {
+  if (is_leading)
+    logs_here += LogSum::of(log);
+  else
+    logs_here -= LogSum::of(log);
+  has_lost_a_log |= !is_leading;
+  has_unreported_usage = true;
+  for (auto& [name, account] : *this) account.reservation.release();
 }
 
-std::uint64_t Accounts::reported_elsewhere(const Account& account, const Resource& resource, Instant now) const {
-  return now < double_counted_until ? 0 : account.elsewhere.*resource.amount;
+/// Counts that do not have each log once may have one twice, so they refuse nothing. Connections belong to no log.
+bool Accounts::has_room(const Account& account, const Resource& resource, std::uint64_t more) const {
+  const bool is_exact = resource.amount == kConnections.amount || logs_here + logs_elsewhere == all_logs;
+  return account.has_room_here(resource, more + (is_exact ? account.elsewhere.*resource.amount : 0));
 }
 
-bool Accounts::has_room(const Account& account, const Resource& resource, std::uint64_t more, Instant now) const {
-  const std::uint64_t most = account.tenant.quotas.most.*resource.amount;
-  // What is only remembered of a silent broker may have died with it. It makes a request wait, in available_here().
-  const std::uint64_t elsewhere = reported_elsewhere(account, resource, now);
-  return most == 0 || account.usage_here().*resource.amount + elsewhere + more <= most;
+bool Accounts::awaits_census(Account& account, const Resource& resource, std::uint64_t more, Instant arrived) {
+  if (!needs_reservations || arrived <= census_at || !account.has_room_here(resource, more)) return false;
+  account.reservation.await_census();
+  wants_census = true;
+  return true;
 }
 
 bool Accounts::is_reserved(const Account& account, const Resource& resource, std::uint64_t more) const {
@@ -122,19 +111,6 @@ bool Accounts::reserve(Account& account, const Resource& resource, std::uint64_t
   account.reservation.want(resource, account.usage_here().*resource.amount + more);
   has_new_wants = true;
   return false;
-}
-
-Usage Accounts::available_here(const Account& account, Instant now) const {
-  Usage available = account.tenant.quotas.most;
-  for (const Resource& resource : kResources) {
-    // What may be counted twice is no reason to refuse a request, but is one to make it wait.
-    std::uint64_t taken = account.elsewhere.*resource.amount;
-    for (const Account::EarlierCount& count : account.earlier_elsewhere)
-      if (now < std::min(unsettled_until, count.forgotten_at)) taken = std::max(taken, count.usage.*resource.amount);
-    taken += account.tally_elsewhere.reserved.*resource.amount;
-    available.*resource.amount -= std::min(available.*resource.amount, taken);
-  }
-  return available;
 }
 
 }  // namespace weir

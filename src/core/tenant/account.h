@@ -7,8 +7,8 @@
 #include "core/tenant/memory_reservation.h"
 #include "core/tenant/quota_reservation.h"
 #include "core/tenant/rate_limiter.h"
-#include "core/tenant/shared_time.h"
 #include "core/tenant/tenant.h"
+#include "core/tenant/time_account.h"
 #include "core/tenant/usage_node.h"
 #include "core/tenant/widenings.h"
 #include "matching/filter/restriction.h"
@@ -21,17 +21,11 @@ struct Account {
   Tenant tenant;
   std::uint64_t revision = 0;
   std::string record;  ///< `tenant` as the directory holds it, with any fields that only a newer broker knows.
-  Restriction entitlement;
+  Restriction entitlement, publishable;
   std::shared_ptr<const EarlierEntitlements> earlier_entitlements;  ///< Null if there are none.
 
   Usage here;       ///< As last counted, and raised for all that has been allowed since.
   Usage elsewhere;  ///< At all other brokers, a moment ago.
-  /// What was elsewhere when the counts were unsettled, allowing for the logs that have since come and gone here.
-  struct EarlierCount {
-    Usage usage;
-    Instant forgotten_at;  ///< Even if failures go on. Otherwise requests would wait for as long as they do.
-  };
-  std::vector<EarlierCount> earlier_elsewhere;  ///< The oldest is first.
   QuotaReservation reservation;
   Tally tally_elsewhere;
   FatalSessions fatal_sessions;            ///< Of the groups that this broker leads.
@@ -40,16 +34,8 @@ struct Account {
   std::optional<std::vector<FatalSession>> fatal_sessions_to_record;
   std::uint64_t idle_connections = 0;  ///< The part of `here.connections` that the STOMP gateway has reported.
   RateLimiter changes, publishing;
-  RateLimiter matching;  ///< Of this broker's time for matching its filters.
-  /// Of this broker's time for compiling and indexing its filters, and for compiling its advertisements.
-  TimeMeter loading, advertising;
-  Instant reloading_until;  ///< Until then, `loading` is used up by loads that the cluster has caused.
-  RecentWork recent_work;   ///< Of both those kinds. See SharedTime.
-  /// Its filters have made every session here fall behind, so until then its work in replays is charged to `matching`.
-  Instant pays_for_replays_until;
-  double shares_matching_with = 1;  ///< Until then, it earns time for matching so many times more slowly.
-  Instant matching_charged_at;      ///< When that slowing was last applied.
-  Work prepaid_for_replays = 0;     ///< What it has already been charged for events that were left to a replay.
+  TimeAccount time;
+  Instant reloading_until;  ///< Until then, `time` is used up by loads that the cluster has caused.
   /// Both use the quota of lookups. They are separate so that a backlog of new names cannot slow the tenant's failover.
   RateLimiter lookups, placement_reads;
   RateLimiter second_steps;              ///< See DirectoryLimiter::Operation::is_second_step.
@@ -63,25 +49,36 @@ struct Account {
   std::uint64_t departing_bytes = 0;
   std::uint64_t loaded_bytes = 0;      ///< The cost of its filters that are compiled here.
   std::uint64_t form_terms = 0;        ///< Of the different forms among its filters here. See FormCounts.
-  std::uint64_t publishers_bound = 0;  ///< How many bindings this process has written for its publishers.
+  std::uint64_t publishers_bound = 0;  ///< The bindings that this process has written, and that no stream has taken.
 
   RateLimiter questions;  ///< About its sessions, unless it may administer.
   struct {
     std::uint64_t events = 0, bytes = 0;
   } delivered;  ///< By this process.
+  struct {
+    std::uint64_t nanoseconds = 0, checks = 0, matches = 0;
+  } matched;  ///< By this process, as estimated from samples.
 
   /// What counts against its quotas at this broker.
   Usage usage_here() const;
-
-  /// A log has come or gone, and has changed usage_here() from that. The total stays as it was.
-  void note_moved_usage(const Usage& before);
+  /// What the quotas leave for this broker, beside what the others use or have reserved.
+  Usage available_here() const;
+  /// Whether this broker's own usage leaves room for so much more.
+  bool has_room_here(const Resource& resource, std::uint64_t more) const {
+    const std::uint64_t most = tenant.quotas.most.*resource.amount;
+    return most == 0 || usage_here().*resource.amount + more <= most;
+  }
 
   /// The name under which the cluster keeps one of the tenant's sessions: TENANT/NAME.
   std::string session_name(std::string_view own_name) const { return name + '/' + std::string(own_name); }
   /// The name under which the cluster keeps one of its publishers, and which subscribers see in event IDs.
   Result<std::string> publisher_name(std::string_view own_name) const;
-  /// The name that it would have if the right to public names were given or taken away.
-  std::string other_publisher_name(std::string_view own_name) const;
+
+  /// Why it may not publish an event that `publishable` rejects.
+  Error refusal_to_publish() const {
+    return {Code::forbidden, tenant.publish_filter.empty() ? "the event is outside the tenant's entitlement"
+                                                           : "the event is outside what the tenant may publish"};
+  }
 
   /// Takes one change from the quota, if there is one to take. A second's worth may come at once.
   bool spend_change(Instant now);
@@ -106,11 +103,13 @@ struct Account {
   void review_quarantine(Instant now, Duration heartbeat_timeout);
   Error reason_for_quarantine() const;
 
-  /// Whether `matching` and `loading` apply. An operator who lifts the quota on work lifts these too.
+  /// Whether it is held to `time`. An operator who lifts the quota on work lifts that too.
   bool has_time_quota() const { return tenant.quotas.most.filter_work != 0; }
-  /// Each of those two limiters allows a quarter of the broker's time, and so a burst of a quarter of a second.
-  static Duration price_of_work(Work work) { return 4ns * Duration::rep(work); }
 };
+
+inline const Error kCredentialExpired{Code::unauthenticated, "the credential has expired"};
+inline const Error kOutOfScope{Code::forbidden,
+                               "this credential may only subscribe, and only in the sessions that it was issued for"};
 
 /// Without security there is no account, and all clients count as the tenant whose name is empty.
 inline const std::string& tenant_of(const Account* account) {
@@ -131,16 +130,17 @@ struct Accounts : std::map<std::string, Account, std::less<>> {
     return empty() ? nullptr : named(session.substr(0, session.find('/')));
   }
 
-  bool has_room(const Account& account, const Resource& resource, std::uint64_t more, Instant now) const;
-  std::uint64_t reported_elsewhere(const Account& account, const Resource& resource, Instant now) const;
+  /// If this is false the request is refused. Otherwise it still needs a reservation.
+  bool has_room(const Account& account, const Resource& resource, std::uint64_t more) const;
+  /// For a request that came at that time and has no room. Returns true if other brokers may have freed some before
+  /// that, and asks for their counts. The request must then wait for the next round of the tenant's reservation.
+  bool awaits_census(Account& account, const Resource& resource, std::uint64_t more, Instant arrived);
   /// Whether the room is reserved for this broker, so that no other can be taking it too.
   bool is_reserved(const Account& account, const Resource& resource, std::uint64_t more) const;
   /// The same, but if it is not, it is asked for. The request must then wait while the reservation is pending.
   bool reserve(Account& account, const Resource& resource, std::uint64_t more);
-  /// What the quotas leave for this broker, beside what the others use or have reserved.
-  Usage available_here(const Account& account, Instant now) const;
-  /// Call it before taking in counts that may be too low.
-  void unsettle(Instant now, Duration heartbeat_timeout);
+  /// Call it when this broker has begun or ceased to lead the log, and the accounts show that.
+  void note_leading(LogId log, bool is_leading);
   /// Without security there is no account, and all clients count as one tenant.
   std::uint64_t& pending_bytes_of(Account* account) { return account ? account->pending_bytes : pending_bytes; }
   std::uint64_t& queued_event_bytes_of(Account* account) {
@@ -155,19 +155,19 @@ struct Accounts : std::map<std::string, Account, std::less<>> {
                    : pending_bytes + queued_event_bytes + checkpoint_bytes;
   }
 
-  /// When a log moves to this broker, its former primary may go on counting its sessions and publishers until this
-  /// time. Meanwhile only Account::earlier_elsewhere is believed.
-  Instant double_counted_until;
-  /// Until then, usage elsewhere may seem to have fallen only because a link has broken or a log has moved.
-  Instant unsettled_until;
+  LogSum all_logs, logs_here, logs_elsewhere;  ///< The cluster's, and those whose usage `here` and `elsewhere` have.
+  /// `elsewhere` shows all the room that had been freed by then. A UsageAggregator renews it if `wants_census` is set.
+  Instant census_at;
+  bool wants_census = false;
   bool needs_reservations = false;  ///< A UsageAggregator grants them.
   bool has_new_wants = false;       ///< Some reservation wants more than the other brokers have been asked for.
-  bool has_moved_a_log = false;     ///< Since the other brokers were last told of this one's usage.
+  bool has_lost_a_log = false;      ///< Since the other brokers were last told of this one's usage.
   /// More than one tenant is connected to the cluster, with sessions or publishers. A tenant that is alone can delay
   /// nobody else, so it is not held to a share of a broker's time.
   bool has_several_in_use = false;
+  bool do_several_publish = false;    ///< More than one of those has publishers.
   RateLimiter questions;              ///< Those of all tenants together.
-  SharedTime shared_time;             ///< `loading` and `advertising` are charged through it.
+  SharedTime shared_time;             ///< Compiling and indexing are charged through it.
   std::uint64_t widened_records = 0;  ///< How many records with widenings have been read.
   bool has_unreported_usage = false;  ///< Some quota or usage has changed since the other brokers were last told.
   std::uint64_t pending_bytes = 0, queued_event_bytes = 0,

@@ -5,40 +5,22 @@
 namespace weir {
 namespace {
 
-TEST(UnsettledCounts, KeepWhatWasUsedBetweenTwoFailures) {
+TEST(Accounts, RefuseByOthersUsageOnlyIfEachLogIsCountedOnce) {
   Accounts accounts;
   Account& acme = accounts["acme"];
-  acme.tenant.quotas.most.subscriptions = 10;
-  const Instant start = Instant{} + 1h;
-  accounts.unsettle(start, 1s);
-  acme.elsewhere.subscriptions = 10;
-  accounts.unsettle(start + 3s, 1s);
-  acme.elsewhere.subscriptions = 0;
-  EXPECT_EQ(accounts.available_here(acme, start + 10s).subscriptions, 0u);
-  EXPECT_EQ(accounts.available_here(acme, start + 12s).subscriptions, 10u);
-  EXPECT_TRUE(accounts.has_room(acme, kSubscriptions, 1, start + 12s));
-}
+  acme.tenant.quotas.most = {.connections = 10, .subscriptions = 10};
+  acme.elsewhere = acme.tenant.quotas.most;
+  accounts.all_logs = accounts.logs_elsewhere = LogSum::of(LogId{0}) + LogSum::of(LogId{1});
+  EXPECT_FALSE(accounts.has_room(acme, kSubscriptions, 1));
 
-TEST(UnsettledCounts, FallEvenWhileABrokerKeepsRestarting) {
-  Accounts accounts;
-  Account& acme = accounts["acme"];
-  acme.tenant.quotas.most.subscriptions = acme.elsewhere.subscriptions = 10;
-  Instant now = Instant{} + 1h;
-  accounts.unsettle(now, 1s);
-  acme.elsewhere.subscriptions = 0;
-  for (int restart = 0; restart < 20; ++restart) accounts.unsettle(now += 4s, 1s);
-  EXPECT_EQ(accounts.available_here(acme, now).subscriptions, 10u);
-}
+  accounts.note_leading(LogId{1}, true);
+  EXPECT_TRUE(accounts.has_room(acme, kSubscriptions, 1));
+  EXPECT_EQ(acme.available_here().subscriptions, 0u);
+  EXPECT_FALSE(accounts.has_room(acme, kSubscriptions, 11));
+  EXPECT_FALSE(accounts.has_room(acme, kConnections, 1));
 
-TEST(UnsettledCounts, AreKeptThroughASecondFailureThatDelaysTheFailover) {
-  Accounts accounts;
-  Account& acme = accounts["acme"];
-  acme.tenant.quotas.most.subscriptions = acme.elsewhere.subscriptions = 10;
-  const Instant start = Instant{} + 1h;
-  accounts.unsettle(start, 1s);
-  acme.elsewhere.subscriptions = 0;
-  accounts.unsettle(start + 7s, 1s);
-  EXPECT_EQ(accounts.available_here(acme, start + 14s).subscriptions, 0u);
+  accounts.logs_elsewhere = LogSum::of(LogId{0});
+  EXPECT_FALSE(accounts.has_room(acme, kSubscriptions, 1));
 }
 
 TEST(AnAccount, IsNotInQuarantineForOneFatalSessionThatTwoBrokersCount) {

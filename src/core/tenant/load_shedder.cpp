@@ -14,7 +14,7 @@ constexpr Duration kForgottenAfter = 1min;
 std::string LoadShedder::Shed::reason() const {
   const std::string why = cause == Cause::memory
                               ? "the broker is short of memory, and this tenant holds the most there or lately did"
-                              : "matching this tenant's filters takes more than its share of the broker's time";
+                              : "matching one event against this tenant's filters takes too long";
   if (stage == Stage::refused) return why + ", so it may add nothing for now";
   return why + ", so its sessions are disconnected for a while; they will lose nothing";
 }

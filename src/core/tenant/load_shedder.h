@@ -53,7 +53,7 @@ class LoadShedder {
 
   /// `weights` has roughly how many bytes each tenant holds here. It may be empty unless the reading is near the limit.
   void on_reading(Reading reading, const Weights& weights, Instant now);
-  /// The tenant's filters have taken more than its share of the broker's time.
+  /// One event takes the tenant's filters longer than the others can wait.
   void on_matching_overload(const std::string& tenant, Instant now);
 
   /// Null if the tenant is served in full.

@@ -38,6 +38,13 @@ class QuotaReservation {
   bool expire(Instant now, Duration heartbeat);
   /// Gives back the unused room. Returns whether any had been granted.
   bool release() { return std::exchange(granted_, {}) != Usage{}; }
+  /// The waiting requests may need no reservation any more, and the root may be out of reach.
+  void on_new_quotas() {
+    release();
+    ++round_;
+  }
+  void await_census() { awaits_census_ = true; }
+  void on_census() { round_ += std::exchange(awaits_census_, false); }
 
  private:
   enum class State { idle, asking, paused };
@@ -45,7 +52,7 @@ class QuotaReservation {
   State state_ = State::idle;
   Usage granted_, wanted_, asked_;
   std::uint64_t round_ = 0;
-  bool is_short_ = false;
+  bool is_short_ = false, awaits_census_ = false;
   Instant paused_until_;
   Backoff<5> backoff_;
 };

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 #include <vector>
 
 #include "base/offset.h"
+#include "base/time.h"
 #include "core/tenant/usage.h"
 
 namespace weir {
@@ -21,6 +23,31 @@ struct Rights {
 
   bool may_monitor() const { return monitor || administer; }
   bool operator==(const Rights&) const = default;
+};
+
+/// The sessions that a credential may use. With no pattern that is all of its tenant's.
+struct SessionScope {
+  static constexpr int kFieldNumbers[] = {1};
+  std::vector<std::string> patterns;  ///< Each is a name, or the start of one followed by an asterisk.
+
+  bool has(std::string_view session) const;
+  /// A generated name is random, and is listed for no scope, so only its own client knows it.
+  bool allows(std::string_view session) const;
+  /// Any other right would reach beyond the scope.
+  Rights limit(const Rights& of_tenant) const {
+    return patterns.empty() ? of_tenant : Rights{.subscribe = of_tenant.subscribe};
+  }
+};
+
+/// What a credential was issued with. None of it ever changes.
+struct CredentialTerms {
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
+  std::string hash, label;
+  std::int64_t expires_unix = 0;  ///< In seconds. Zero means never.
+  SessionScope scope;
+
+  static const CredentialTerms& none();
+  bool has_expired(Duration time_of_day) const { return expires_unix != 0 && time_of_day / 1s >= expires_unix; }
 };
 
 /// A tenant's limits. Each applies to the whole cluster, and zero means no limit.
@@ -74,7 +101,7 @@ struct FatalSession {
 
 /// What the directory holds about a tenant.
 struct Tenant {
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 13, 14, 20, 21, 22, 23};
   std::vector<std::string> hashes;  ///< Of its credentials, oldest first. None once it is revoked.
   std::string pseudonym_key;        ///< Never changes, since event IDs depend on it.
   Rights rights;
@@ -86,10 +113,21 @@ struct Tenant {
   std::uint64_t widenings_in_a_row = 0;  ///< So many of the last changes of entitlement were widenings.
   std::vector<Widening> widenings;       ///< Oldest first. A change that ends the sessions keeps them too.
   std::uint64_t deletions = 0;           ///< How many tenants of this name have been deleted.
-  bool has_renamed_publishers = false;   ///< `public_names` has been given or taken since it was added.
   std::uint64_t added_after = 0;         ///< The directory's revision at which the last one of its name was deleted.
   /// Those for which it is in quarantine, in order. Only a group's primary adds or removes that group's.
   std::vector<FatalSession> fatal_sessions;
+  /// Publishers' names whose last values without an owner were dropped with a deleted tenant of this name.
+  std::vector<std::string> ownerless_dropped;
+  /// The latest restore of the cluster after which the operator has vouched for this record. See Restores::timeline().
+  std::uint64_t confirmed_timeline = 0;
+  std::vector<CredentialTerms> credential_terms;  ///< For those of `hashes` that have any.
+  std::string publish_filter;                     ///< A selector for what it may publish, in the entitlement's place.
+
+  const CredentialTerms& terms_of(std::string_view hash) const {
+    const auto found = std::ranges::find(credential_terms, hash, &CredentialTerms::hash);
+    return found == credential_terms.end() ? CredentialTerms::none() : *found;
+  }
+  const std::string& publishable() const { return publish_filter.empty() ? entitlement : publish_filter; }
 
   /// Whether a session whose name was bound at that revision is an earlier tenant's. Zero means an unknown revision.
   bool is_newer_than(std::uint64_t binding) const { return binding != 0 && binding < added_after; }

@@ -16,6 +16,9 @@ constexpr std::size_t kMostChecks = 16;
 const Error kUnreachable{Code::unavailable, "etcd did not answer"};
 /// A tenant that does not exist gets the same error, so that nobody can find out which tenants do.
 const Error kUnknown{Code::unauthenticated, "the credential is wrong, or has been revoked"};
+const Error kMalformed{
+    Code::unauthenticated,
+    "the credential is wrong: it is not TENANT.SECRET, so it may have been cut short, or have quotes around it"};
 
 }  // namespace
 
@@ -86,7 +89,9 @@ void TenantRegistry::set_record(const std::string& name, const Directory::Value&
                       ? read_directory_value<Tenant>(directory_, kPrefix + name, value.bytes).value_or(Tenant{})
                       : Tenant{{operator_hash_}, operator_hash_, {true, true, true, true}};
   auto entitlement = Restriction::parse(tenant.entitlement, SelectorOrigin::stored);
-  if (!entitlement) tenant.hashes.clear();
+  auto publishable =
+      tenant.publish_filter.empty() ? entitlement : Restriction::parse(tenant.publish_filter, SelectorOrigin::stored);
+  if (!entitlement || !publishable) tenant.hashes.clear();
 
   Account& account = accounts_[name];
   accounts_.has_unreported_usage = true;
@@ -95,6 +100,7 @@ void TenantRegistry::set_record(const std::string& name, const Directory::Value&
   account.record = value.bytes;
   account.fatal_sessions_to_record.reset();
   if (entitlement && tenant.entitlement != account.tenant.entitlement) account.entitlement = std::move(*entitlement);
+  if (publishable) account.publishable = std::move(*publishable);
   account.earlier_entitlements =
       tenant.widenings.empty() ? nullptr : std::make_shared<const EarlierEntitlements>(tenant);
   if (account.earlier_entitlements) ++accounts_.widened_records;
@@ -103,7 +109,7 @@ void TenantRegistry::set_record(const std::string& name, const Directory::Value&
   if (account.tenant.quotas.publishing != before.quotas.publishing) account.publishing = {};
   if (account.tenant.quotas.lookups_per_second != before.quotas.lookups_per_second)
     account.lookups = account.placement_reads = account.second_steps = {};
-  if (account.tenant.quotas.most != before.quotas.most) account.reservation.release();
+  if (account.tenant.quotas.most != before.quotas.most) account.reservation.on_new_quotas();
   if (account.tenant.deletions != before.deletions) account.publishers_bound = 0;
   if (known) on_changed_(account, before);
 }
@@ -118,7 +124,7 @@ void TenantRegistry::check(std::string credential, OnChecked done) {
   if (Account* account = recognise(credential)) return done(account);
   if (credential.empty()) return done(Error{Code::unauthenticated, "this cluster needs a credential"});
   const std::string tenant(tenant_of(credential));
-  if (tenant.empty()) return done(kUnknown);
+  if (tenant.empty()) return done(kMalformed);
   // Nobody can get in to ask for a report, so the refusal says what this broker waits for.
   if (const std::string trouble = knows_operator() ? "" : directory_.trouble(); !trouble.empty())
     return done(Error{Code::unavailable, "this broker admits nobody until it can use etcd: " + trouble});

@@ -1,5 +1,6 @@
 #include "core/tenant/usage_node.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace weir {
@@ -18,6 +19,49 @@ void UsageNode::leave(SideId side) {
     totals_[tenant].sum.usage -= received.usage;
     totals_[tenant].sum.tally -= received.tally;
     if (received.usage != Usage{} || received.tally != Tally{}) note_change(tenant);
+  }
+}
+
+LogSum UsageNode::logs() const {
+  const auto found = by_name_.find(kLogs);
+  return found == by_name_.end() ? LogSum{} : totals_[found->second].sum.tally.logs;
+}
+
+void UsageNode::keep_reserved(SideId side) {
+  const auto found = sides_.find(side);
+  if (found == sides_.end()) return;
+  if (kept_.empty()) kept_.emplace_back();
+  kept_.push_back({logs()});
+  for (std::size_t tenant = 0; tenant < found->second.tenants.size(); ++tenant) {
+    const Sum& received = found->second.tenants[tenant].received;
+    Usage ceiling = received.usage;
+    ceiling += received.tally.reserved;
+    ceiling -= received.tally.kept;
+    ceiling.connections = 0;  // They end with their broker.
+    keep(kept_.back(), tenant, ceiling);
+    keep(kept_.front(), tenant, received.tally.kept);
+  }
+}
+
+void UsageNode::keep(Layer& layer, std::size_t tenant, const Usage& usage) {
+  if (usage == Usage{}) return;
+  layer.by_tenant[tenant] += usage;
+  totals_[tenant].sum.tally += {.reserved = usage, .kept = usage};
+  note_change(tenant);
+}
+
+void UsageNode::review_kept(LogSum all) {
+  if (kept_.empty()) return;
+  const LogSum now = logs();
+  release_kept(now == all ? 0 : std::ranges::find(kept_, now, &Layer::logs_before) - kept_.begin());
+}
+
+void UsageNode::release_kept(std::size_t first_layer) {
+  for (; kept_.size() > first_layer; kept_.pop_back()) {
+    for (const auto& [tenant, usage] : kept_.back().by_tenant) {
+      totals_[tenant].sum.tally -= {.reserved = usage, .kept = usage};
+      note_change(tenant);
+    }
   }
 }
 

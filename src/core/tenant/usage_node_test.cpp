@@ -63,5 +63,52 @@ TEST_F(AUsageNode, ForgetsASideThatLeavesAndSendsAllToOneThatJoins) {
   EXPECT_EQ(send_updates(), (Sent{{4, {5, 0}}}));
 }
 
+TEST_F(AUsageNode, KeepsTheRoomOfSidesThatHaveGoneUntilItIsReleased) {
+  const auto reserved_for_third = [&] {
+    std::uint64_t reserved = ~0ull;
+    usage_node_.send_updates([&](UsageNode::SideId side, const std::vector<Reading>& updates) {
+      if (side == 3) reserved = updates.at(0).tally.reserved.sessions;
+    });
+    return reserved;
+  };
+  usage_node_.receive(1, {{"acme", {.sessions = 10}, {}, {.reserved = {.sessions = 2}}}});
+  receive(2, 5);
+  for (const UsageNode::SideId side : {1, 2}) {
+    usage_node_.keep_reserved(side);
+    usage_node_.leave(side);
+  }
+  EXPECT_EQ(reserved_for_third(), 17u);
+  usage_node_.release_kept();
+  EXPECT_EQ(reserved_for_third(), 0u);
+}
+
+TEST_F(AUsageNode, ReleasesTheRoomOfASideThatReturnsButNotWhatThatKeptForAMissingLog) {
+  const LogSum held = LogSum::of(LogId{0}), all = held + LogSum::of(LogId{1});
+  const auto report = [&](const Usage& kept) {
+    usage_node_.receive(1, {{UsageNode::kLogs, {}, {}, {.logs = held}},
+                            {"acme", {.sessions = 10}, {}, {.reserved = kept, .kept = kept}}});
+    usage_node_.review_kept(all);
+  };
+  const auto reserved = [&] {
+    std::uint64_t sessions = 0;
+    usage_node_.join(3);
+    usage_node_.send_updates([&](UsageNode::SideId side, const std::vector<Reading>& updates) {
+      if (side == 3) sessions = updates.back().tally.reserved.sessions;
+    });
+    return sessions;
+  };
+  report({.sessions = 3});
+  for (int restart = 0; restart < 5; ++restart) {
+    usage_node_.keep_reserved(1);
+    usage_node_.join(1);
+    usage_node_.review_kept(all);
+    EXPECT_EQ(reserved(), 13u);
+    report({});
+    EXPECT_EQ(reserved(), 3u);
+  }
+  usage_node_.review_kept(held);
+  EXPECT_EQ(reserved(), 0u);
+}
+
 }  // namespace
 }  // namespace weir

@@ -54,6 +54,7 @@ class Connection final : public client::Reactor::Actor,
   void issue_rank(OnRank done) override { owner_.issue_rank(done); }
   Result<std::unique_ptr<stomp::NativeClient>> dial(ClientOptions options) override;
   std::string make_connection_id() override;
+  bool reads_json_bodies() const override { return shared_.options.reads_json_bodies; }
   void wake() override { shared_.reactor->wake(*this); }
   bool has_unread_input() const override;
   Error check_room_to_keep(std::size_t bytes) override { return check_room(0, bytes); }

@@ -129,7 +129,7 @@ class Gateway::Loop final : public client::Reactor::Actor {
   }
 
   /// A broker answers `ok` at once for a credential that is valid as far as it knows. So any other answer, even that
-  /// etcd cannot be reached, means that it has heard of a revocation.
+  /// etcd cannot be reached, means that it has heard of a revocation or cannot rule one out.
   void check_again(const std::string& credential) {
     const auto on_result = [this, credential](Error result) {
       inbox_.post([this, credential, result] {

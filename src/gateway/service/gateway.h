@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "ports/gateway_health.h"
+#include "protocol/client/opening.h"
 #include "protocol/web_policy.h"
 #include "runtime/accept/acceptor.h"
 #include "weir/client_options.h"
@@ -35,6 +36,7 @@ struct Options {
   ReportIdle report_idle = [](const std::string&, std::size_t) {};
   std::size_t most_descriptors = 0, most_bytes = 0;
   std::optional<WebPolicy> web_policy;  ///< If the cluster has no security.
+  bool reads_json_bodies = false;
 };
 
 /// Serves STOMP on its own thread. The broker process owns it. It reaches the cluster only through native clients, so

@@ -2,8 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/predicate.hpp>
 #include <cctype>
 
+#include "base/text.h"
+#include "jsonl/read.h"
 #include "matching/filter/untyped.h"
 
 namespace weir::stomp {
@@ -44,15 +47,36 @@ bool passes_for_another(Bytes name, Version version, EventView event) {
 
 }  // namespace
 
-void make_event(const Frame& send, Event& event) {
+void make_event(const Frame& send, Event& event, const HeaderNames& strings) {
   event.clear().set_payload(send.body);
   for (const auto& [name, text] : send.headers) {
-    if (name == kDestination) {
+    if (is_reserved(name)) continue;
+    if (name == kDestination || strings.contains(name)) {
       event.set(name, Bytes(text));
-    } else if (!is_reserved(name)) {
+    } else {
       set_untyped(event, name, text);
     }
   }
+}
+
+/// A body is data, so none of its fields may delete a key or replace the payload.
+Error add_json_fields(const Frame& send, Event& event) {
+  const Bytes body = plain_line(send.body);
+  const std::size_t first = body.find_first_not_of(" \t\r\n");
+  const std::optional<Bytes> type = send.find("content-type");
+  const bool is_declared = type && boost::icontains(*type, "json");
+  const bool may_be_undeclared = !type || boost::istarts_with(*type, "text/plain");
+  if (first == Bytes::npos || !(is_declared || (may_be_undeclared && body[first] == '{'))) return {};
+  thread_local jsonl::EventReader reader;
+  const Result<EventView> fields =
+      body[first] == '[' ? reader.read(fmt::format(R"({{"body":{}}})", body)) : reader.read(body);
+  if (!fields) return {Code::invalid_event, "the body cannot be filtered: " + fields.error().message};
+  const ArrayIndexes arrays = fields->arrays();
+  for (auto at = fields->begin(); at != fields->end(); ++at) {
+    const bool is_taken = send.find(at.name()) || is_reserved(at.name()) || at.name().starts_with('$');
+    jsonl::copy_value(event, (is_taken ? "body." : "") + std::string(at.name()), *fields, at, arrays);
+  }
+  return {};
 }
 
 bool write_attributes(std::string& out, Version version, EventView event) {

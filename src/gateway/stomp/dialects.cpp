@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <span>
 
 namespace weir::stomp {
 namespace {
@@ -10,6 +11,8 @@ namespace {
 /// Some clients send several, and then the first here counts. The last is how early versions of ActiveMQ spelled it.
 constexpr Bytes kNameHeaders[] = {"activemq.subscriptionName", "durable-subscription-name", "durable-subscriber-name",
                                   "activemq.subcriptionName"};
+
+constexpr Bytes kDurabilityHeaders[] = {"durable", "persistent", "auto-delete"};
 
 constexpr Bytes kNoQueues = "queues are not supported: every subscriber gets every event, so use /topic/NAME";
 constexpr Bytes kNoExchanges = "exchanges are not supported: use /topic/ROUTING-KEY";
@@ -109,13 +112,30 @@ Error not_supported(Bytes header, Bytes reason) {
   return {Code::invalid_request, fmt::format("{} is not supported: {}", header.substr(0, kMostBytesShown), reason)};
 }
 
+Error check_boolean(const Header& header) {
+  const std::string value = folded(header.value);
+  if (value.empty() || value == "true" || value == "false") return {};
+  return {Code::invalid_request, fmt::format("{} must be true or false", header.name)};
+}
+
+/// Finds a header that is one of `names` in another spelling, where the frame lacks the right one.
+Error check_spelling(const Frame& frame, std::span<const Bytes> names) {
+  for (const Header& header : frame.headers) {
+    const std::string name = folded(header.name);
+    if (header.value.empty() || folded(header.value) == "false") continue;
+    for (const Bytes right : names)
+      if (name == folded(right) && !frame.find(right))
+        return not_supported(header.name, fmt::format("spell it {}", right));
+  }
+  return {};
+}
+
 Error check_subscribe_header(const Header& header) {
   if (header.value.empty() || header.name == "selector" || std::ranges::count(kNameHeaders, header.name) > 0) return {};
   const std::string name = folded(header.name), value = folded(header.value);
-  if (header.name == "durable" || header.name == "persistent" || header.name == "auto-delete") {
-    if (value == "true" || value == "false") return {};
-    return {Code::invalid_request, fmt::format("{} must be true or false", header.name)};
-  }
+  if (std::ranges::count(kDurabilityHeaders, header.name) > 0) return check_boolean(header);
+  if (header.name == "replace" && header.value != "true" && header.value != "false")
+    return {Code::invalid_request, "replace must be true or false"};
   for (const auto& [option, default_value] : kHonouredOptions) {
     if (name != folded(option)) continue;
     if (header.name == option || value == default_value) return {};
@@ -143,6 +163,31 @@ bool is_durable_by_id(const Frame& frame) {
   if (says(frame, "auto-delete", "true")) return false;
   if (says(frame, "durable", "true") || says(frame, "persistent", "true")) return true;
   return frame.command == "SUBSCRIBE" && says(frame, "auto-delete", "false");
+}
+
+Error check_connect_headers(const Frame& frame) {
+  constexpr Bytes kOptions[] = {"client-id", "sequence", "sequence-epoch", "key",
+                                "key-ttl",   "conflate", "notices",        "json-bodies"};
+  constexpr Bytes kOfSubscribe = "give it in SUBSCRIBE", kNative = "it needs the native client";
+  constexpr Unsupported kMisplaced[] = {
+      {"selector", kOfSubscribe}, {"snapshot", kOfSubscribe}, {"leaves", kOfSubscribe}, {"acceptgap", kOfSubscribe},
+      {"standby", kNative},       {"resumeafter", kNative},   {"advertise", kNative},   {"advertisement", kNative}};
+  for (const Header& header : frame.headers) {
+    const std::string name = folded(header.name), value = folded(header.value);
+    for (const auto& [word, reason, harmless_value] : kMisplaced)
+      if (name == word && !value.empty() && value != harmless_value)
+        return not_supported(header.name + " in CONNECT", reason);
+  }
+  return check_spelling(frame, kOptions);
+}
+
+Error check_unsubscribe_headers(const Frame& frame) {
+  for (const Header& header : frame.headers)
+    if (std::ranges::count(kDurabilityHeaders, header.name) > 0)
+      if (Error error = check_boolean(header); error.code != Code::ok) return error;
+  if (subscription_name(frame) || is_durable_by_id(frame)) return {};
+  const Error error = check_spelling(frame, kNameHeaders);
+  return error.code == Code::ok ? check_spelling(frame, kDurabilityHeaders) : error;
 }
 
 Error check_subscribe_headers(const Frame& frame) {

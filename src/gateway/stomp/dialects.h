@@ -14,6 +14,9 @@ std::optional<Bytes> subscription_name(const Frame& frame);
 /// Whether such a frame is about a durable subscription that has its `id` for a name, as in RabbitMQ and Apollo.
 bool is_durable_by_id(const Frame& frame);
 
+/// Clients put much else in these two, so only a slip for a header that Weir would honour is refused.
+Error check_connect_headers(const Frame& frame);
+Error check_unsubscribe_headers(const Frame& frame);
 Error check_subscribe_headers(const Frame& frame);
 Error check_send_headers(const Frame& frame);
 

@@ -96,5 +96,20 @@ TEST(Dialects, AnOptionThatNoListHasIsRefused) {
     EXPECT_EQ(check_subscribe_headers({"SUBSCRIBE", {{name, "true"}}}).code, Code::ok) << name;
 }
 
+TEST(Dialects, ASlipInAnOptionOfAnyFrameIsRefused) {
+  for (const Header& header : std::vector<Header>{
+           {"Key", "symbol"}, {"SEQUENCE", "n"}, {"clientId", "me"}, {"snapshot", "true"}, {"standby", "true"}})
+    EXPECT_EQ(check_connect_headers({"CONNECT", {header}}).code, Code::invalid_request) << header.name;
+  EXPECT_EQ(check_connect_headers(
+                {"CONNECT", {{"client-id", "me"}, {"clientId", "me"}, {"api-key", "k"}, {"standby", "false"}}})
+                .code,
+            Code::ok);
+  for (const Header& header :
+       std::vector<Header>{{"durable", "1"}, {"Durable", "true"}, {"activemq.subscriptionname", "n"}})
+    EXPECT_EQ(check_unsubscribe_headers({"UNSUBSCRIBE", {header}}).code, Code::invalid_request) << header.name;
+  EXPECT_EQ(check_unsubscribe_headers({"UNSUBSCRIBE", {{"durable", "True"}, {"selector", "a = 1"}}}).code, Code::ok);
+  EXPECT_EQ(check_subscribe_headers({"SUBSCRIBE", {{"replace", "1"}}}).code, Code::invalid_request);
+}
+
 }  // namespace
 }  // namespace weir::stomp

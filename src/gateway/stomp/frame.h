@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,8 @@ struct Header {
   std::string name, value;
   bool operator==(const Header&) const = default;
 };
+
+using HeaderNames = std::set<std::string>;
 
 struct Frame {
   std::string command;

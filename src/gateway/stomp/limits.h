@@ -1,6 +1,6 @@
 #pragma once
 
-// All that one connection can make the gateway hold or wait for. docs/stomp.md lists these for users.
+// All that one connection can make the gateway hold or wait for. docs/limits.md lists these for users.
 // The gateway also adds up what each tenant's connections hold (gateway/service/tenants.h).
 
 #include "base/time.h"

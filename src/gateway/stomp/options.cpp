@@ -26,6 +26,17 @@ std::optional<ReplayStart> start_in(Bytes text) {
   return ReplayStart{.publisher = std::string(text.substr(0, colon)), .number = *number};
 }
 
+std::optional<HeaderNames> names_in(Bytes list) {
+  HeaderNames names;
+  for (std::size_t start = 0, end = 0; !list.empty() && start <= list.size(); start = end + 1) {
+    end = std::min(list.find(',', start), list.size());
+    const Bytes name = without_padding(list.substr(start, end - start));
+    if (name.empty() || name.size() > kMaxAttributeNameBytes || names.size() == kMaxAttributes) return std::nullopt;
+    names.emplace(name);
+  }
+  return names;
+}
+
 }  // namespace
 
 Error read_connect_options(const Frame& connect, bool is_padded, StompClient& client) {
@@ -38,12 +49,26 @@ Error read_connect_options(const Frame& connect, bool is_padded, StompClient& cl
   if (client.client_id.empty() && !(client.sequence.empty() && client.key.empty()))
     return bad_option("sequence and key need a client-id, which a later connection must share");
   if (client.sequence.size() > kMaxAttributeNameBytes) return bad_option("the name of the sequence header is too long");
+  const auto epoch = number_up_to(UINT64_MAX, header("sequence-epoch", "0"));
+  if (!epoch || (*epoch != 0 && client.sequence.empty()))
+    return bad_option("sequence-epoch must be a whole number, and needs sequence");
+  client.sequence_epoch = *epoch;
+  const auto ttl = number_up_to(wire::kMaxKeyTtlMs, header("key-ttl", "0"));
+  if (!ttl || (*ttl != 0 && client.key.empty()))
+    return bad_option("key-ttl must be a number of milliseconds, and needs key");
+  client.key_ttl = std::chrono::milliseconds(*ttl);
+  std::optional<HeaderNames> strings = names_in(header("strings"));
+  if (!strings) return bad_option("strings must be the names of some of a SEND's headers, with commas");
+  client.strings = std::move(*strings);
   const auto conflate = number_up_to(1h / 1ms, header("conflate", "0"));
   if (!conflate) return bad_option("conflate must be a number of milliseconds, up to an hour");
   client.conflate = std::chrono::milliseconds(*conflate);
   const Bytes notices = header("notices", "false");
   if (notices != "true" && notices != "false") return bad_option("notices must be true or false");
   client.wants_notices = notices == "true";
+  const Bytes json_bodies = header("json-bodies", client.environment.reads_json_bodies() ? "true" : "false");
+  if (json_bodies != "true" && json_bodies != "false") return bad_option("json-bodies must be true or false");
+  client.has_json_bodies = json_bodies == "true";
   return wire::check_key_attributes(client.key);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
-// The headers by which a STOMP client asks for sequence numbers, keys, conflation, snapshots, leaves and replay.
+// The headers by which a STOMP client asks for sequence numbers, keys, strings, JSON bodies, conflation, snapshots,
+// leaves and replay.
 
 #include "gateway/stomp/stomp_client.h"
 

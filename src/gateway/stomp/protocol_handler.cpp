@@ -1,5 +1,6 @@
 #include "gateway/stomp/protocol_handler.h"
 
+#include "base/text.h"
 #include "gateway/stomp/attributes.h"
 #include "gateway/stomp/dialects.h"
 #include "gateway/stomp/options.h"
@@ -41,7 +42,8 @@ Error check_frame(const Frame& frame) {
     return error.code == Code::ok ? check_send_headers(frame) : error;
   }
   if (command == "SUBSCRIBE") return check_subscribe_headers(frame);
-  if (command == "UNSUBSCRIBE" || command == "ACK" || command == "DISCONNECT") return {};
+  if (command == "UNSUBSCRIBE") return check_unsubscribe_headers(frame);
+  if (command == "ACK" || command == "DISCONNECT") return {};
   if (command == "NACK")
     return {Code::invalid_request, "NACK is not supported: resume a durable subscription to get a message again"};
   return {Code::protocol_error, frame.is_connect() ? kConnectComesFirst : "that is not a STOMP command"};
@@ -128,8 +130,6 @@ void ProtocolHandler::read_frames() {
       waiting_ = std::move(*next);
       if (!waiting_) return;
       has_room_for_large_frame_ = false;
-      python_signs_.on_frame(*waiting_);
-      if (python_signs_.are_enough(/*owes_acks=*/false)) transport().end_heartbeats_with_nul();
     }
     // A connection that has failed gives no receipts, since it skips every frame but SEND.
     const Receipt receipt = client_.failure() ? Receipt{.frame = next_frame_} : receipt_of(*waiting_, next_frame_);
@@ -237,7 +237,10 @@ Result<Step> ProtocolHandler::connect(const Frame& frame) {
   if (!version) return Error{Code::protocol_error, "the supported versions of STOMP are 1.0, 1.1 and 1.2"};
   // Version 1.0 has no heartbeats, though a client that speaks several versions may offer them all the same.
   const bool is_v1_0 = version == Version::v1_0;
-  const auto heartbeats = Heartbeats::negotiate(is_v1_0 ? "0,0" : frame.find("heart-beat").value_or("0,0"), now_);
+  const std::optional<Heartbeats::Form> form = Heartbeats::form_for(frame, transport().is_websocket());
+  if (!form) return Error{Code::invalid_request, "heart-beat-as must be eol, or over plain TCP nul"};
+  const auto heartbeats =
+      Heartbeats::negotiate(is_v1_0 ? "0,0" : frame.find("heart-beat").value_or("0,0"), *form, now_);
   if (!heartbeats)
     return Error{Code::protocol_error, "heart-beat must be two numbers of milliseconds, such as 1000,1000"};
   if (is_admitted_ && (!place_ || client_.rank != wire::kNoRank)) {
@@ -249,8 +252,9 @@ Result<Step> ProtocolHandler::connect(const Frame& frame) {
   if (stage_ == Stage::awaiting_connect) {
     stage_ = Stage::authenticating;
     const Bytes passcode = frame.find("passcode").value_or(""), client_id = frame.find("client-id").value_or("");
-    client_.credential = is_v1_0 ? without_padding(passcode) : passcode;
+    client_.credential = first_word(passcode);
     client_.client_id = is_v1_0 ? without_padding(client_id) : client_id;
+    if (Error error = check_connect_headers(frame); error.code != Code::ok) return error;
     if (Error error = read_connect_options(frame, is_v1_0, client_); error.code != Code::ok) return error;
     client_.environment.authenticate(client_.credential, [this](const Error& error) {
       is_authenticated_ = error.code == Code::ok;
@@ -293,7 +297,7 @@ void ProtocolHandler::send_connected(Version version, const Heartbeats& heartbea
   stage_ = Stage::connected;
   client_.version = version;
   heartbeats_ = heartbeats;
-  if (heartbeats_.send_due() != kNever) transport().expect_heartbeats();
+  if (heartbeats_.send_due() != kNever) transport().expect_heartbeats(heartbeats_.bytes());
   decoder_ = Decoder(client_.version, kFrameLimits);
   const std::string name(kVersionNames[raw(version)]);
   const Frame connected{"CONNECTED",
@@ -312,9 +316,13 @@ Result<Step> ProtocolHandler::send(const Frame& frame, const Receipt& receipt) {
   if (publisher_->ended()) return publisher_->ending();
   if (publisher_->room() != Queued::yes) return Step::wait;
   if (client_.environment.are_buffers_full() && !unanswered_.empty()) return Step::wait;
-  make_event(frame, event_);
+  make_event(frame, event_, client_.strings);
+  const Error unreadable = client_.has_json_bodies ? add_json_fields(frame, event_) : Error{};
   native_client_->wake();
-  publisher_->publish(event_.bytes());
+  if (unreadable.code == Code::ok)
+    publisher_->publish(event_.bytes());
+  else
+    publisher_->refuse(unreadable, 0);
   if (event_.bytes().size() > kSpareBytes) std::exchange(event_, Event());  // Assigning would keep the memory.
   unanswered_.push_back(client_.reserve_receipt(receipt));
   client_.environment.count(Counter::event_taken);
@@ -346,7 +354,9 @@ void ProtocolHandler::open_publisher() {
        .on_status = [this](const ConnectionStatus&) { client_.environment.wake(); },
        .on_ended = on_ended,
        .sequence = client_.sequence,
-       .key = client_.key});
+       .key = client_.key,
+       .sequence_epoch = client_.sequence_epoch,
+       .key_ttl = client_.key_ttl});
 }
 
 /// A borrowed name is lent again, unless somebody else has it or the cluster had no room to make it.
@@ -452,7 +462,6 @@ Instant ProtocolHandler::check_timers() {
 
   const bool is_heartbeat_due = now_ >= heartbeats_.send_due();
   if (is_heartbeat_due && transport().written() == written_before_ && transport().backlog() == 0) {
-    if (python_signs_.are_enough(subscriptions_.expect_acks())) transport().end_heartbeats_with_nul();
     transport().send_heartbeat();
   }
   if (transport().written() != written_before_ || is_heartbeat_due) heartbeats_.on_sent(now_);

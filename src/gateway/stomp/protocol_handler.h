@@ -1,7 +1,6 @@
 #pragma once
 
 #include "gateway/stomp/heartbeats.h"
-#include "gateway/stomp/python_client.h"
 #include "gateway/stomp/read_ahead.h"
 #include "gateway/stomp/subscriptions.h"
 
@@ -113,7 +112,6 @@ class ProtocolHandler {
   Instant unread_ack_deadline_ = kNever;
   std::deque<PendingReceipt> ack_receipts_;
   Heartbeats heartbeats_;
-  PythonClientSigns python_signs_;
   std::uint64_t written_before_ = 0;
   Receipt disconnect_receipt_;
 

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/client/answers.h"
 #include "tests/support/client_harness.h"
 #include "tests/support/known_issue.h"
 
@@ -35,6 +36,7 @@ struct Gateway {
   Environment::OnRank on_rank;    ///< Kept here while etcd is slow.
 };
 
+const wire::Welcome kWelcome{"a1", 0, 100'000'000, {}, wire::kClientVersions.newest};
 constexpr Bytes kUpgrade =
     "GET / HTTP/1.1\r\nHost: h\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
     "Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n";
@@ -50,7 +52,7 @@ class Caller final : private Environment {
   explicit Caller(Gateway& gateway, Bytes headers = "client-id:desk\naccept-version:1.2") : gateway_(gateway) {
     if (gateway.uses_websockets) protocol.on_received(kUpgrade, gateway.now);
     send(fmt::format("{}\n{}", gateway.connect_command, headers));
-    say(0, wire::Welcome{"a1", 0, 100'000'000}, wire::Reply{1, "{}"});
+    say(0, kWelcome, wire::Reply{1, "{}"});
     heard(0);
   }
 
@@ -129,7 +131,7 @@ class Caller final : private Environment {
     const std::string durable = name.empty() ? "" : fmt::format("\nactivemq.subscriptionName:{}", name);
     send(fmt::format("SUBSCRIBE\nid:{}\ndestination:*\nack:{}{}", id, ack, durable));
     const std::size_t client = clients_.size() - 1;
-    say(client, wire::Welcome{"a1", 0, 100'000'000}, wire::Opened{1, kLog});
+    say(client, kWelcome, wire::Opened{1, kLog});
     say(client, wire::Answered{1, 1});
     heard(client);
     read();
@@ -211,7 +213,7 @@ TEST_F(Stomp, WithoutAcksAMessageIsStillConfirmedThoughTheClientMayNeverReadIt) 
   caller.deliver(session, 1);
   caller.say(session, wire::Checkpoint{7});
   caller.read();
-  EXPECTED_TO_FAIL(EXPECT_THAT(caller.heard(session), IsEmpty()));
+  EXPECTED_TO_FAIL(EXPECT_THAT(caller.heard(session), IsEmpty()), "confirm 7");
 }
 
 TEST_F(Stomp, AMessageIsConfirmedOnlyOnceTheClientsMachineHasIt) {
@@ -278,8 +280,7 @@ TEST_F(Stomp, MessagesThatWereAcknowledgedBetweenTwoCheckpointsDoNotComeAgain) {
   for (const std::uint64_t next : {1, 2, 3}) {
     Caller caller(gateway);
     caller.send("SUBSCRIBE\nid:1\ndestination:*\nack:client-individual\nactivemq.subscriptionName:s");
-    caller.say(1, wire::Welcome{"a1", 0, 100'000'000},
-               wire::Opened{.channel = 1, .log = kLog, .takes_bookmark = true, .bookmark = bookmark});
+    caller.say(1, kWelcome, wire::Opened{.channel = 1, .log = kLog, .bookmark = bookmark});
     for (const std::uint64_t number : {1, 2, 3, 4, 5}) caller.deliver(1, number);
     caller.say(1, wire::Checkpoint{7});
     ASSERT_EQ(caller.read().at(1), fmt::format("MESSAGE p:{}", next));
@@ -301,8 +302,7 @@ TEST_F(Stomp, ADisconnectGetsItsReceiptOnlyIfTheWholeBookmarkIsSaved) {
   const auto last_frames = [this](Bytes earlier_bookmark, Code answer) {
     Caller caller(gateway);
     caller.send("SUBSCRIBE\nid:1\ndestination:*\nack:client\nactivemq.subscriptionName:s");
-    caller.say(1, wire::Welcome{"a1", 0, 100'000'000},
-               wire::Opened{.channel = 1, .log = kLog, .takes_bookmark = true, .bookmark = earlier_bookmark});
+    caller.say(1, kWelcome, wire::Opened{.channel = 1, .log = kLog, .bookmark = earlier_bookmark});
     for (const std::uint64_t number : {1, 2}) caller.deliver(1, number);
     caller.read();
     caller.send("ACK\nid:p\\c1 1");
@@ -322,7 +322,7 @@ TEST_F(Stomp, MessagesThatNeedNoAckAreBookmarkedOnceTheyHaveReachedAClientThatIs
   for (const bool hangs_up : {false, true}) {
     Caller caller(gateway);
     caller.send("SUBSCRIBE\nid:1\ndestination:*\nactivemq.subscriptionName:s");
-    caller.say(1, wire::Welcome{"a1", 0, 100'000'000}, wire::Opened{.channel = 1, .log = kLog, .takes_bookmark = true});
+    caller.say(1, kWelcome, wire::Opened{.channel = 1, .log = kLog});
     caller.say(1, wire::Answered{1, 1});
     caller.deliver(1, 1);
     caller.send("UNSUBSCRIBE\nid:1");
@@ -354,7 +354,7 @@ TEST_F(Stomp, ASendWaitsForADurableSubscribeThatTheClientHasAlreadyLeft) {
   caller.send("SEND\ndestination:d");
   caller.say(0, wire::Opened{1, kLog});
   EXPECT_THAT(caller.heard(0), Not(Contains(StartsWith("publish"))));
-  caller.say(1, wire::Welcome{"a1", 0, 100'000'000}, wire::Opened{1, kLog});
+  caller.say(1, kWelcome, wire::Opened{1, kLog});
   caller.say(1, wire::Answered{1, 1});
   EXPECT_THAT(caller.heard(0), Contains(StartsWith("publish")));
 }
@@ -362,7 +362,7 @@ TEST_F(Stomp, ASendWaitsForADurableSubscribeThatTheClientHasAlreadyLeft) {
 TEST_F(Stomp, ASendDoesNotWaitForTheClientToReadASubscriptionThatItHasLeft) {
   Caller caller(gateway);
   caller.send("SUBSCRIBE\nid:1\ndestination:*\nactivemq.subscriptionName:s");
-  caller.say(1, wire::Welcome{"a1", 0, 100'000'000}, wire::Opened{.channel = 1, .log = kLog, .takes_bookmark = true});
+  caller.say(1, kWelcome, wire::Opened{.channel = 1, .log = kLog});
   caller.deliver(1, 1);
   caller.send("UNSUBSCRIBE\nid:1");
   caller.send("SEND\ndestination:d");
@@ -377,7 +377,7 @@ TEST_F(Stomp, ASendDoesNotWaitForTheClientToReadASubscriptionThatItHasLeft) {
 TEST_F(Stomp, ASendWaitsForTheClientToReadTheBacklogOfAnotherSelector) {
   Caller caller(gateway);
   caller.send("SUBSCRIBE\nid:1\ndestination:*\nactivemq.subscriptionName:s");
-  caller.say(1, wire::Welcome{"a1", 0, 100'000'000}, wire::Opened{.channel = 1, .log = kLog, .takes_bookmark = true});
+  caller.say(1, kWelcome, wire::Opened{.channel = 1, .log = kLog});
   caller.say(1, wire::Listed{1, {1}, {"price > 1"}});
   caller.deliver(1, 1);
   caller.say(1, wire::Checkpoint{7});  // The SUBSCRIBE takes effect once this is confirmed.
@@ -398,7 +398,7 @@ TEST_F(Stomp, ASendWaitsForTheClientToReadTheBacklogOfAnotherSelector) {
 TEST_F(Stomp, ASendDoesNotWaitForTheBacklogOfASubscriptionThatIsResumedAsItWas) {
   Caller caller(gateway);
   caller.send("SUBSCRIBE\nid:1\ndestination:*\nselector:price > 1\nactivemq.subscriptionName:s");
-  caller.say(1, wire::Welcome{"a1", 0, 100'000'000}, wire::Opened{1, kLog});
+  caller.say(1, kWelcome, wire::Opened{1, kLog});
   caller.say(1, wire::Listed{1, {1}, {"price > 1"}});
   caller.deliver(1, 1);
   caller.say(1, wire::Checkpoint{7});
@@ -411,9 +411,7 @@ TEST_F(Stomp, ASendDoesNotWaitForTheBacklogOfASubscriptionThatIsResumedAsItWas) 
 /// The change that resumes it is never answered, as when a site is down. One message comes.
 void resume_during_an_outage(Caller& caller, const std::string& mode) {
   caller.send("SUBSCRIBE\nid:1\ndestination:*\nactivemq.subscriptionName:s\nack:" + mode);
-  wire::Welcome welcome{"a1", 0, 100'000'000};
-  welcome.version = 2;
-  caller.say(1, welcome, wire::Opened{.channel = 1, .log = kLog, .takes_bookmark = true});
+  caller.say(1, kWelcome, wire::Opened{.channel = 1, .log = kLog});
   caller.say(1, wire::Listed{1, {1}, {"TRUE"}});
   caller.deliver(1, 1);
   caller.read();
@@ -457,7 +455,7 @@ TEST_F(Stomp, AnEventWithoutADestinationIsNeverGivenOneThatItDoesNotMatch) {
 TEST_F(Stomp, ASubscriptionThatWaitsForItsBookmarkHoldsNoUnacknowledgedMessages) {
   Caller caller(gateway);
   caller.send("SUBSCRIBE\nid:1\ndestination:*\nack:client\nactivemq.subscriptionName:s");
-  caller.say(1, wire::Welcome{"a1", 0, 100'000'000}, wire::Opened{.channel = 1, .log = kLog, .takes_bookmark = true});
+  caller.say(1, kWelcome, wire::Opened{.channel = 1, .log = kLog});
   for (std::uint64_t number = 1; number <= 500; ++number) caller.deliver(1, number);
   caller.say(1, wire::Checkpoint{7});
   caller.read_all();
@@ -468,17 +466,6 @@ TEST_F(Stomp, ASubscriptionThatWaitsForItsBookmarkHoldsNoUnacknowledgedMessages)
   EXPECT_LT(caller.protocol.buffered_bytes(), held / 10);
   EXPECT_THAT(caller.heard(1), Not(Contains("confirm 7")));
   EXPECT_EQ(caller.bookmark_left(1), "p:1\n");
-}
-
-TEST_F(Stomp, ADisconnectDoesNotWaitForABrokerThatKnowsNoBookmarks) {
-  Caller caller(gateway);
-  const auto session = caller.subscribe("1", "s", "client");
-  for (const std::uint64_t number : {1, 2}) caller.deliver(session, number);
-  caller.read();
-  caller.send("ACK\nid:p\\c1 1");
-  caller.send("DISCONNECT\nreceipt:bye");
-  caller.pass(1s);
-  EXPECT_EQ(caller.read(), Lines{"RECEIPT bye"});
 }
 
 TEST_F(Stomp, ADurableSubscriptionThatIsClosingIsWaitedForAtTheLimit) {
@@ -569,7 +556,7 @@ TEST_F(Stomp, DurableSubscriptionsOpenTogetherButAnswerInOrderUpToARefusal) {
   caller.read();
   for (const int number : {1, 2, 3, 4}) {
     caller.send(fmt::format("SUBSCRIBE\nid:{0}\ndestination:*\ndurable:true\nreceipt:{0}", number));
-    caller.say(number, wire::Welcome{"a1", 0, 100'000'000});
+    caller.say(number, kWelcome);
   }
   for (const int number : {4, 2}) {
     caller.say(number, wire::Opened{1, kLog});
@@ -590,7 +577,7 @@ TEST_F(Stomp, ADurableSubscriptionMayEndWhileItsOutputIsHeld) {
   caller.read();
   for (const int number : {1, 2, 3}) {
     caller.send(fmt::format("SUBSCRIBE\nid:{0}\ndestination:*\ndurable:true\nreceipt:{0}", number));
-    caller.say(number, wire::Welcome{"a1", 0, 100'000'000}, wire::Opened{1, kLog});
+    caller.say(number, kWelcome, wire::Opened{1, kLog});
   }
   caller.deliver(3, 1);
   EXPECT_EQ(caller.read(), Lines{"MESSAGE p:1"});
@@ -608,7 +595,7 @@ TEST_F(Stomp, MissedMessagesAndADisconnectDoNotWaitForEverForAnEarlierSubscripti
   caller.read();
   for (const int number : {1, 2}) {
     caller.send(fmt::format("SUBSCRIBE\nid:{0}\ndestination:*\ndurable:true\nack:client\nreceipt:{0}", number));
-    caller.say(number, wire::Welcome{"a1", 0, 100'000'000}, wire::Opened{1, kLog});
+    caller.say(number, kWelcome, wire::Opened{1, kLog});
   }
   caller.deliver(2, 1);
   EXPECT_EQ(caller.read(), Lines{"MESSAGE p:1"});
@@ -622,7 +609,7 @@ TEST_F(Stomp, AnErrorThatEndsASessionOrAPublisherNamesItsFrame) {
     Caller caller(gateway);
     caller.send(client == 0 ? "SEND\ndestination:d\nreceipt:r"
                             : "SUBSCRIBE\nid:1\ndestination:*\ndurable:true\nreceipt:r");
-    if (client == 1) caller.say(1, wire::Welcome{"a1", 0, 100'000'000});
+    if (client == 1) caller.say(1, kWelcome);
     caller.say(client, wire::Ended{1, Code::forbidden});
     EXPECT_THAT(caller.protocol.transport().output().view(), testing::HasSubstr("receipt-id:r\n"));
     EXPECT_EQ(caller.read(), (Lines{"CONNECTED ", "ERROR forbidden"}));
@@ -633,7 +620,7 @@ TEST_F(Stomp, ARefusedSubscribeDeletesOnlyASessionThatItHasMade) {
   for (const bool resumed : {false, true}) {
     Caller caller(gateway);
     caller.send("SUBSCRIBE\nid:1\ndestination:*\ndurable:true");
-    caller.say(1, wire::Welcome{"a1", 0, 100'000'000}, wire::Opened{.channel = 1, .log = kLog, .resumed = resumed});
+    caller.say(1, kWelcome, wire::Opened{.channel = 1, .log = kLog, .resumed = resumed});
     caller.heard(1);
     caller.say(1, wire::Refused{1, 1, 1, Code::quota_exceeded, "too many"}, wire::Answered{1, 1});
     EXPECT_THAT(caller.heard(1), Contains(testing::HasSubstr("erase")).Times(resumed ? 0 : 1));
@@ -669,6 +656,7 @@ TEST_F(Stomp, AChangeThatWaitsForAcksHoldsUpNoReceipt) {
   caller.send("ACK\nid:p\\c1 1\nreceipt:ack");
   caller.say(0, wire::Opened{1, kLog});
   caller.say(0, wire::Answered{1, 1});
+  caller.say(session, wire::BookmarkSaved{1, 1});
   EXPECT_EQ(caller.read(), (Lines{"RECEIPT send", "RECEIPT ack"}));
 }
 
@@ -699,6 +687,7 @@ TEST_F(Stomp, AcksPassTheFramesThatWaitForAnEarlierSend) {
   caller.say(0, wire::Answered{1, 1});
   caller.say(session, wire::Answered{1, 2});
   caller.say(0, wire::Answered{1, 2});
+  caller.say(session, wire::BookmarkSaved{1, 1});
   EXPECT_EQ(caller.read(), (Lines{"RECEIPT 1", "RECEIPT 2", "RECEIPT 3", "RECEIPT 4"}));
 }
 
@@ -796,9 +785,7 @@ TEST_F(Stomp, AnAcksReceiptWaitsUntilThePositionIsSaved) {
   for (const Code outcome : {Code::ok, Code::disk_full}) {
     Caller caller(gateway);
     caller.send("SUBSCRIBE\nid:1\ndestination:*\nack:client\nactivemq.subscriptionName:s");
-    wire::Welcome welcome{"a1", 0, 100'000'000};
-    welcome.version = 2;
-    caller.say(1, welcome, wire::Opened{.channel = 1, .log = kLog, .takes_bookmark = true});
+    caller.say(1, kWelcome, wire::Opened{.channel = 1, .log = kLog});
     for (const std::uint64_t number : {1, 2, 3}) caller.deliver(1, number);
     caller.read();
     caller.send("ACK\nid:p:2 1\nreceipt:ack");
@@ -816,9 +803,7 @@ TEST_F(Stomp, AnAcksReceiptWaitsUntilThePositionIsSaved) {
 TEST_F(Stomp, TheReceiptOfAnAckThatSkipsAMessageSaysThatItIsNotSaved) {
   Caller caller(gateway);
   caller.send("SUBSCRIBE\nid:1\ndestination:*\nack:client-individual\nactivemq.subscriptionName:s");
-  wire::Welcome welcome{"a1", 0, 100'000'000};
-  welcome.version = 2;
-  caller.say(1, welcome, wire::Opened{.channel = 1, .log = kLog, .takes_bookmark = true});
+  caller.say(1, kWelcome, wire::Opened{.channel = 1, .log = kLog});
   for (const std::uint64_t number : {1, 2, 3, 4}) caller.deliver(1, number);
   for (const int number : {2, 4}) {
     caller.read();
@@ -836,9 +821,7 @@ TEST_F(Stomp, TheReceiptOfAnAckThatSkipsAMessageSaysThatItIsNotSaved) {
 TEST_F(Stomp, AnAcksReceiptDoesNotWaitForFurtherAcks) {
   Caller caller(gateway);
   caller.send("SUBSCRIBE\nid:1\ndestination:*\nack:client\nactivemq.subscriptionName:s");
-  wire::Welcome welcome{"a1", 0, 100'000'000};
-  welcome.version = 2;
-  caller.say(1, welcome, wire::Opened{.channel = 1, .log = kLog, .takes_bookmark = true});
+  caller.say(1, kWelcome, wire::Opened{.channel = 1, .log = kLog});
   for (std::uint64_t number = 1; number <= 10'020; ++number) {
     caller.deliver(1, number, number > 10'000 ? 100'000 : 1);
     caller.read();
@@ -976,56 +959,31 @@ TEST_F(Stomp, InVersionOneAnAckMayCarryAnIdOfItsOwn) {
   EXPECT_EQ(caller.heard(session), Lines{"confirm 7"});
 }
 
-/// A client may wait for one interval and a half, and some misread two heartbeats that have gathered meanwhile.
-TEST_F(Stomp, OnlyPythonsClientGetsANulAfterEachHeartbeat) {
-  const auto after_heartbeats = [this](Bytes command, Bytes connect, Bytes subscribe) {
+TEST_F(Stomp, TheFirstFrameDecidesWhatAHeartbeatIs) {
+  const auto after_heartbeats = [this](Bytes command, Bytes connect) {
     gateway.connect_command = command;
     Caller caller(gateway, connect);
-    caller.send(fmt::format("SUBSCRIBE\n{}", subscribe));
     caller.read();
     std::string output;
     for (int count = 0; count < 2; ++count) output += caller.bytes_after(4s);
     caller.protocol.transport().send("RECEIPT");
     return output + caller.bytes_after(0s);
   };
-  constexpr Bytes kConnect = "accept-version:1.2\nheart-beat:0,4000", kSubscribe = "ack:auto\ndestination:*\nid:1";
-  EXPECT_EQ(after_heartbeats("STOMP", kConnect, kSubscribe), Bytes("\n\0\n\0RECEIPT", 11));
-  EXPECT_EQ(after_heartbeats("STOMP", "accept-version:1.2", kSubscribe), "RECEIPT\n");
-  EXPECT_EQ(after_heartbeats("CONNECT", kConnect, kSubscribe), "\n\nRECEIPT");
-  EXPECT_EQ(after_heartbeats("STOMP", "accept-version:1.1,1.2\nheart-beat:0,4000", kSubscribe), "\n\nRECEIPT");
-  EXPECT_EQ(after_heartbeats("STOMP", "heart-beat:0,4000\naccept-version:1.2", kSubscribe), "\n\nRECEIPT");
-  EXPECT_EQ(after_heartbeats("STOMP", kConnect, "destination:*\nid:1"), "\n\nRECEIPT");
-  EXPECT_EQ(after_heartbeats("STOMP", kConnect, "id:1\ndestination:*\nack:auto"), "\n\nRECEIPT");
-}
-
-TEST_F(Stomp, PythonsClientGetsTheNulAfterHeartbeatsThatCameBeforeItSubscribed) {
-  gateway.connect_command = "STOMP";
-  Caller caller(gateway, "accept-version:1.2\nheart-beat:0,4000");
-  caller.read();
-  for (int count = 0; count < 2; ++count) {
-    caller.pass(4s);
-    caller.protocol.transport().output().clear();
-  }
-  caller.send("SUBSCRIBE\nack:auto\ndestination:*\nid:1");
-  caller.say(1, wire::Welcome{"a1", 0, 100'000'000}, wire::Opened{1, kLog});
-  caller.deliver(1, 1);
-  EXPECT_EQ(caller.protocol.transport().output().view().at(0), '\0');
-}
-
-TEST_F(Stomp, PythonsClientWithConnectGetsTheNulWhileItOwesAnAck) {
-  Caller caller(gateway, "accept-version:1.2\nclient-id:desk\nheart-beat:0,4000");
-  caller.send("SUBSCRIBE\nack:client\nactivemq.subscriptionName:s\ndestination:*\nid:1");
-  caller.say(1, wire::Welcome{"a1", 0, 100'000'000}, wire::Opened{1, kLog});
-  caller.deliver(1, 1);
-  caller.read();
-  for (int count = 0; count < 2; ++count) {
-    EXPECT_EQ(caller.bytes_after(4s), Bytes("\n\0", 2));
-    caller.send("ACK\nid:p:1 1");
+  const std::string sorted = "accept-version:1.2\nheart-beat:0,4000";
+  constexpr Bytes kWithNuls("\n\0\n\0RECEIPT", 11), kWithLineFeeds = "\n\nRECEIPT", kWithNone = "RECEIPT\n";
+  EXPECT_EQ(after_heartbeats("STOMP", sorted), kWithNuls);
+  EXPECT_EQ(after_heartbeats("STOMP", "accept-version:1.2"), kWithNone);
+  EXPECT_EQ(after_heartbeats("CONNECT", sorted), kWithNone);
+  for (const Bytes command : {"STOMP", "CONNECT"}) {
+    EXPECT_EQ(after_heartbeats(command, "accept-version:1.1,1.2\nheart-beat:0,4000"), kWithLineFeeds);
+    EXPECT_EQ(after_heartbeats(command, "heart-beat:0,4000\naccept-version:1.2"), kWithLineFeeds);
+    EXPECT_EQ(after_heartbeats(command, sorted + "\nheart-beat-as:eol"), kWithLineFeeds);
+    EXPECT_EQ(after_heartbeats(command, "heart-beat-as:nul\n" + sorted), kWithNuls);
   }
 }
 
 TEST_F(Stomp, HeartbeatsComeAtTheAgreedRate) {
-  Caller caller(gateway, "accept-version:1.2\nheart-beat:0,4000");
+  Caller caller(gateway, "accept-version:1.1,1.2\nheart-beat:0,4000");
   std::string output;
   for (Duration waited = 100ms; waited <= 7500ms; waited += 100ms) {
     caller.pass(100ms);
@@ -1160,7 +1118,7 @@ TEST_F(Stomp, AConnectionWithUnsavedSendsStillKeepsItsPlaceThroughAnOutage) {
   caller.protocol.transport().on_hung_up();
   caller.turn();
   for (int wait = 0; wait < 4; ++wait) caller.pass(kCloseTimeout);
-  EXPECTED_TO_FAIL(EXPECT_TRUE(caller.protocol.is_over()));
+  EXPECTED_TO_FAIL(EXPECT_TRUE(caller.protocol.is_over()), "Actual: false");
 }
 
 void send_and_leave_during_an_outage(Caller& caller) {
@@ -1273,7 +1231,7 @@ TEST_F(Stomp, TheStreamKeepsHearingOfASendThatTheGatewayHoldsBack) {
 
     caller.say(session, wire::Answered{1, 2});
     if (is_behind_a_waiting_frame) {
-      caller.say(session + 1, wire::Welcome{"a1", 0, 100'000'000}, wire::Opened{1, kLog});
+      caller.say(session + 1, kWelcome, wire::Opened{1, kLog});
       caller.say(session + 1, wire::Answered{1, 1});
     }
     EXPECT_EQ(caller.events_taken, 1u);
@@ -1293,7 +1251,7 @@ TEST_F(Stomp, ASendWhoseNameIsRefusedWhileItIsHeldBackDoesNotCancelTheFramesBefo
     caller.say(0, wire::Ended{1, refusal});
     for (const std::size_t session : {1, 2}) {
       ASSERT_FALSE(caller.protocol.has_failed());
-      caller.say(session, wire::Welcome{"a1", 0, 100'000'000}, wire::Opened{1, kLog});
+      caller.say(session, kWelcome, wire::Opened{1, kLog});
       caller.say(session, wire::Answered{1, 1});
     }
     for (const std::size_t session : {1, 2}) caller.say(session, wire::Ended{1, Code::closed});
@@ -1323,7 +1281,7 @@ TEST_F(Stomp, ASendIsPublishedThoughTheSubscriptionBeforeItIsTakenAwayButNotIfTh
     Caller caller(gateway);
     caller.send("SUBSCRIBE\nid:1\ndestination:*\nactivemq.subscriptionName:s");
     caller.send("SEND\ndestination:d\nreceipt:r");
-    caller.say(1, wire::Welcome{"a1", 0, 100'000'000});
+    caller.say(1, kWelcome);
     if (that.was_opened) caller.say(1, wire::Opened{1, kLog});
     caller.say(1, wire::Ended{1, that.ending});
     ASSERT_EQ(caller.events_taken, that.published) << name_of(that.ending);

@@ -75,7 +75,9 @@ Result<std::unique_ptr<SessionAdapter>> SessionAdapter::open(StompClient& client
        .conflate = client.conflate,
        .from = std::move(opening.from),
        .snapshot_bytes = kMostSnapshotBytes,
-       .on_caught_up = on_caught_up});
+       .on_caught_up = on_caught_up,
+       // Its SUBSCRIBE always gives the one filter that a durable subscription has.
+       .gap_filters = opening.accept_gap && adapter->is_durable() ? 1u : 0u});
   if (adapter->is_durable())
     adapter->session_->call_when_spared([self](const Delivery& spared) {
       self->defer([self, id = fmt::format("{}:{}", spared.publisher, spared.number)] { self->acks_.on_spared(id); },
@@ -145,7 +147,7 @@ void SessionAdapter::save_acks() {
   if (is_paused_ && acks_.outstanding() >= kPauseAtUnacknowledged) return on_acks_saved(finished, /*is_saved=*/false);
   if (is_saving_acks_) return;
   if (session_->ended()) return on_acks_saved(finished, session_->ending().code == Code::closed);
-  if (!session_->takes_bookmark()) return on_acks_saved(finished, /*is_saved=*/false);
+  if (!session_->search.ever_opened) return on_acks_saved(finished, /*is_saved=*/false);
   is_saving_acks_ = true;
   Bookmark::Encoded bookmark = acks_.consumed().encode_with(consumed_earlier_);
   session().save_bookmark(
@@ -288,7 +290,7 @@ void SessionAdapter::close_unconfirmed() {
   abandon_at_ = kNever;
   // A client whose connection has failed may have thrown away the messages that need no ACK.
   const bool may_be_unread = acks_.mode() == AckMode::automatic && (client_.failure() || client_.transport.is_closed());
-  if (may_be_unread || acks_.consumed().empty() || !session_->takes_bookmark()) return on_ended({{Code::closed}});
+  if (may_be_unread || acks_.consumed().empty() || !session_->search.ever_opened) return on_ended({{Code::closed}});
   has_left_bookmark_ = true;
   acks_.give_up();  // The broker's answer is not read for as long as such memory fills the tenant's buffers.
   session().close_at(acks_.consumed().encode_with(consumed_earlier_));

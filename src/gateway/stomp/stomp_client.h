@@ -48,6 +48,8 @@ class Environment {
   virtual Result<std::unique_ptr<NativeClient>> dial(ClientOptions options) = 0;
   /// For the `session` header of CONNECTED, without which some clients do not go on.
   virtual std::string make_connection_id() = 0;
+  /// The default of CONNECT's header `json-bodies`.
+  virtual bool reads_json_bodies() const { return false; }
   /// Asks for ProtocolHandler::advance() to be called soon.
   virtual void wake() = 0;
   /// Whether the client has sent bytes that have yet to be passed to ProtocolHandler::on_received().
@@ -120,8 +122,11 @@ class StompClient {
   Version version = Version::v1_0;
   std::string client_id, credential;
   std::string sequence;  ///< The header of a SEND that holds its sequence number, if CONNECT named one.
-  std::string key;       ///< The headers of its key, likewise.
-  std::chrono::milliseconds conflate{};
+  std::uint64_t sequence_epoch = 0;
+  std::string key;               ///< The headers of its key, likewise.
+  HeaderNames strings;           ///< The headers of a SEND that are never read as a number or a boolean.
+  bool has_json_bodies = false;  ///< The fields of its SENDs' bodies are attributes too.
+  std::chrono::milliseconds key_ttl{}, conflate{};
   bool wants_notices = false;  ///< It is told when a subscription is waiting, and when a durable one has caught up.
   wire::Rank rank = wire::kNoRank;  ///< Its place among the connections of its client-id, if it has one.
   /// The memory reserved for subscriptions, and for pending receipts.

@@ -69,19 +69,17 @@ void Transport::trim() {
 }
 
 void Transport::send(Bytes frame) {
-  if (std::exchange(ends_heartbeats_, false) && has_bare_heartbeat_) send_message(Bytes("\0", 1));
-  if (owes_line_feed_) send_heartbeat();
-  has_bare_heartbeat_ = false;
+  if (std::exchange(owes_line_feed_, false)) send_message("\n");
   send_message(frame);
+  if (kind_ == Kind::websocket) return;
   // The standard only allows a line feed here, but PHP's client drops whatever byte follows a frame.
-  owes_line_feed_ = kind_ != Kind::websocket;
-  if (owes_line_feed_ && !has_heartbeats_) send_heartbeat();
+  owes_line_feed_ = !heartbeat_.empty();
+  if (!owes_line_feed_) send_message("\n");
 }
 
 void Transport::send_heartbeat() {
   owes_line_feed_ = false;
-  has_bare_heartbeat_ = !ends_heartbeats_;
-  send_message(ends_heartbeats_ ? Bytes("\n\0", 2) : "\n");
+  send_message(heartbeat_);
 }
 
 void Transport::send_message(Bytes message) {

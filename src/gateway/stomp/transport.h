@@ -32,12 +32,8 @@ class Transport {
   void send(Bytes frame);
   void send_heartbeat();
   /// From now on the line feed after a frame waits for the next frame, and a heartbeat takes its place. Otherwise a
-  /// client that reads it late would take it for a second heartbeat.
-  void expect_heartbeats() { has_heartbeats_ = true; }
-  /// stomp.py takes two line feeds that it reads together for a frame, and discards all up to the next NUL. But it
-  /// counts a line feed and a NUL as a heartbeat. So until the next frame each heartbeat has one, and so has any run
-  /// that is still open then.
-  void end_heartbeats_with_nul() { ends_heartbeats_ = has_heartbeats_ && !is_websocket(); }
+  /// client that reads it late would take it for a second heartbeat. The bytes must outlive the transport.
+  void expect_heartbeats(Bytes heartbeat) { heartbeat_ = heartbeat; }
   void close();
 
   /// Throws away the input, and the output too if there is more than a client that reads would have left.
@@ -71,9 +67,8 @@ class Transport {
   websocket::Status status_ = websocket::Status::normal;
   std::uint64_t written_ = 0, delivered_ = 0;
   bool has_hung_up_ = false, is_closed_ = false;
-  bool has_heartbeats_ = false, owes_line_feed_ = false;
-  bool ends_heartbeats_ = false;
-  bool has_bare_heartbeat_ = false;  ///< The output ends with a line feed.
+  bool owes_line_feed_ = false;
+  Bytes heartbeat_;  ///< Empty if none is sent.
 };
 
 }  // namespace weir::stomp

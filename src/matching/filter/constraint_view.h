@@ -30,7 +30,7 @@ struct ConstraintView {
 
   /// The attribute's value, if the event has one of the type that the facet needs.
   std::optional<Value> value_in(const EventView& event) const;
-  bool holds_in(const EventView& event) const { return holds(value_in(event)); }
+  bool holds_in(const EventView& event) const;
   bool holds(const std::optional<Value>& value) const;
   bool admits(Key key) const;
 

@@ -8,6 +8,7 @@
 #include "matching/filter/constraint_view.h"
 #include "matching/filter/expression.h"
 #include "matching/filter/like.h"
+#include "matching/filter/loosening.h"
 #include "matching/filter/program.h"
 
 namespace weir {
@@ -22,6 +23,11 @@ constexpr std::uint64_t kBytesOfAKey = 160;
 /// The index also multiplies a term's small sets out, into at most kMaxRows rows.
 constexpr std::uint64_t kBytesOfARow = 48, kMaxRows = 64;
 constexpr std::uint64_t kBytesOfAConstraint = 32;
+/// A test with constants of its own is a point in a tree, with a dimension for each name.
+constexpr std::uint64_t kBytesOfAPoint = 128, kBytesOfADimension = 48;
+/// The bit table keeps a test for each piece of a pattern, and for each member of a list that the terms may lack.
+constexpr std::uint64_t kBytesOfAPiece = 128, kBytesOfAMember = 64;
+constexpr std::size_t kMostMembersWithBitmaps = 512;
 /// Compiling takes a nanosecond or two for each key or constraint that it handles. Each one beyond this many counts as
 /// a byte.
 constexpr std::size_t kOrdinarilyHandled = 2048;
@@ -35,6 +41,8 @@ constexpr Work kWorkOfAConstraint = 5, kWorkOfAStep = 15, kWorkToPrepareASearch 
 /// Few events reach any one selective filter, so its quota counts only a fraction of an ordinary amount of work. If a
 /// tenant's filters are not as selective as they look, the edge notices as it matches them.
 constexpr Work kOrdinaryWork = 1024, kSelectiveDiscount = 64;
+/// Simple negations are decided for hundreds of events at once, so this much of their work counts only an eighth.
+constexpr Work kWorkOfNegations = 16'384;
 
 /// Each name in an expression is looked up by itself, and the remainder of two doubles can take hundreds of steps.
 Work work_of_node(ExpressionNode node) {
@@ -47,6 +55,50 @@ Work work_of_node(ExpressionNode node) {
 bool rules_events_out(const ConstraintView& constraint) {
   if (constraint.facet == Facet::presence || constraint.facet == Facet::boolean) return false;
   return !constraint.keys.empty() || constraint.interval != Interval{};
+}
+
+/// What the bit table and the trees of constants make of some steps.
+struct InBitTable {
+  std::uint64_t bytes = 0;
+  bool needs_a_tree = false;        ///< Every event that passes has passed a test that is in a tree.
+  bool has_only_negations = false;  ///< And bitmaps decide them all.
+};
+
+bool is_simple_negation(const Step& test) {
+  constexpr std::size_t kMostMembers = 128, kMostBytes = 64;
+  if (!test.negated || is_expression(test.attribute)) return false;
+  if (test.op != Op::like) return test.op == Op::member && Members(test).size() <= kMostMembers;
+  Bytes piece = test.operand;
+  if (piece.starts_with(kAnyRun)) piece.remove_prefix(1);
+  if (piece.ends_with(kAnyRun)) piece.remove_suffix(1);
+  return !has_wildcard(piece) && piece.size() <= kMostBytes;
+}
+
+InBitTable in_bit_table(const Step& test, bool is_alternative) {
+  if (is_expression(test.attribute) && reach_of(test) != Interval{} && !is_shared_expression(test.attribute))
+    return {kBytesOfAPoint + kBytesOfADimension * ExpressionNode::root_of(test.attribute).extent().names, true};
+  if (test.op == Op::like)
+    return {kBytesOfAPiece * (std::max<std::size_t>(std::ranges::count(test.operand, kAnyRun), 1) - 1)};
+  const bool has_bitmaps = test.op == Op::member && is_alternative && !test.negated;
+  return {has_bitmaps ? kBytesOfAMember * std::min(Members(test).size(), kMostMembersWithBitmaps) : 0};
+}
+
+/// A shared program is left to the check.
+InBitTable in_bit_table(Op all_or_any, Bytes steps, bool is_alternative) {
+  std::size_t bytes = 0, count = 0, in_trees = 0, negations = 0;
+  for (; !steps.empty(); ++count) {
+    const bool is_shared = load<StepHeader>(steps.data()).op == Op::shared;
+    const Step step = Step::take(steps);
+    if (is_shared) continue;
+    is_alternative |= all_or_any == Op::any && !steps.empty();
+    const bool is_test = step.op != Op::all && step.op != Op::any;
+    const InBitTable part =
+        is_test ? in_bit_table(step, is_alternative) : in_bit_table(step.op, step.operand, is_alternative);
+    bytes += part.bytes;
+    in_trees += part.needs_a_tree;
+    negations += is_test ? is_simple_negation(step) : part.has_only_negations;
+  }
+  return {bytes, in_trees > 0 && (all_or_any == Op::all || in_trees == count), count > 0 && negations == count};
 }
 
 }  // namespace
@@ -103,6 +155,10 @@ Footprint::Footprint(Bytes encoded_terms, Bytes remainder, std::size_t handled)
     : bytes_(encoded_terms.size() + remainder.size()), check_work_(kWorkToStartACheck), is_exact_(remainder.empty()) {
   for (Reader in(encoded_terms); !in.empty();) add_term(in);
   add_steps(remainder);
+  const InBitTable held = in_bit_table(Op::all, remainder, /*is_alternative=*/false);
+  bytes_ += held.bytes;
+  is_selective_ |= held.needs_a_tree;
+  has_only_negations_ = held.has_only_negations;
   bytes_ += handled - std::min(handled, kOrdinarilyHandled);
 }
 
@@ -166,6 +222,7 @@ void Footprint::add_pattern(Bytes pattern) {
 Cost Footprint::cost(std::size_t text_bytes) const {
   Work work = kWorkOfAMatch * terms_;
   if (!is_exact_) work += work_to_check(kAssumedStringBytes);
+  if (has_only_negations_) work -= std::min(work_to_check(kAssumedStringBytes), kWorkOfNegations) / 8 * 7;
   if (is_selective_) {
     const Work ordinary = std::min(work, kOrdinaryWork);
     work = work - ordinary + (ordinary + kSelectiveDiscount - 1) / kSelectiveDiscount;

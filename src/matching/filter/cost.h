@@ -74,8 +74,10 @@ class Footprint {
   std::uint32_t check_work_ = 0;
   std::uint32_t scans_ = 0;  ///< How often a check may read a whole string.
   std::uint16_t terms_ = 0;
-  bool is_selective_ = true;  ///< Each term names a value or a bound, by which the index can rule events out.
-  bool is_exact_ = true;      ///< There is no remainder.
+  bool is_selective_ : 1 =
+      true;                   ///< Each alternative names a value or a bound, by which the index can rule events out.
+  bool is_exact_ : 1 = true;  ///< There is no remainder.
+  bool has_only_negations_ : 1 = false;  ///< The remainder has nothing but simple ones.
 };
 
 /// A filter's terms without their values: which attributes they test, and in what way. Filters that are made from one

@@ -35,6 +35,26 @@ TEST(Cost, AFilterThatEveryEventReachesCountsInFull) {
   EXPECT_GT(cost_of("y = 1 OR x <> 1").work, cost_of("x <> 1").work);
 }
 
+TEST(Cost, ABoundOnAFormulaIsSelectiveAndTakesRoomInATree) {
+  const Cost bounded = cost_of("0.3 * a - 0.7 * b >= 5"), unbounded = cost_of("0.3 * a - 0.7 * b <> 5");
+  EXPECT_LT(30 * bounded.work, unbounded.work);
+  EXPECT_GT(bounded.bytes, unbounded.bytes + 150);
+  EXPECT_LT(cost_of("a NOT BETWEEN b * 0.9 - 1 AND b * 1.1 + 1").work, 10u);
+  EXPECT_GT(cost_of("0.3 * a - 0.7 * b >= 5 OR c <> 1").work, unbounded.work);
+}
+
+TEST(Cost, PiecesAndTheMembersOfAlternativesTakeRoomInTheBitTable) {
+  EXPECT_GT(cost_of("s LIKE 'a%b%c%d%e'").bytes, cost_of("s LIKE 'a_b_c_d%e'").bytes + 300);
+  const std::string list = "(" + repeated(100, "{}", ",") + ")";
+  EXPECT_GT(cost_of("y <> 1 OR x IN " + list).bytes, cost_of("y <> 1 OR x NOT IN " + list).bytes + 100 * (160 + 60));
+}
+
+TEST(Cost, SimpleNegationsCountLittle) {
+  EXPECT_LT(cost_of(repeated(30, "x{} <> 1", " AND ")).work, 150u);
+  EXPECT_LT(4 * cost_of("s NOT LIKE '%ab%'").work, cost_of("s NOT LIKE '%a%b%'").work);
+  EXPECT_GT(cost_of(repeated(200, "s NOT LIKE '%{}%'", " AND ")).work, 40'000u);
+}
+
 TEST(Cost, ALongCheckIsExpensiveEvenInASelectiveFilter) {
   const std::string tests = "(" + repeated(2000, "s LIKE '%_{}_%'", " OR ") + ")";
   EXPECT_GT(cost_of("x > 0 AND " + tests).work, kMaxWorkOfAFilter);
@@ -65,8 +85,22 @@ TEST(Cost, AlternativesDoNotMultiplyALargeSet) {
   }
 }
 
+TEST(Cost, AnAndOfManyOrsIsNotMultipliedOut) {
+  EXPECT_EQ(Filter::parse(repeated(4, "(a{0} = 1 OR b{0} = 1)", " AND "))->terms().size(), 16u);
+  const Filter filter = *Filter::parse("(x > 1 OR y > 1) AND " + repeated(4, "(a{0} = 1 OR b{0} = 1)", " AND "));
+  ASSERT_EQ(filter.terms().size(), 4u);
+  EXPECT_EQ(to_text(filter.terms()[0]), "a0 = 1 AND a1 = 1") << "the terms keep the ORs that name values";
+}
+
+TEST(Cost, AlternativesBeyondTheLimitBecomeOneTermForEachForm) {
+  const Filter filter = *Filter::parse(repeated(40, "(a = {0} AND b = {0}) OR (c = {0} AND d = {0})", " OR "));
+  ASSERT_EQ(filter.terms().size(), 2u);
+  EXPECT_TRUE(filter.accepts(Event().set("c", 39).set("d", 39).view()));
+  EXPECT_FALSE(filter.accepts(Event().set("c", 39).set("d", 38).view()));
+}
+
 TEST(Cost, AFilterThatIsSlowToCompileCountsAsLarge) {
-  const std::string selector = repeated(300, "(a{0} < 1 OR b{0} > 1)", " AND ");
+  const std::string selector = "z = 1 OR " + repeated(300, "(a{0} < 1 OR b{0} > 1)", " AND ");
   EXPECT_GT(cost_of(selector).bytes, 50 * selector.size());
 }
 

@@ -3,8 +3,11 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <cctype>
 #include <cmath>
 
+#include "matching/filter/arrays.h"
+#include "matching/filter/misleading.h"
 #include "matching/filter/untyped.h"
 
 namespace weir {
@@ -72,9 +75,64 @@ bool are_text_and_reading(const Value& first, const Value& second) {
   return {};
 }
 
+/// Returns the name of the instruction that this name is, or that it can only be a slip for. Other names may begin with
+/// a dollar, as $schema does.
+Bytes instruction_like(Bytes written) {
+  constexpr Bytes kWideDollar = "\uff04";
+  if (written.find('$') == written.npos && written.find(kWideDollar) == written.npos) return {};
+  const std::string name = plain_name_like(as_it_looks(written));
+  if (!name.substr(std::min(name.find_first_not_of(" \t"), name.size())).starts_with('$')) return {};
+  std::string word = "$";
+  for (const unsigned char letter : name.substr(0, name.find('.')))
+    if (std::isalnum(letter)) word += static_cast<char>(std::tolower(letter));
+  if (word == kDeleteAttribute || word == "$deleted") return kDeleteAttribute;
+  return word == kPayloadKey ? kPayloadKey : Bytes();
+}
+
+/// An instruction that is not understood must not be saved as an ordinary attribute.
+[[gnu::noinline]] Error validate_instructions(const EventView& event, bool may_have_key) {
+  bool has_delete = false, is_boolean = false;
+  for (auto at = event.begin_values(); at != event.end(); ++at) {
+    const Bytes instruction = instruction_like(at.name());
+    if (instruction.empty()) continue;
+    if (at.name() == kPayloadKey) return invalid(at.name(), "is reserved for the payload");
+    if (at.name() != instruction)
+      return invalid(at.name(), fmt::format("is too like '{}'; spell it so, or rename it", instruction));
+    has_delete = true;
+    is_boolean |= at.type() == Type::boolean;
+  }
+  if (has_delete && !is_boolean) return invalid(kDeleteAttribute, "must be the boolean true or false");
+  if (!may_have_key && is_deletion(event))
+    return invalid(kDeleteAttribute,
+                   "can delete nothing, since the publisher has no key; give it the name and the key of the value");
+  return {};
+}
+
+/// They must be all that follows the first `values`, and must mark different strings in order, which have no other
+/// value.
+[[gnu::noinline]] bool are_marks_proper(const EventView& event, std::size_t values, std::size_t shape_bytes) {
+  const Bytes names = event.shape().substr(shape_bytes);
+  if (names.size() != 2 * (event.value_count() - values)) return false;
+  auto at = event.begin_values();
+  for (std::size_t mark = values; mark < event.value_count(); ++mark) {
+    const Bytes name = names.substr(2 * (mark - values), 2);
+    if (static_cast<std::uint8_t>(name[0]) != kArrayMark || name[1] != 0) return false;
+    while (at != event.end() && at.index() != event.cell(mark)) ++at;
+    if (at == event.end() || at.type() != Type::string || at.is_second_value()) return false;
+    if (++at; at != event.end() && at.is_second_value()) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
-Error validate_event(Bytes bytes) {
+bool is_deletion(EventView event) {
+  for (auto at = event.begin_values(); at != event.end(); ++at)
+    if (at.type() == Type::boolean && at.name() == kDeleteAttribute) return event.cell(at.index()) != 0;
+  return false;
+}
+
+Error validate_event(Bytes bytes, bool may_have_key) {
   if (bytes.size() > kMaxEventBytes)
     return {Code::event_too_large,
             fmt::format("the event has {} bytes; the limit is {}", bytes.size(), kMaxEventBytes)};
@@ -84,14 +142,15 @@ Error validate_event(Bytes bytes) {
 
   NameSet names;
   std::size_t count = 0, shape_bytes = kHeaderBytes, string_bytes = 0;
-  bool has_second_values = false;
+  bool has_second_values = false, may_have_instruction = false;
   for (auto at = event.begin_values(); at != event.end(); ++at, ++count) {
     const Bytes name = at.name();
     const std::uint64_t cell = event.cell(count);
     shape_bytes += 2 + name.size();
     if (name.empty())
       return {Code::invalid_event, fmt::format("an attribute's name must have 1 to {} bytes", kMaxAttributeNameBytes)};
-    if (name == kPayloadKey) return invalid(name, "is reserved for the payload");
+    // White space comes before the dollar, and with a sign so does all that is not ASCII.
+    may_have_instruction |= static_cast<signed char>(name.front()) <= '$';
     has_second_values |= at.is_second_value();
     if (!at.is_second_value() && !names.add(name)) return invalid(name, "is given twice");
     if (at.type() == Type::real && std::isnan(std::bit_cast<double>(cell))) return invalid(name, "is NaN");
@@ -99,10 +158,15 @@ Error validate_event(Bytes bytes) {
         (at.type() == Type::string && !is_string_cell(cell, string_bytes)))
       return invalid(name, "is not encoded properly");
   }
-  if (count != event.value_count() || shape_bytes != event.shape().size() ||
-      shape_bytes + count * kCellBytes + string_bytes > bytes.size())
+  const bool has_more = count != event.value_count() || shape_bytes != event.shape().size();
+  if (event.shape().empty() || event.shape().size() + event.value_count() * kCellBytes + string_bytes > bytes.size() ||
+      (has_more && !are_marks_proper(event, count, shape_bytes)))
     return {Code::invalid_event, "the event is not encoded properly"};
-  return has_second_values ? validate_second_values(event) : Error{};
+  if (may_have_instruction)
+    if (Error error = validate_instructions(event, may_have_key); error.code != Code::ok) return error;
+  if (has_second_values)
+    if (Error error = validate_second_values(event); error.code != Code::ok) return error;
+  return has_more ? validate_arrays(event) : Error{};
 }
 
 }  // namespace weir

@@ -72,5 +72,19 @@ TEST(Event, WhateverIsValidHasOnlyOneEncoding) {
   }
 }
 
+TEST(Event, RefusesAnInstructionThatCannotBeHonoured) {
+  for (const Value& value : {Value(1), Value(0), Value(1.0), Value("true"), Value("")})
+    EXPECT_EQ(verdict(sample().set("$delete", value)), Code::invalid_event);
+  for (const char* name : {"$Delete", "$DELETE", " $delete", "$delete ", "$deleted", "$delete.now", "$Payload"})
+    EXPECT_EQ(verdict(sample().set(name, true)), Code::invalid_event) << name;
+  for (const char* name : {"\ufeff$delete", "\u200b$delete", "\u00a0$delete", "\uff04delete", "$d\u0435lete"})
+    EXPECT_EQ(verdict(sample().set(name, true)), Code::invalid_event) << name;
+  for (const char* name : {"$delete", "delete", "$schema", "$deleted_at", "leg.$delete", " ", "$", "\u20ac$delete"})
+    EXPECT_EQ(verdict(sample().set(name, true)), Code::ok) << name;
+  EXPECT_EQ(verdict(sample().set("$delete", "TRUE").set_second_value("$delete", true)), Code::ok);
+  EXPECT_EQ(validate_event(sample().set("$delete", true).bytes(), /*may_have_key=*/false).code, Code::invalid_event);
+  EXPECT_EQ(validate_event(sample().set("$delete", false).bytes(), /*may_have_key=*/false).code, Code::ok);
+}
+
 }  // namespace
 }  // namespace weir

@@ -24,6 +24,9 @@ constexpr std::size_t kMaxAffixBytes = 64;
 constexpr std::size_t kInfixLengths[] = {16, 11, 7, 5, 4, 3, 2, 1, 0};
 
 constexpr std::size_t kMaxLoosenedTogether = 64;
+/// An AND of ORs is multiplied out if that gives no more terms than the first. Otherwise only some of the ORs are, up
+/// to the second. The index's bit table does not need the terms.
+constexpr std::size_t kMostExactProduct = 16, kMostPartialProduct = 4;
 
 /// The most keys and constraints that multiplying out may yield, and may handle on the way.
 constexpr std::size_t kMaxWeight = 2 * kMaxSelectorMembers, kMaxWork = 16 * kMaxWeight;
@@ -52,6 +55,30 @@ bool differ_in_one_set(const DraftTerm& a, const DraftTerm& b) {
     if (of_a.keys == of_b.keys && of_a.interval == of_b.interval) return true;
     return !of_a.keys.empty() && !of_b.keys.empty() && ++differences == 1;
   });
+}
+
+bool have_same_dimensions(const DraftTerm& a, const DraftTerm& b) {
+  return std::ranges::equal(a, b,
+                            [](const auto& of_a, const auto& of_b) { return of_a.compare_dimensions(of_b) == 0; });
+}
+
+/// Whether each of the terms names a value or a band, and so is likely to rule out most events.
+bool are_selective(const Terms& terms) {
+  const auto is_selective = [](const ConstraintView& each) {
+    if (each.keys.empty()) return each.interval.low != Interval{}.low && each.interval.high != Interval{}.high;
+    return each.facet != Facet::boolean && each.facet != Facet::presence;
+  };
+  return std::ranges::all_of(terms, [&](const DraftTerm& term) { return std::ranges::any_of(term, is_selective); });
+}
+
+Key key_at(const ConstraintView& set, std::size_t index) { return load<Key>(set.keys.data() + index * sizeof(Key)); }
+
+Interval span_of(const ConstraintView& numbers) {
+  if (numbers.keys.empty()) return numbers.interval;
+  Interval span{Interval::kInfinity, -Interval::kInfinity};
+  for (std::size_t i = 0; i < numbers.key_count(); ++i)
+    span = {std::min(span.low, number_of(key_at(numbers, i))), std::max(span.high, number_of(key_at(numbers, i)))};
+  return span;
 }
 
 /// Returns where the term has its constraint on that dimension, or would have it, and whether it has.
@@ -103,17 +130,9 @@ bool needs_loosening(const Step& step) {
   return false;
 }
 
-/// The nearest doubles of all the numbers that pass a test are in this.
-Interval reach_of(const Step& test) {
-  Interval reach;
-  if (test.op == Op::range) {
-    const Range range = Range::read(test);
-    if (range.low_end != Range::End::none) reach.low = range.low.nearest;
-    if (range.high_end != Range::End::none) reach.high = range.high.nearest;
-  } else if (const Members members(test); test.op == Op::member && !test.negated) {
-    reach = {members[0].nearest, members[members.size() - 1].nearest};
-  }
-  return reach;
+/// It errs toward true, and does for any OR.
+bool may_share_an_attribute(const Step& step, Bytes program) {
+  return step.op == Op::any || program.find(step.attribute) != Bytes::npos;
 }
 
 /// Performs one attempt of expand(), within limits on the number of terms, their size and the work done.
@@ -132,15 +151,27 @@ class Expander {
     Terms terms = everything();
     terms[0] = terms[0].clone(memory_, /*room=*/12);
     narrow_by_each(terms, expansion.remainder, program_);
+    if (!ors_.empty()) narrow_by_ors(terms, expansion.remainder);
     if (!loosened_.empty()) narrow_by_loosened(terms);
     for (const DraftTerm& term : terms) encode_draft(expansion.terms, term);
     expansion.handled = std::min(work_, max_work_);
+    const Bytes remainder = expansion.remainder.view();
+    expansion.has_separate_remainder =
+        !remainder.empty() && expressed_.size() * remainder.size() <= max_work_ &&
+        std::ranges::none_of(expressed_, [&](const Step& step) { return may_share_an_attribute(step, remainder); });
   }
 
   /// Less than `max_terms` if run() left a set out because there were too many terms to copy it into.
   std::size_t terms_that_fit() const { return terms_that_fit_; }
 
  private:
+  /// An OR that the whole selector requires.
+  struct Or {
+    Bytes step;
+    Terms choices;
+    bool is_exact;
+  };
+
   Terms everything() {
     Terms terms;
     terms.push_back(memory_, {});
@@ -149,25 +180,36 @@ class Expander {
 
   Bytes one_key(Key key) { return memory_.keep(bytes_of(&key, &key + 1)); }
 
-  /// The hull takes the place of `into`, and reuses its memory unless a set has grown.
-  [[gnu::noinline]] void widen(DraftTerm& into, const DraftTerm& other) {
-    Buffer encoded;
-    encode_draft(encoded, into);
-    encode_draft(encoded, other);
-    Term first, second;
-    Reader in(encoded.view());
-    read_term(in, first);
-    read_term(in, second);
-    const ConstraintView* held = into.begin();
-    std::size_t count = 0;
-    for (const Constraint& constraint : hull(first, second).constraints) {
-      ConstraintView joint = ConstraintView::of(constraint);
-      while (held->compare_dimensions(joint) != 0) ++held;
-      joint.attribute = held->attribute;
-      joint.keys = joint.keys == held->keys ? held->keys : memory_.keep(joint.keys);
-      into[count++] = joint;
+  /// Makes `into` the hull of the two.
+  void widen(DraftTerm& into, const DraftTerm& other) {
+    std::size_t kept = 0;
+    for (ConstraintView joint : into) {
+      const auto [place, is_shared] = find_dimension(other, joint);
+      if (!is_shared || (joint.facet == Facet::presence && joint.keys != other[place].keys)) continue;
+      if (joint.keys.empty() || other[place].keys.empty()) {
+        const Interval first = span_of(joint), second = span_of(other[place]);
+        joint.keys = {};
+        joint.interval = {std::min(first.low, second.low), std::max(first.high, second.high)};
+      } else if (joint.keys != other[place].keys) {
+        joint.keys = union_of(joint, other[place]);
+      }
+      into[kept++] = joint;
     }
-    into.shrink_to(count);
+    into.shrink_to(kept);
+  }
+
+  Bytes union_of(const ConstraintView& one, const ConstraintView& other) {
+    Key* const first = memory_.allocate<Key>(one.key_count() + other.key_count());
+    Key* end = first;
+    std::size_t taken = 0;
+    for (std::size_t i = 0; i < one.key_count(); ++i) {
+      const Key key = key_at(one, i);
+      for (; taken < other.key_count() && key_at(other, taken) <= key; ++taken)
+        if (key_at(other, taken) != key) *end++ = key_at(other, taken);
+      *end++ = key;
+    }
+    for (; taken < other.key_count(); ++taken) *end++ = key_at(other, taken);
+    return bytes_of(first, end);
   }
 
   /// Later steps only narrow the terms, so a step that the terms express exactly never needs to go in the remainder.
@@ -180,20 +222,48 @@ class Expander {
         continue;
       }
       exact_ = !needs_loosening(step);
+      const Bytes encoded = from.substr(0, from.size() - steps.size());
+      if (exact_ && step.op == Op::any) {
+        const Terms choices = choices_of(step.operand);
+        ors_.push_back({encoded, choices, exact_});
+        continue;
+      }
       if (exact_)
         narrow(terms, step);
       else
         loosened_.push_back(step);
-      if (!exact_) remainder.append(from.substr(0, from.size() - steps.size()));
+      if (exact_)
+        expressed_.push_back(step);
+      else
+        remainder.append(encoded);
     }
+  }
+
+  /// If the terms cannot express one of them, the remainder gets them all, so that nobody has to work out which of the
+  /// terms' alternatives it repeats.
+  void narrow_by_ors(Terms& terms, Buffer& remainder) {
+    double product = 1;
+    for (const Or& each : ors_) product *= each.choices.size();
+    const std::size_t most = product <= kMostExactProduct ? kMostExactProduct : kMostPartialProduct;
+    exact_ = std::ranges::all_of(ors_, &Or::is_exact);
+    if (product > kMostExactProduct)
+      std::stable_partition(ors_.begin(), ors_.end(), [](const Or& each) { return are_selective(each.choices); });
+    for (const Or& each : ors_)
+      multiply(terms, each.choices, terms.size() > 1 ? std::min(most, max_terms_) : max_terms_);
+    for (Or each : ors_)
+      if (exact_)
+        expressed_.push_back(Step::take(each.step));
+      else
+        remainder.append(each.step);
   }
 
   /// These steps come last and together, so that each exception adds one alternative and does not double the terms.
   void narrow_by_loosened(Terms& terms) {
     Terms choices = everything();
     narrow_by_all(choices, loosened_);
-    for (const DraftTerm& exception : exceptions_) add_choice(choices, exception);
-    multiply(terms, choices);
+    bool is_coarse = false;
+    for (const DraftTerm& exception : exceptions_) add_choice(choices, exception, is_coarse);
+    multiply(terms, choices, max_terms_);
   }
 
   /// Disjunctions come last, since they multiply the terms.
@@ -247,7 +317,7 @@ class Expander {
         WEIR_CHECK(!is_conjunction(step));
         return;
       case Op::any:
-        return narrow_to_any(terms, step.operand);
+        return multiply(terms, choices_of(step.operand), max_terms_);
       case Op::present:
         return require(terms, {step.attribute, Facet::presence, 0, one_key(!step.negated)});
       case Op::member:
@@ -261,44 +331,45 @@ class Expander {
     }
   }
 
-  void narrow_to_any(Terms& terms, Bytes steps) {
+  Terms choices_of(Bytes steps) {
     Terms choices, branch;
+    bool is_coarse = false;
     while (!steps.empty()) {
       branch.clear();
       branch.push_back(memory_, {});
       Steps conjuncts;
       list_conjuncts(Step::take(steps), conjuncts);
       narrow_by_all(branch, conjuncts);
-      for (const DraftTerm& term : branch) add_choice(choices, term);
+      for (const DraftTerm& term : branch) add_choice(choices, term, is_coarse);
     }
-    multiply(terms, choices);
+    return choices;
   }
 
-  void add_choice(Terms& choices, const DraftTerm& term) {
+  /// Once there have been too many choices, each is the hull of all that have the same dimensions.
+  void add_choice(Terms& choices, const DraftTerm& term, bool& is_coarse) {
     if (!charge_work(weight(choices) + weight(term) * choices.size())) {
       choices.clear();
       return choices.push_back(memory_, {});
     }
-    auto partner =
-        std::ranges::find_if(choices, [&](const DraftTerm& other) { return differ_in_one_set(other, term); });
-    if (partner == choices.end()) {
-      if (choices.size() < max_terms_) return choices.push_back(memory_, term);
-      exact_ = false;
-      partner = std::ranges::max_element(choices, {}, [&](const DraftTerm& other) {
-        const auto shared = std::ranges::count_if(term, [&](auto& c) { return find_dimension(other, c).second; });
-        return std::pair(shared, -static_cast<std::ptrdiff_t>(weight(other)));
-      });
-    }
-    widen(*partner, term);
+    const auto partner = std::ranges::find_if(choices, [&](const DraftTerm& other) {
+      return is_coarse ? have_same_dimensions(other, term) : differ_in_one_set(other, term);
+    });
+    if (partner != choices.end()) return widen(*partner, term);
+    if (choices.size() < max_terms_) return choices.push_back(memory_, term);
+    exact_ = false;
+    if (std::exchange(is_coarse, true)) return widen(choices.back(), term);
+    for (const DraftTerm& each : std::exchange(choices, {})) add_choice(choices, each, is_coarse);
+    add_choice(choices, term, is_coarse);
   }
 
-  void multiply(Terms& terms, Terms choices) {
-    const auto product_weight = [&] { return weight(terms) * choices.size() + weight(choices) * terms.size(); };
-    if (!charge_work(std::min(product_weight(), max_weight_) + weight(choices) * choices.size())) return;
-    while (choices.size() > 1 && (terms.size() * choices.size() > max_terms_ || product_weight() > max_weight_)) {
+  /// If the product would be too large, the choices give way to their hull.
+  void multiply(Terms& terms, Terms choices, std::size_t most_terms) {
+    const std::size_t product_weight = weight(terms) * choices.size() + weight(choices) * terms.size();
+    if (!charge_work(std::min(product_weight, max_weight_) + weight(choices) * choices.size())) return;
+    if (choices.size() > 1 && (terms.size() * choices.size() > most_terms || product_weight > max_weight_)) {
       exact_ = false;
-      widen(choices[choices.size() - 2], choices.back());
-      choices.shrink_to(choices.size() - 1);
+      for (const DraftTerm& choice : std::span(choices).subspan(1)) widen(choices[0], choice);
+      choices.shrink_to(1);
     }
     if (terms.size() == 1 && terms[0].empty()) {
       terms = choices;
@@ -448,6 +519,8 @@ class Expander {
   std::size_t terms_that_fit_;
   bool exact_ = true;
   std::size_t work_ = 0;
+  boost::container::small_vector<Or, 4> ors_;
+  Steps expressed_;  ///< Those that are not in the remainder.
   Steps loosened_;
   Terms exceptions_;  ///< Of all those steps. See LooseBound.
 };

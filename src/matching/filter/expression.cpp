@@ -116,10 +116,9 @@ class Evaluator {
       with([](Number a, Number b) { return Number::of(a.real() / b.real()); });
     else if (opcode == Opcode::product)
       with([](Number a, Number b) { return Number::of(a.real() * b.real()); });
-    else if (opcode == Opcode::greatest || opcode == Opcode::least)
-      with([&](Number a, Number b) {
-        const double extreme = opcode == Opcode::least ? std::min(a.real(), b.real()) : std::max(a.real(), b.real());
-        return a.is_known() && b.is_known() ? Number::of(extreme) : Number{};
+    else if (opcode == Opcode::greatest)
+      with([](Number a, Number b) {
+        return a.is_known() && b.is_known() ? Number::of(std::max(a.real(), b.real())) : Number{};
       });
     else
       with([&](Number a, Number b) { return magnitude(opcode, a, b); });
@@ -167,8 +166,8 @@ std::string node_text(ExpressionNode node) {
     case Opcode::negate:
       return '-' + node_text(node.left());
     default:
-      constexpr Bytes kSigns[] = {"+",     "-",       "*",        "/",     "%",         "order",         "differ",
-                                  "ratio", "product", "greatest", "least", "magnitude", "real_magnitude"};
+      constexpr Bytes kSigns[] = {"+",      "-",     "*",       "/",        "%",         "order",
+                                  "differ", "ratio", "product", "greatest", "magnitude", "real_magnitude"};
       const Bytes sign = kSigns[static_cast<int>(opcode) - static_cast<int>(Opcode::add)];
       if (opcode <= Opcode::modulo)
         return fmt::format("({} {} {})", node_text(node.left()), sign, node_text(node.right()));

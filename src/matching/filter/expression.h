@@ -42,7 +42,6 @@ enum class Opcode : std::uint8_t {
   ratio,           ///< The quotient of the two as doubles.
   product,         ///< Likewise.
   greatest,        ///< The greater of the two.
-  least,           ///< The lesser.
   magnitude,       ///< The greater of the two absolute values, and at least 2^-200, so that it can be a divisor.
   real_magnitude,  ///< The same, but zero for two integers whose difference cannot overflow.
 };

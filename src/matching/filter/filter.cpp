@@ -1,6 +1,7 @@
 #include "matching/filter/filter.h"
 
 #include "base/per_thread.h"
+#include "matching/filter/arrays.h"
 #include "matching/filter/constraint_view.h"
 #include "matching/filter/expansion.h"
 #include "matching/filter/parser.h"
@@ -44,7 +45,7 @@ Filter::Filter(Bytes encoded_terms, Bytes remainder, std::size_t handled, const 
   store_bytes(store_bytes(block + sizeof(Block), remainder), encoded_terms);
   code_.reset(new (block) Block{1, static_cast<std::uint32_t>(remainder.size()),
                                 static_cast<std::uint32_t>(encoded_terms.size()),
-                                Footprint(encoded_terms, remainder, handled), shared},
+                                Footprint(encoded_terms, remainder, handled), false, shared},
               /*add_ref=*/false);
 }
 
@@ -71,6 +72,7 @@ Filter Filter::compile(Bytes program) {
   Expansion& expansion = compiler_scratch().expansion;
   expand(program, expansion);
   Filter filter(expansion.terms.view(), expansion.remainder.view(), expansion.handled);
+  filter.code_->has_separate_remainder = expansion.has_separate_remainder;
   clear_and_trim(expansion.terms);
   clear_and_trim(expansion.remainder);
   return filter;
@@ -91,6 +93,8 @@ Filter Filter::of(const Term& term, Bytes remainder) {
 }
 
 bool Filter::accepts(EventView event) const {
+  if (event.has_arrays()) [[unlikely]]
+    return accepts(Unfolder().unfold(event));
   if (!remainder_accepts(event)) return false;
   for (Reader in(encoded_terms()); !in.empty();) {
     bool accepted = true;

@@ -66,6 +66,9 @@ class Filter {
   /// Whether the terms also accept nothing else.
   bool terms_are_exact() const { return remainder().empty(); }
 
+  /// If so, whatever the terms ask of an attribute that the remainder tests follows from the remainder.
+  bool has_separate_remainder() const { return code_ && code_->has_separate_remainder; }
+
   /// The measurements from which its costs are worked out.
   Footprint footprint() const { return code_ ? code_->footprint : Footprint(); }
 
@@ -98,6 +101,7 @@ class Filter {
     mutable std::atomic<std::uint32_t> references;
     std::uint32_t remainder_bytes, term_bytes;
     Footprint footprint;
+    mutable bool has_separate_remainder;       ///< It is set only before the block is shared.
     boost::intrusive_ptr<const Block> shared;  ///< It holds the program of an Op::shared in the remainder.
 
     Bytes remainder() const { return {reinterpret_cast<const char*>(this + 1), remainder_bytes}; }

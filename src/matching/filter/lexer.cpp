@@ -105,6 +105,8 @@ void Lexer::read_word() {
     all_bits |= text_[end];
   }
   at_ = end;
+  if (peek() == '[') [[unlikely]]
+    return read_positions();
   const bool is_short = at_ - start_ <= sizeof word;
   value_ = {.text = text_.substr(start_, at_ - start_)};
   token_ = [&] {
@@ -128,6 +130,24 @@ void Lexer::read_word() {
     }
   }();
   if (all_bits & 0x80) check_characters(start_, at_, /*is_quoted=*/false);
+}
+
+/// The name goes on as `[0]`, `[0][1]` or `[0].price`. It is an element's name only if it is spelled just so.
+[[gnu::noinline]] void Lexer::read_positions() {
+  while (peek() == '[') {
+    const std::size_t first = ++at_;
+    while (is_digit(peek())) ++at_;
+    if (at_ == first || peek() != ']' || (text_[first] == '0' && at_ > first + 1))
+      return fail(first,
+                  "a position is a whole number from 0, as in bids[0]; to test every element, write 'x' IN tags");
+    ++at_;
+    if (peek() != '.') continue;
+    while (continues_name(peek())) ++at_;
+    if (text_[at_ - 1] == '.') return fail(at_, "expected the name of a field");
+  }
+  token_ = Token::name;
+  value_ = {.text = text_.substr(start_, at_ - start_)};
+  check_characters(start_, at_, /*is_quoted=*/false);
 }
 
 [[gnu::noinline]] void Lexer::check_characters(std::size_t from, std::size_t to, bool is_quoted) {
@@ -298,6 +318,8 @@ void Lexer::read_symbol() {
     }
   }();
   if (token_ != Token::end) return;
+  if (first == '[')
+    return fail(start_, R"(a position follows a name at once, and within its quotes if it has any: "unit prices[0]")");
   const bool is_from_c = std::string_view("=&|!").find(first) != std::string_view::npos;
   fail(start_, is_from_c ? "unexpected character: write =, AND, OR and NOT, as in SQL" : "unexpected character");
 }

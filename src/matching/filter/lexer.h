@@ -71,6 +71,7 @@ class Lexer {
 
  private:
   void read_word();
+  void read_positions();
   bool is_at_number() const;
   void read_number();
   void read_whole(Bytes digits, int radix, bool is_negative);

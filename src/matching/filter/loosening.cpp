@@ -69,7 +69,7 @@ struct Summand {
 
 /// An expression as a sum, in exact arithmetic.
 struct Sum {
-  boost::container::static_vector<Summand, 8> variables;
+  boost::container::static_vector<Summand, 3> variables;
   Summand constant;
   double truncation = 0;       ///< The most that divisions of integers may drop.
   bool is_real = false;        ///< It is surely a double.
@@ -139,12 +139,41 @@ bool find_sum(Node node, Sum& sum) {
   return find_scaled_sum(left, opcode, right, sum);
 }
 
-/// Adds the bases of a sum of squares to `bases`, and says whether the node is one.
-bool find_squares(Node node, std::vector<Node>& bases) {
-  if (node.opcode() == Opcode::add) return find_squares(node.left(), bases) && find_squares(node.right(), bases);
-  if (node.opcode() != Opcode::multiply || node.left().bytes() != node.right().bytes()) return false;
-  bases.push_back(node.left());
-  return true;
+/// Something that is squared, and how far from zero it can be.
+struct Base {
+  Node node;
+  double reach;
+};
+
+/// The other operand and the constant, if the node multiplies by a positive one.
+std::optional<std::pair<Node, double>> as_multiple(Node node) {
+  if (node.opcode() != Opcode::multiply) return std::nullopt;
+  for (const auto& [constant, other] : {std::pair(node.left(), node.right()), {node.right(), node.left()}})
+    if (constant.is_constant() && constant.number() >= kLeastFactor && constant.number() <= kMostFactor)
+      return std::pair(other, constant.number());
+  return std::nullopt;
+}
+
+/// Says whether the node is a sum of squares with positive weights. If it came out as at most `most`, so did each.
+bool find_squares(Node node, double most, std::vector<Base>& bases) {
+  most = most * (1 + 1e-9) + kUnderflow;
+  const Opcode opcode = node.opcode();
+  if (most > kMostBound || (opcode != Opcode::add && opcode != Opcode::multiply && opcode != Opcode::divide))
+    return false;
+  const Node left = node.left(), right = node.right();
+  if (opcode == Opcode::add) return find_squares(left, most, bases) && find_squares(right, most, bases);
+  if (opcode == Opcode::divide)
+    return right.is_constant() && right.number() >= kLeastFactor &&
+           find_squares(left, (most + (right.opcode() == Opcode::integer)) * right.number(), bases);
+  if (const auto multiple = as_multiple(node)) return find_squares(multiple->first, most / multiple->second, bases);
+  for (const auto& [base, other] : {std::pair(left, right), {right, left}}) {
+    const auto [same, weight] =
+        base.bytes() == other.bytes() ? std::pair(other, 1.0) : as_multiple(other).value_or(std::pair(other, 1.0));
+    if (same.bytes() != base.bytes()) continue;
+    bases.push_back({base, std::sqrt(most / weight)});
+    return true;
+  }
+  return false;
 }
 
 /// As find_sum(), for a variable, or one that is multiplied once by a constant.
@@ -186,9 +215,8 @@ class Loosener {
       const Node left = root.left(), right = root.right();
       if (Sum sum; has_sign && !(left.has_name() && right.has_name()) && find_sum_of_two(left, -1, right, sum))
         bound(sum, difference);
-    } else if (std::vector<Node> bases; interval.high < kMostBound && find_squares(root, bases)) {
-      const double reach = std::sqrt(std::max(interval.high, 0.0)) * (1 + 1e-9) + kUnderflow;
-      for (const Node base : bases)
+    } else if (std::vector<Base> bases; find_squares(root, std::max(interval.high, 0.0), bases)) {
+      for (const auto& [base, reach] : bases)
         if (Sum sum; find_sum(base, sum)) bound(sum, {-reach, reach});
     } else if (Sum sum; find_sum(root, sum)) {
       bound(sum, interval);
@@ -246,21 +274,15 @@ class Loosener {
     const double offset = sum.constant.weight + sum.truncation + size_of(interval.low) + size_of(interval.high);
     if (sum.variables.size() == 2 && offset > 0 && first.factor == -last.factor)
       return bound_difference(sum, offset, interval);
-    const auto has_same_sign = [&](const Summand& each) { return each.factor * first.factor > 0; };
-    if (offset > 0 && std::ranges::all_of(sum.variables, has_same_sign)) return bound_mean(sum, interval);
-
-    // Only a sum's sign survives a division by a variable. `price > mid * 1.01 + 0.5` implies `price > mid * 1.01`.
-    const double doubt = sum.truncation + rounding_ * offset;
-    const Interval sign{interval.low - doubt >= sum.constant.factor ? 0 : -Interval::kInfinity,
-                        interval.high + doubt <= sum.constant.factor ? 0 : Interval::kInfinity};
-    if (sign == Interval{} || sum.variables.size() > 3) return;
+    // Only a sum's sign survives a division by a variable.
+    if (offset > 0 || interval == Interval{}) return;
     // The variable that has a factor of its own is the reference, as `mid` is there.
     if (sum.variables.size() == 3)
-      bound_score(sum, sign);
+      bound_score(sum, interval);
     else if (last.weight == 1 && first.weight != 1)
-      bound_ratio(last, first, sign);
+      bound_ratio(last, first, interval);
     else
-      bound_ratio(first, last, sign);
+      bound_ratio(first, last, interval);
   }
 
   /// Takes the constants out of `size * 50 * price` or `250 * gain / cost`.
@@ -322,24 +344,6 @@ class Loosener {
           {Proviso::Kind::small, Node::of(opcode, x.node, y.node), 2 * rounding_ * (x.weight + y.weight), offset});
   }
 
-  /// `0.3 * a + 0.7 * b` lies between what it would be if all its variables were the least, and all the greatest. Even
-  /// with its rounding it grows with each of them, so there is no exception.
-  void bound_mean(Sum sum, Interval interval) {
-    std::ranges::sort(sum.variables, {}, &Summand::node);
-    for (const Opcode opcode : {Opcode::greatest, Opcode::least}) {
-      SmallBytes node;
-      Summand all;
-      for (const Summand& each : sum.variables) {
-        if (!(rounding_ * each.weight < 1e-6 * std::abs(each.factor))) return;
-        node = node.size() == 0 ? SmallBytes::join(each.node) : Node::of(opcode, node, each.node);
-        all = {node, all.factor + each.factor, all.weight + each.weight};
-      }
-      const bool is_above = (opcode == Opcode::greatest) == (all.factor > 0);
-      const Interval side = is_above ? Interval{.low = interval.low} : Interval{.high = interval.high};
-      if (side != Interval{}) solve(all, sum.constant, sum.truncation, side, {});
-    }
-  }
-
   /// `price > mean + 2.5 * deviation` bounds a difference of two ratios, unless the deviation is negative or tiny.
   void bound_score(const Sum& sum, Interval interval) {
     for (const auto [first, second, third] : {std::array{0, 1, 2}, {0, 2, 1}, {1, 2, 0}}) {
@@ -367,6 +371,19 @@ class Loosener {
 }  // namespace
 
 bool is_shared_expression(Bytes expression) { return is_shared(Node::root_of(expression)); }
+
+Interval reach_of(const Step& test) {
+  Interval reach;
+  if (test.negated) return reach;
+  if (test.op == Op::range) {
+    const Range range = Range::read(test);
+    if (range.low_end != Range::End::none) reach.low = range.low.nearest;
+    if (range.high_end != Range::End::none) reach.high = range.high.nearest;
+  } else if (const Members members(test); test.op == Op::member) {
+    reach = {members[0].nearest, members[members.size() - 1].nearest};
+  }
+  return reach;
+}
 
 bool is_exception(Bytes attribute, Interval interval) {
   if (interval == Interval{.high = kLeastDivisor}) return true;

@@ -2,11 +2,13 @@
 
 // Subscribers put their own constants into expressions, so an index cannot have a dimension for each expression that it
 // meets. A test on such an expression is loosened into bounds on expressions that many filters share. The bounds allow
-// for all rounding, so they never miss, and the filter's remainder makes the exact test.
+// for all rounding, so they never miss, and the filter's remainder makes the exact test. A test that no bounds would
+// fit closely gets none, and is left to the trees of matching/constants.
 
 #include <boost/container/small_vector.hpp>
 #include <span>
 
+#include "matching/filter/program.h"
 #include "matching/filter/small_bytes.h"
 #include "matching/filter/term.h"
 
@@ -15,6 +17,9 @@ namespace weir {
 /// Whether the expression may be a dimension as it is: it is short, and any constants in it are ones that many filters
 /// would have alike, as in `100 * (price - open) / open`.
 bool is_shared_expression(Bytes expression);
+
+/// The nearest doubles of all the numbers that pass a test are in this.
+Interval reach_of(const Step& test);
 
 /// The test that an expression's value is in an interval.
 struct RangeTest {

@@ -3,14 +3,12 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include <cmath>
-#include <numeric>
-#include <random>
 #include <set>
 
 #include "matching/filter/filter.h"
 #include "matching/filter/parser.h"
 #include "matching/filter/program.h"
+#include "tests/support/awkward_numbers.h"
 
 namespace weir {
 namespace {
@@ -52,20 +50,26 @@ TEST(Loosening, StillRulesOutWhatNarrowlyFails) {
                         {"a BETWEEN b + 0.5 AND b + 0.6", 100.5, 100.496, 100.0},
                         {"a > b + 1000", kNow + 1001, kNow + 998, kNow},
                         {"a BETWEEN b + 1.5 * c AND b + 1.75 * c", 103.0, 102.984, 100},
-                        {"a > b * 1.5 + 0.25", 150.5, 149.999, 100},
-                        {"0.3 * a + 0.7 * b > 5", 20, 4.999, 4},
-                        {"0.3 * a + 0.7 * b BETWEEN 5 AND 6", 4, 6.001, 6.5},
                         {"a * 50 * b > 1000", 10.001, 9.999, 2},
                         {"250.0 * (a - b) / b > 5", 102.001, 101.999, 100},
                         {"5 - a * 3 > 2", 0.9999, 1.0001, 0},
                         {"(a - b) / b * 250 >= 5", 102.0, 101.999, 100},
-                        {"(a - 17) * (a - 17) + (b - 5) * (b - 5) <= 9", 20, 20.001, 5}};
+                        {"(a - 17) * (a - 17) + (b - 5) * (b - 5) <= 9", 20, 20.001, 5},
+                        {"(a - 17) * (a - 17) * 0.25 + (b - 5) * (b - 5) <= 9", 23, 23.001, 5},
+                        {"0.25 * (a - 17) * (a - 17) + (b - 5) * (b - 5) / 7.5 <= 9", 23, 23.001, 5},
+                        {"((a - 17) * (a - 17) / 8.0 + (b - 5) * (b - 5)) * 2 <= 9", 23, 23.001, 5}};
   for (const auto& [selector, inside, outside, b] : cases) {
     const Filter filter = *Filter::parse(selector);
     EXPECT_TRUE(filter.accepts(Event().set("a", inside).set("b", b).set("c", 2).view())) << selector;
     EXPECT_FALSE(reaches(filter, outside, b)) << selector;
     EXPECT_LE(filter.terms().size(), 2u) << selector;
   }
+}
+
+// Each bound is an expression that is computed for every event, and a tenant may have only so many.
+TEST(Loosening, MakesNoBoundThatWouldFitOnlyLoosely) {
+  for (const Bytes selector : {"a > b * 1.5 + 0.25", "0.3 * a + 0.7 * b > 5", "0.3 * a + 0.7 * b BETWEEN 5 AND 6"})
+    EXPECT_EQ(Filter::parse(selector)->terms(), std::vector<Term>(1)) << selector;
 }
 
 TEST(Loosening, MakesNoExceptionOfLargeValuesForAnEndNearZero) {
@@ -80,38 +84,6 @@ TEST(Loosening, AnExceptionKeepsTheOtherTestsOfItsAlternative) {
   EXPECT_FALSE(reaches(filter, 6, 6, 0));
 }
 
-/// Integers and doubles of every size, with those at which arithmetic changes its ways among them.
-class AwkwardNumbers {
- public:
-  Value any() {
-    constexpr double kSpecial[] = {0, 5e-324, 1e-310, 1e-100, 0x1p53, 0x1p62, 0x1p63, 1.7e308, HUGE_VAL};
-    const int sign = random_() % 4 ? 1 : -1;
-    switch (random_() % 6) {
-      case 0:
-        return sign * kSpecial[random_() % std::size(kSpecial)];
-      case 1:
-        return sign * std::ldexp(fraction(), static_cast<int>(random_() % 2090) - 1070);
-      case 2:
-        return sign * static_cast<std::int64_t>(random_() >> (1 + random_() % 63));
-      default:
-        return sign * std::ldexp(fraction(), static_cast<int>(random_() % 80) - 15);
-    }
-  }
-
-  std::string constant() {
-    for (;;)
-      if (const Value value = any(); value.index() == 1)
-        return fmt::format("({})", std::get<1>(value) >> random_() % 50);
-      else if (std::isfinite(std::get<2>(value)))
-        return fmt::format("({:.17e})", std::get<2>(value));
-  }
-
- private:
-  double fraction() { return 1 + static_cast<double>(random_() >> 12) * 0x1p-52; }
-  std::mt19937_64 random_{1};
-};
-
-// Bisection finds the very last value of `a` that a filter accepts, which is where a bound that is too tight shows.
 TEST(Loosening, NeverMissesAtTheEdgeOfAFilter) {
   const char* const forms[] = {"a >= b * {0}",
                                "a * {0} <= b",
@@ -128,6 +100,9 @@ TEST(Loosening, NeverMissesAtTheEdgeOfAFilter) {
                                "a / {0} - a >= {1}",
                                "-(a + {0}) / {1} <= {2}",
                                "(a - {0}) * (a - {0}) + (b - {1}) * (b - {1}) <= {2}",
+                               "(a - {0}) * (a - {0}) * {1} + b * b <= {2}",
+                               "{1} * (a - {0}) * (a - {0}) + b * b <= {2}",
+                               "((a - {0}) * (a - {0}) / 7 + b * b) / {1} <= {2}",
                                "a / 7 <= b / 7 + {0}",
                                "a >= b + {0} * c",
                                "a + b <= c * {0}",
@@ -146,7 +121,6 @@ TEST(Loosening, NeverMissesAtTheEdgeOfAFilter) {
                                "a BETWEEN b + {0} * c AND b + {1} * c",
                                "a NOT BETWEEN b + {0} * c AND b + {1} * c",
                                "c < {2} OR a >= b * {0} AND a <= c + {1} AND b <> 1"};
-  const auto as_double = [](std::int64_t rank) { return std::bit_cast<double>(rank < 0 ? INT64_MIN - rank : rank); };
   AwkwardNumbers numbers;
   int edges = 0, bounded = 0;
   for (int round = 0; round < 16'500; ++round) {
@@ -164,21 +138,11 @@ TEST(Loosening, NeverMissesAtTheEdgeOfAFilter) {
       if (accepts(first)) {
         ASSERT_TRUE(reaches(filter, first, b, c)) << selector;
       }
-      const bool is_whole = attempt % 2;
-      const auto rank_of = [&](const Value& value) {
-        const double real = Literal::of(value).nearest;
-        if (is_whole) return static_cast<std::int64_t>(std::clamp(real, -9e18, 9e18));
-        return std::bit_cast<std::int64_t>(std::abs(real)) * (real < 0 ? -1 : 1);
-      };
-      const auto at = [&](std::int64_t rank) { return is_whole ? Value(rank) : Value(as_double(rank)); };
-      std::int64_t inside = rank_of(first), outside = rank_of(second);
-      if (accepts(at(outside))) std::swap(inside, outside);
-      if (!accepts(at(inside)) || accepts(at(outside))) continue;
-      for (std::int64_t middle; (middle = std::midpoint(inside, outside)) != inside;)
-        (accepts(at(middle)) ? inside : outside) = middle;
+      const std::optional<Value> edge = last_accepted(first, second, attempt % 2, accepts);
+      if (!edge) continue;
       ++edges;
-      ASSERT_TRUE(reaches(filter, at(inside), b, c))
-          << selector << fmt::format(" at {} and {}", Literal::of(at(inside)).nearest, Literal::of(b).nearest);
+      ASSERT_TRUE(reaches(filter, *edge, b, c))
+          << selector << fmt::format(" at {} and {}", Literal::of(*edge).nearest, Literal::of(b).nearest);
     }
   }
   EXPECT_GT(edges, 15'000);

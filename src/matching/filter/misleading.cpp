@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cctype>
 #include <charconv>
 #include <cmath>
 
@@ -115,6 +116,20 @@ std::string as_it_looks(Bytes text) {
     text.remove_prefix(length);
   }
   return seen;
+}
+
+bool has_unseen_end(Bytes text) {
+  if (text.empty()) return false;
+  const auto look_at = [text](std::size_t start) {
+    const std::size_t length = character_length(text.substr(start));
+    if (length > 1) return look_of(code_point(text.substr(start, length)));
+    const bool is_control = std::iscntrl(static_cast<unsigned char>(text[start])) && !std::isspace(text[start]);
+    return is_control ? Look::invisible : Look::plain;
+  };
+  std::size_t last = text.size() - 1;
+  while (last > 0 && (text[last] & 0xc0) == 0x80) --last;
+  const auto is_unseen = [](Look look) { return look == Look::invisible || look == Look::space; };
+  return is_unseen(look_at(0)) || is_unseen(look_at(last));
 }
 
 std::string plain_name_like(Bytes name) {

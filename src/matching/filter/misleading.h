@@ -27,6 +27,9 @@ std::optional<MisleadingCharacter> find_misleading_character(Bytes text, bool is
 /// The text without its invisible characters, and with a plain space for every other kind.
 std::string as_it_looks(Bytes text);
 
+/// Whether the first or last character is invisible, or is a space other than those of ASCII.
+bool has_unseen_end(Bytes text);
+
 /// The name with Latin letters in place of Cyrillic, Greek and wide ones that look alike, and without curly quotes.
 std::string plain_name_like(Bytes name);
 

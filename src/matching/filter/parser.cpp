@@ -178,7 +178,8 @@ class Parser {
   }
 
   void in(const Operand& subject, bool negated) {
-    if (!expect(Token::open, "expected (")) return;
+    if (lexer_.token() == Token::name) return writer_.in_array(subject, word(), negated);
+    if (!expect(Token::open, "expected (, or the name of an array")) return;
     boost::container::small_vector<Literal, 16> constants;
     std::vector<Operand> others;
     std::size_t place = 0;

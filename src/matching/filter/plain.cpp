@@ -2,6 +2,7 @@
 
 #include <boost/container/static_vector.hpp>
 
+#include "matching/filter/arrays.h"
 #include "matching/filter/constraint_view.h"
 #include "matching/filter/lexer.h"
 
@@ -57,7 +58,7 @@ class PlainReader {
     lexer_.advance();
     switch (test) {
       case Token::is:
-        return keys_.size() < kMaxKeys && read_presence(constraint);
+        return keys_.size() < kMaxKeys && !has_position(constraint.attribute) && read_presence(constraint);
       case Token::equal:
       case Token::unequal:
         return read_member() && finish_set(constraint, test == Token::unequal);

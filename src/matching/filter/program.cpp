@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "base/same_bytes.h"
+#include "matching/filter/arrays.h"
 #include "matching/filter/expression.h"
 #include "matching/filter/like.h"
 
@@ -123,7 +124,65 @@ bool passes_test(const Step& step, const EventView& event) {
   return !any;
 }
 
+bool is_portable_table(Bytes table, Facet type, std::size_t count) {
+  if (count == 0 || count > table.size() / kSlotBytes) return false;
+  for (const char* slot = table.data(); count > 0; --count, slot += kSlotBytes) {
+    const auto word = load<std::uint64_t>(slot);
+    const auto small = load<std::int32_t>(slot + sizeof(double));
+    const auto number = std::bit_cast<double>(word);
+    const bool is_sound = type == Facet::text      ? word <= table.size() && small >= 0 && word + small <= table.size()
+                          : type == Facet::boolean ? (number == 0 || number == 1) && small == 0
+                                                   : !std::isnan(number) && small < kHasDigits;
+    if (!is_sound) return false;
+  }
+  return true;
+}
+
+bool is_portable_test(const Step& test) {
+  const Bytes attribute = test.attribute, operand = test.operand;
+  const bool has_attribute = is_expression(attribute)
+                                 ? is_well_formed(attribute) && (test.op == Op::present || test.type == Facet::number)
+                                 : !attribute.empty() && attribute.size() <= kMaxAttributeNameBytes;
+  if (!has_attribute || test.type > Facet::boolean) return false;
+  if (test.op == Op::present) return operand.empty();
+  if (test.op == Op::like) return test.type == Facet::text && has_wildcard(operand);
+  if (test.op == Op::range) {
+    const auto is_an_end = [](char byte) { return static_cast<Range::End>(byte) <= Range::End::closed; };
+    return test.type != Facet::boolean && operand.size() > 2 && std::ranges::all_of(operand.substr(0, 2), is_an_end) &&
+           is_portable_table(operand.substr(2), test.type, 2);
+  }
+  const Members members(test);
+  if (operand.size() < sizeof(std::uint32_t) ||
+      !is_portable_table(operand.substr(sizeof(std::uint32_t)), test.type, members.size()))
+    return false;
+  for (std::size_t index = 1; index < members.size(); ++index)
+    if (members[index] < members[index - 1]) return false;
+  return true;
+}
+
+bool are_portable(Bytes steps, int levels_left) {
+  while (!steps.empty()) {
+    if (steps.size() < sizeof(StepHeader)) return false;
+    const auto header = load<StepHeader>(steps.data());
+    const std::size_t bytes = sizeof header + header.attribute_bytes + std::size_t{header.operand_bytes};
+    if (header.op >= Op::shared || bytes > steps.size()) return false;
+    const Step step = Step::take(steps);
+    if (step.op != Op::all && step.op != Op::any) {
+      if (!is_portable_test(step)) return false;
+    } else if (levels_left == 0 || !step.attribute.empty() || !are_portable(step.operand, levels_left - 1) ||
+               (step.negated && !(step.is_unknown() && step.operand.empty()))) {
+      return false;
+    }
+  }
+  return true;
+}
+
 }  // namespace
+
+bool is_portable_program(Bytes program) {
+  constexpr int kMostLevels = 32;
+  return are_portable(program, kMostLevels);
+}
 
 Literal Literal::of(const Value& value) {
   if (const auto* text = std::get_if<Bytes>(&value)) return {.text = *text};
@@ -191,6 +250,8 @@ bool Range::contains(const Literal& value) const {
   return is_within(*this, [&](const Literal& bound) { return value <=> bound; });
 }
 
-bool run_program(Bytes program, EventView event) { return pass(program, false, event); }
+bool run_program(Bytes program, EventView event) {
+  return test_unfolded(event, [program](const EventView& plain) { return pass(program, false, plain); });
+}
 
 }  // namespace weir

@@ -135,6 +135,10 @@ struct Range {
   bool contains(const Literal& value) const;
 };
 
+/// Whether untrusted bytes are a program that can be run and indexed. Those that refer to memory (Op::shared) or have
+/// numbers with digits are not.
+bool is_portable_program(Bytes program);
+
 bool run_program(Bytes program, EventView event);
 
 }  // namespace weir

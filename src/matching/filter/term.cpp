@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "matching/filter/arrays.h"
 #include "matching/filter/constraint_view.h"
 #include "matching/filter/expression.h"
 
@@ -39,6 +40,10 @@ std::optional<Value> ConstraintView::value_in(const EventView& event) const {
   for (auto at = event.begin_values(); at != event.end(); ++at)
     if (at.name() == attribute && can_have_value(at.type(), facet)) return (*at).value;
   return std::nullopt;
+}
+
+bool ConstraintView::holds_in(const EventView& event) const {
+  return test_unfolded(event, [this](const EventView& plain) { return holds(value_in(plain)); });
 }
 
 /// Most sets have a few keys in no order, and sorting those without branches avoids a misprediction for each.

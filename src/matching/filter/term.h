@@ -64,7 +64,8 @@ bool may_overlap_any(std::span<const Term> regions, const Term& term);
 Term hull(const Term& a, const Term& b);
 
 /// Writes a term for people to read, much like a selector. A hashed string shows as #1f0c...
-std::string to_text(const Term& term);
+/// `remainder` is that of the term's filter, which has the whole of each array's member that the term has a part of.
+std::string to_text(const Term& term, Bytes remainder = {});
 
 void encode_term(Buffer& out, const Term& term);
 

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "matching/filter/arrays.h"
+#include "matching/filter/filter.h"
+#include "matching/filter/json_text.h"
 #include "matching/filter/like.h"
 #include "matching/filter/negation.h"
 
@@ -152,6 +155,30 @@ void TestWriter::in(const Operand& subject, std::span<Literal> constants, std::s
   });
 }
 
+std::string TestWriter::members_of(const Operand& array) {
+  constexpr std::size_t kMostBytes = kMaxAttributeNameBytes - kMembersSuffix.size();
+  if (array.value.text.size() > kMostBytes)
+    lexer_.fail(array.place, "an array's name may have at most " + std::to_string(kMostBytes) + " bytes here");
+  return std::string(array.value.text).append(kMembersSuffix);
+}
+
+void TestWriter::in_array(const Operand& subject, const Operand& array, bool negated) {
+  const Literal& sought = subject.value;
+  if (subject.kind != OperandKind::constant)
+    return lexer_.fail(subject.place, "IN needs a list in parentheses, or else a literal before it, as in 'x' IN tags");
+  if (sought.type == Facet::text && !is_utf8(sought.text))
+    return lexer_.fail(subject.place, "this string is not UTF-8");
+  if (sought.text.size() > kMaxPatternBytes)
+    return lexer_.fail(subject.place, "more than " + std::to_string(kMaxPatternBytes) + " bytes in a member",
+                       Code::filter_too_large);
+  const Value value = sought.type == Facet::text      ? Value(sought.text)
+                      : sought.type == Facet::boolean ? Value(sought.nearest != 0)
+                      : subject.is_integer            ? Value(sought.integer())
+                                                      : Value(sought.nearest);
+  const std::string members = members_of(array);
+  Step{Op::like, negated, Facet::text, members}.write(out_, [&] { out_.append(pattern_of_member(value)); });
+}
+
 void TestWriter::like(const Operand& subject, Bytes pattern, bool negated) {
   if (subject.is_constant(Facet::text)) return result(weir::like(subject.value.text, pattern), negated);
   if (subject.kind == OperandKind::unknown) return result(std::nullopt, negated);
@@ -169,6 +196,15 @@ void TestWriter::is_null(const Operand& subject, bool negated) {
     return Step{negated ? Op::any : Op::all}.write(out_, [&] {
       for (const std::string& either : {std::string(name), plain_name_like(name)})
         if (!either.empty()) Step{Op::present, !negated, Facet::presence, either}.write(out_, [] {});
+    });
+  }
+  // Stored selectors may have a name that leaves no room for the suffix.
+  if (const Bytes name = subject.value.text;
+      subject.kind == OperandKind::attribute && has_position(name) &&
+      (lexer_.origin() == SelectorOrigin::offered || name.size() + kMembersSuffix.size() <= kMaxAttributeNameBytes)) {
+    return Step{negated ? Op::any : Op::all}.write(out_, [&] {
+      for (const std::string& either : {std::string(name), members_of(subject)})
+        Step{Op::present, !negated, Facet::presence, either}.write(out_, [] {});
     });
   }
   if (subject.is_variable())

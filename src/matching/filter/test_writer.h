@@ -25,6 +25,7 @@ class TestWriter {
   /// Sorts `constants`. The last of them was at `place`.
   void in(const Operand& subject, std::span<Literal> constants, std::span<const Operand> others, std::size_t place,
           bool negated);
+  void in_array(const Operand& subject, const Operand& array, bool negated);
   /// The pattern is compiled (like.h).
   void like(const Operand& subject, Bytes pattern, bool negated);
   void is_null(const Operand& subject, bool negated);
@@ -40,6 +41,7 @@ class TestWriter {
   void within(Bytes attribute, const Range& range, std::size_t place);
   /// The name of a variable that is to be compared with that type. It lasts until the next call.
   Bytes attribute_of(const Operand& variable, Facet type);
+  std::string members_of(const Operand& array);
   void check_size(std::size_t place);
 
   Lexer& lexer_;

@@ -1,1 +1,1 @@
-weir_library(index USES weir_filter)
+weir_library(index USES weir_filter weir_pieces weir_constants)

@@ -8,16 +8,23 @@ constexpr std::size_t kFewestPlanned = 64;
 /// A filter with more stays as it was stored, since moving it would take longer than a slice.
 constexpr std::size_t kMostRowsMoved = 512;
 constexpr std::int64_t kShortestSlice = 10'000, kLongestSlice = 200'000;
-constexpr Work kWorkToMoveAFilter = 900, kWorkToMoveARow = 300;
+/// While events take more than this each, every one is sampled.
+constexpr Work kDearWork = 10'000;
+constexpr Work kWorkOfACheck = 25, kWorkToMoveAFilter = 900, kWorkToMoveARow = 300;
 
 }  // namespace
 
 std::size_t Adapter::sampling_interval() const {
   if (records_.size() < kFewestPlanned || planner_) return 0;
-  return events_.size() < kSampledEvents ? 7 : 4001;
+  return events_.size() < kSampledEvents ? (are_events_dear_ ? 1 : 7) : 4001;
 }
 
-void Adapter::on_matched(std::vector<std::string>& sampled, std::size_t matched, Work work) {
+void Adapter::on_matched(std::vector<std::string>& sampled, const MatchCounts& counts) {
+  // These are near the planner's costs, with which the first is compared.
+  const Work in_rows = 80 * counts.events + 35 * counts.lookups + 10 * counts.visits +
+                       (kWorkOfACheck + 300 * counts.filters_run / std::max<std::uint64_t>(counts.checks, 1)) *
+                           (counts.checks - counts.bit_checks);
+  const Work in_bits = 4 * counts.bit_programs + 20 * counts.constant_visits + kWorkOfACheck * counts.bit_checks;
   for (std::string& event : sampled) {
     if (planner_) break;
     if (events_.size() < kSampledEvents)
@@ -27,26 +34,40 @@ void Adapter::on_matched(std::vector<std::string>& sampled, std::size_t matched,
     ++new_events_;
   }
   sampled.clear();
-  watch_for_shifts(matched, work);
-  spend(work * (planner_ ? (is_plan_urgent_ ? 0.5 : 0.1) : std::max(saving_ * saving_, 0.04)));
+  const double kept = recent_events_ > kSampledEvents ? 0.5 : 1;
+  recent_events_ = kept * recent_events_ + counts.events;
+  recent_work_ = kept * recent_work_ + in_rows;
+  are_events_dear_ = in_rows + kWorkOfACheck * counts.bit_checks > kDearWork * counts.events;
+  watch_for_shifts(counts.events, in_rows,
+                   kWorkOfACheck * (counts.bit_checks - std::min(counts.bit_checks, counts.matches)));
+  const Work work = in_rows + in_bits;
+  const bool is_urgent = bits_.trees().is_adapting() || (planner_ && is_plan_urgent_);
+  spend(work * (is_urgent ? 0.5 : planner_ ? 0.1 : std::max(saving_ * saving_, 0.04)));
 }
 
-// The sample is renewed only slowly. If events suddenly take twice the work, they are no longer like it.
-void Adapter::watch_for_shifts(std::size_t matched, Work work) {
+// The sample is renewed only slowly. If events suddenly take twice the work, they are no longer like it. If it is the
+// bit table's checks that have doubled, its programs lack tests that used to be needless.
+void Adapter::watch_for_shifts(std::size_t matched, Work in_rows, Work in_vain) {
   constexpr std::size_t kEventsWatched = 16'384;
-  constexpr Work kWorkWatched = 50'000'000;
+  constexpr Work kWorkWatched = 50'000'000, kLittleWork = 150;
   if (planner_ || (unmoved_ > 0 && saving_ > 0.3) || events_.size() < kSampledEvents) {
-    watched_events_ = watched_work_ = 0;
+    watched_events_ = watched_work_ = watched_in_vain_ = 0;
     return;
   }
   watched_events_ += matched;
-  watched_work_ += work;
-  if (watched_events_ < (watched_work_ < kWorkWatched ? kEventsWatched : kSampledEvents)) return;
-  const Work recent = std::exchange(watched_work_, 0) / std::exchange(watched_events_, 0);
-  if (recent <= 2 * usual_work_) return;
-  usual_work_ = recent;
+  watched_work_ += in_rows;
+  watched_in_vain_ += in_vain;
+  if (watched_events_ < (watched_work_ + watched_in_vain_ < kWorkWatched ? kEventsWatched : kSampledEvents)) return;
+  const Work recent = std::exchange(watched_work_, 0) / watched_events_;
+  const Work recently_in_vain = std::exchange(watched_in_vain_, 0) / std::exchange(watched_events_, 0);
+  const bool has_doubled = recently_in_vain > 2 * usual_in_vain_ + kLittleWork;
+  are_programs_outdated_ |= has_doubled;
+  usual_in_vain_ = has_doubled ? recently_in_vain : std::min(usual_in_vain_, recently_in_vain);
+  if (recent <= 2 * usual_work_ && !has_doubled) return;
+  usual_work_ = std::max(usual_work_, recent);
   events_.clear();
-  new_events_ = oldest_event_ = 0;
+  new_events_ = oldest_event_ = lessons_ = 0;
+  bits_.forget_shares();
 }
 
 // An addition pays for moving about two filters like it, so a growing index has done so well before it next doubles.
@@ -82,12 +103,28 @@ bool Adapter::is_plan_due() const {
          unplanned_ >= kFewestPlanned + size / 64;
 }
 
+void Adapter::teach_bits() {
+  constexpr std::size_t kLessonsInASample = kSampledEvents / kGroupSize;
+  constexpr std::size_t kFewestBetweenLessons = 16, kMostBetweenLessons = 4096;
+  constexpr Work kOtherWork = 500;
+  if (bits_.size() == 0 || events_.size() < kSampledEvents) return;
+  if (lessons_ >= kLessonsInASample && bits_.additions() < next_lesson_) return;
+  bits_.learn(std::span(events_).subspan(lessons_++ % kLessonsInASample * kGroupSize, kGroupSize));
+  next_lesson_ = bits_.additions() + std::clamp(bits_.size() / 8, kFewestBetweenLessons, kMostBetweenLessons);
+  if (lessons_ < kLessonsInASample / 2 || !std::exchange(are_programs_outdated_, false)) return;
+  placer_.outdate_programs();
+  unmoved_ = records_.issued();
+  saving_ = double(usual_in_vain_) / (usual_in_vain_ + kOtherWork);
+}
+
 void Adapter::spend(Work credit) {
+  teach_bits();
   if (!planner_ && is_plan_due()) {
     const bool has_events = events_.size() == kSampledEvents;
-    planner_ =
-        std::make_unique<Planner>(catalog_, kernels_, records_,
-                                  std::span(events_).first(has_events ? events_.size() : 0), placer_.plan(), random_);
+    const Work measured = unmoved_ == 0 && 2 * recent_events_ >= kSampledEvents ? recent_work_ / recent_events_ : 0;
+    planner_ = std::make_unique<Planner>(catalog_, kernels_, records_,
+                                         std::span(events_).first(has_events ? events_.size() : 0), placer_.plan(),
+                                         measured, random_);
     is_plan_urgent_ = oldest_event_ == 0;
     if (has_events) new_events_ = 0;
     added_ = 0;
@@ -96,7 +133,10 @@ void Adapter::spend(Work credit) {
   if (!is_adapting()) return;
   credit_ = std::min<std::int64_t>(credit_ + credit, std::max<std::int64_t>(kLongestSlice, credit / 2));
   if (credit_ < kShortestSlice) return;
-  while (credit_ > 0 && is_adapting()) credit_ -= planner_ ? plan() : move_some();
+  while (credit_ > 0 && is_adapting())
+    credit_ -= bits_.trees().is_adapting() ? std::max<Work>(bits_.trees().adapt(credit_), 1)
+               : planner_                  ? plan()
+                                           : move_some();
 }
 
 Work Adapter::plan() {
@@ -129,11 +169,13 @@ Work Adapter::move_some() {
   const auto end = std::remove_if(doubted.begin(), doubted.end(), std::bind_front(&Placer::is_as_planned, &placer_));
   const std::span<const std::uint32_t> misplaced(doubted.data(), end - doubted.begin());
   placer_.prefetch(misplaced);
+  if (!misplaced.empty()) recent_events_ = recent_work_ = 0;
   Work work = 20 * kAtOnce + (doubted.size() + misplaced.size()) * kWorkToMoveAFilter;
   for (const std::uint32_t handle : misplaced) {
     rows = records_[handle].rows.size();
     placer_.replace(handle, std::move(records_[handle].filter));
     work += (rows + records_[handle].rows.size()) * kWorkToMoveARow / 2;
+    if (records_[handle].bit_entry) work += BitTable::work_to_add(records_[handle].filter);
   }
   return work;
 }

@@ -14,22 +14,24 @@ namespace weir::match {
 /// It uses no clock, so the same calls give the same index. The Index owns it.
 class Adapter {
  public:
-  Adapter(Catalog& catalog, Records& records, Placer& placer, const Kernels& kernels)
-      : catalog_(catalog), records_(records), placer_(placer), kernels_(kernels) {}
+  Adapter(Catalog& catalog, Records& records, Placer& placer, BitTable& bits, const Kernels& kernels)
+      : catalog_(catalog), records_(records), placer_(placer), bits_(bits), kernels_(kernels) {}
 
   /// It wants to see one event in this many. Zero means none.
   std::size_t sampling_interval() const;
-  /// Takes the sampled events, and is told how many were matched, and with how much work.
-  void on_matched(std::vector<std::string>& sampled, std::size_t matched, Work work);
+  /// Takes the sampled events, and is told what matching has taken since the last call.
+  void on_matched(std::vector<std::string>& sampled, const MatchCounts& counts);
   void on_added(std::size_t rows, bool is_unplanned);
   void on_removed();
   void use_spare_time();
 
-  bool is_adapting() const { return planner_ || unmoved_ > 0; }
+  bool is_adapting() const { return planner_ || unmoved_ > 0 || bits_.trees().is_adapting(); }
 
  private:
-  void watch_for_shifts(std::size_t matched, Work work);
+  void watch_for_shifts(std::size_t matched, Work in_rows, Work in_vain);
   bool is_plan_due() const;
+  /// Shows the bit table some of the sampled events, if it has many new filters.
+  void teach_bits();
   void spend(Work credit);
   Work plan();
   Work move_some();
@@ -37,6 +39,7 @@ class Adapter {
   Catalog& catalog_;
   Records& records_;
   Placer& placer_;
+  BitTable& bits_;
   const Kernels& kernels_;
   SplitMix random_{1};
 
@@ -45,9 +48,16 @@ class Adapter {
   // Since planning last began.
   std::size_t new_events_ = 0, added_ = 0, unplanned_ = 0, size_at_planning_ = 0;
 
+  std::size_t lessons_ = 0, next_lesson_ = 0;  ///< The second is in additions to the bit table.
+  bool are_programs_outdated_ = false;         ///< They are written again once it has been shown the new events.
+
+  // Recent sums, since filters last moved.
+  double recent_events_ = 0, recent_work_ = 0;
+  bool are_events_dear_ = false;
   std::size_t watched_events_ = 0;
-  Work watched_work_ = 0;
-  Work usual_work_ = 0;  ///< For each event: what the plan expects, or more if planning again did not help.
+  Work watched_work_ = 0, watched_in_vain_ = 0;
+  Work usual_work_ = 0;     ///< For each event: what the plan expects, or more if planning again did not help.
+  Work usual_in_vain_ = 0;  ///< For each event, of the checks that the bit table leads to.
 
   std::int64_t credit_ = 0;
   std::unique_ptr<Planner> planner_;

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/registry.h"
 #include "matching/index/condition.h"
 #include "matching/index/node.h"
-#include "matching/index/registry.h"
 
 namespace weir::match {
 

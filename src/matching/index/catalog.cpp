@@ -68,6 +68,7 @@ Table& Catalog::acquire(Cuts cuts, Conditions term, std::uint32_t generation) {
     table.geometry.sides += cut.sides();
     if (cut.kind == Cut::Kind::band) table.geometry.first_threshold += 2;
   }
+  if (!cuts.empty() && cuts.back().feature.facet == Facet::infix) table.infixes = std::make_unique<Sieve>();
   table.has_only_sets = has_only_sets(cuts);
   for (const bool is_set : {false, true})
     for (const Condition* each : term)

@@ -3,11 +3,12 @@
 #include <set>
 #include <vector>
 
+#include "base/registry.h"
 #include "matching/index/axis.h"
 #include "matching/index/cut.h"
 #include "matching/index/geometry.h"
 #include "matching/index/key_table.h"
-#include "matching/index/registry.h"
+#include "matching/pieces/sieve.h"
 
 namespace weir::match {
 
@@ -40,9 +41,11 @@ struct Table : Registered {
     return found;
   }
   bool has_gates() const { return !cuts.empty() && cuts.front().kind == Cut::Kind::gate; }
+  bool has_infix() const { return infixes != nullptr; }
   bool has_trees() const { return geometry.sides > 0; }
 
   KeyTable keys;
+  std::unique_ptr<Sieve> infixes;  ///< Those of its keys, if it is cut by one. See join_infix().
   Digester digester;
   Pages pages;
   Geometry geometry;

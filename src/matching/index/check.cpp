@@ -151,13 +151,17 @@ struct DetailedTests {
     if (constraint.facet != Facet::infix) return constraint.holds(reader.value(attribute, constraint.facet, event));
     const Bytes text = reader.text(attribute, event);
     if (is_too_long(text, Check::Outcome::needs_filter)) return true;
-    if (keys > 1) return constraint.holds(text);
-    const Key wanted = load<Key>(constraint.keys.data());
-    if (const std::optional<Bytes> infix = text_of(wanted);
-        infix && infix->size() == constraint.length && text_key(*infix) == wanted)
+    const Key first = load<Key>(constraint.keys.data());
+    if (const std::optional<Bytes> infix = text_of(first);
+        keys == 1 && infix && infix->size() == constraint.length && text_key(*infix) == first)
       return find_bytes(text, *infix) != Bytes::npos;
+    // A Bloom filter of one word spares most of the searches.
+    const auto bit_of = [](Key key) { return std::uint64_t{1} << (key * SplitMix::kStep >> 58); };
+    std::uint64_t bits = 0;
+    for (std::size_t i = 0; i < keys; ++i) bits |= bit_of(load<Key>(constraint.keys.data() + i * sizeof(Key)));
     bool is_found = false;
-    for_each_infix(text, constraint.length, [&](Key infix) { is_found |= infix == wanted; });
+    for_each_infix(text, constraint.length,
+                   [&](Key infix) { is_found |= (bits & bit_of(infix)) && constraint.admits(infix); });
     return is_found;
   }
 

@@ -62,6 +62,7 @@ struct Check {
   bool may_repeat;     ///< One event may pass several of the filter's rows.
 
   const char* instructions() const { return reinterpret_cast<const char*>(this + 1); }
+  bool is_empty() const { return instruction_bytes == 0 && at_best == Outcome::passes; }
   std::size_t lines() const {
     return Pool::lines_for(sizeof(Check) + instruction_bytes + attributes * sizeof(AttributeId));
   }

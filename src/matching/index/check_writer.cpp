@@ -78,6 +78,14 @@ Link CheckWriter::write(Check check, const Filter& filter, const FilterReader& r
   return link_to_check(line, sizeof check + check.instruction_bytes);
 }
 
+Link CheckWriter::write_empty(Check check) {
+  check.at_best = Check::Outcome::passes;
+  check.work = kWorkOfALine;
+  const Pool::Line line = pool_.allocate(check.lines());
+  store(pool_[line], check);
+  return link_to_check(line, sizeof check);
+}
+
 void CheckWriter::erase(Link link) {
   const Check& check = check_at(pool_, link);
   check.release(catalog_);

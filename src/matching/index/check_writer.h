@@ -13,6 +13,8 @@ class CheckWriter {
 
   /// `check` supplies the tag, the handle and `may_repeat`. The reader must have read the filter.
   Link write(Check check, const Filter& filter, const FilterReader& reader);
+  /// For a filter that accepts every event that leads to its check.
+  Link write_empty(Check check);
   void erase(Link link);
 
  private:

@@ -94,8 +94,6 @@ class ColumnEvaluator {
         return each(std::multiplies());
       case Opcode::greatest:
         return if_known([](Two a, Two b) { return greater_of(a, b); });
-      case Opcode::least:
-        return if_known([](Two a, Two b) { return -greater_of(-a, -b); });
       case Opcode::real_magnitude:
         if (has_two_integers) return !left.has_reals && !right.has_reals && if_known([&](Two, Two) { return two(0); });
         [[fallthrough]];

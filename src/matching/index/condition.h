@@ -20,6 +20,9 @@ using AttributeId = std::uint32_t;
 /// What an event has on a feature where it has no value. As a number it is NaN.
 inline constexpr Key kAbsentKey = ~Key{0};
 
+/// Costs that are estimated without the event take a string to be this long.
+inline constexpr std::size_t kUsualStringBytes = 32;
+
 /// What a condition tests, without its values.
 struct Feature {
   AttributeId attribute = 0;
@@ -38,13 +41,15 @@ struct Feature {
   auto operator<=>(Feature other) const { return bits() <=> other.bits(); }
 };
 
+inline constexpr Key kKeyOfZero = 0x7e57'ab1e'5eed'c0de;
 /// A number's key on Feature::of_integers(). One unlikely integer has none, and nor has a fraction.
 inline Key integer_key(Number number) {
   const double real = number.real();
   if (!number.is_integer && !(real >= -0x1p63 && real < 0x1p63 && double(std::int64_t(real)) == real))
     return kAbsentKey;
-  return (number.is_integer ? number.bits : Key(std::int64_t(real))) ^ 0x7e57'ab1e'5eed'c0de;
+  return (number.is_integer ? number.bits : Key(std::int64_t(real))) ^ kKeyOfZero;
 }
+inline std::int64_t integer_of(Key key) { return std::int64_t(key ^ kKeyOfZero); }
 
 /// One test of a term: a Constraint, or a list from the filter's remainder. It points into what it was read from.
 struct Condition {

@@ -15,9 +15,9 @@ constexpr double kCostOfATable = 4, kCostOfAKey = 7, kCostOfACut = 1.5;
 /// Matches are too rare for a sample to show. Each term is taken to have this many.
 constexpr double kUnseenMatches = 0.012;
 
-double cost_of_key(const Cut& cut) {
+double cost_of_key(const Cut& cut, const Sample::Dimension& dimension) {
   const Facet facet = cut.feature.facet;
-  if (facet == Facet::infix) return cut.feature.length > kMaxPlainKeyBytes ? 120 : 60;
+  if (facet == Facet::infix) return dimension.text_bytes * (cut.feature.length > kMaxPlainKeyBytes ? 2 : 1);
   return kCostOfACut + (facet >= Facet::prefix ? 5 : 0);
 }
 
@@ -26,6 +26,21 @@ double size_of_check(const Sample::Term& term) {
   double size = 0.7;
   for (const Condition* each : term.conditions) size += 0.1 + 0.03 * each->size();
   return size;
+}
+
+/// Whether an R-tree finds just the events that pass it, and in few steps. The bit table rounds thresholds, so it may
+/// have a hundredth of such filters checked for every event.
+bool is_decided_by_a_box(const Sample::Term& term) {
+  constexpr std::size_t kFewConditions = 4;
+  const auto is_threshold = [](const Condition* each) { return each->has_low() != each->has_high(); };
+  return term.check == 0 && term.conditions.size() <= kFewConditions &&
+         std::ranges::any_of(term.conditions, is_threshold);
+}
+
+/// Most fail before their end. But a very long one is left to the filter, which is out of the cache.
+double cost_of_a_whole_check(const Sample::Term& term) {
+  constexpr Work kVeryLong = 700;
+  return term.check > kVeryLong ? 10 * kCostOfACheck : kCostOfACheck + term.check / 8.0;
 }
 
 /// How many nodes an event reads in a tree of so many rows, of which it lies in the boxes of so many. The more
@@ -104,7 +119,8 @@ double CostModel::buckets_found(const Cuts& cuts, const Tally& tally) const {
 
 double CostModel::cost_of_lookups(const Cuts& cuts, const Tally& tally) const {
   double of_a_key = kCostOfAKey;
-  for (const Cut& cut : cuts) of_a_key += cost_of_key(cut);
+  for (const Cut& cut : cuts)
+    of_a_key += cost_of_key(cut, *std::ranges::find(sample_.dimensions(), cut.feature, &Sample::Dimension::feature));
   return kCostOfATable + open_share(cuts) * tally.screened * of_a_key + kCostOfABucket * buckets_found(cuts, tally);
 }
 
@@ -136,6 +152,73 @@ double CostModel::cost_of_a_term(const Cuts& cuts, const Sample::Term& term) con
   const bool is_decided = term.is_whole_filter && cuts.size() == term.conditions.size() && has_only_sets(cuts) &&
                           std::ranges::count_if(cuts, &Cut::is_hashed) <= 1;
   return is_decided ? 0 : kCostOfACheck * for_each_event(kUnseenMatches) + kCostOfWritingChecks / sample_.filters();
+}
+
+// Made-up events pass several ranges far more often than real ones do. But each has only one piece of a text.
+double CostModel::unseen_checks(const Sample::Term& term) const {
+  constexpr double kRealOfARange = 0.25, kRealOfOneThreshold = 0.7, kPiecesInAText = 10, kLeastReal = 0.01;
+  if (term.check == 0) return 0;
+  double real = 1, of_a_threshold = kRealOfOneThreshold;
+  for (const Condition* each : term.conditions) {
+    if (each->has_low() || each->has_high())
+      real *= each->is_band() ? kRealOfARange : std::exchange(of_a_threshold, kRealOfARange);
+    if (each->feature.facet != Facet::infix) continue;
+    real *= kPiecesInAText / (1 + (kPiecesInAText - 1) * count(Sample::trial_of(each).passing) / kSampledEvents);
+  }
+  return (sample_.has_real_events() ? 1 : std::max(real, kLeastReal)) * count(term.passing_all);
+}
+
+double CostModel::cost_of_unseen(const Sample::Term& term) const {
+  return for_each_event(unseen_checks(term)) * cost_of_a_whole_check(term);
+}
+
+// The fixed part allows for small groups. Not all the filters that were tried will go there. Without events it must be
+// clear that the move is worth while, the more so with many ranges, which made-up events misjudge most.
+double CostModel::cost_of_bitmaps(const BitTrial* trial) const {
+  constexpr double kCostOfAnyBitmaps = 300, kShareOfColumns = 0.8, kCostOfADoubt = 1000, kDoubtOfARange = 100,
+                   kMostDoubtOfRanges = 4000;
+  if (trial) return kCostOfAnyBitmaps + kShareOfColumns * trial->cost_of_bitmaps();
+  const auto is_range = [](const Sample::Dimension& each) {
+    return each.feature.facet == Facet::number && !each.feature.is_set;
+  };
+  return kCostOfAnyBitmaps + kCostOfADoubt +
+         std::min(kDoubtOfARange * std::ranges::count_if(sample_.dimensions(), is_range), kMostDoubtOfRanges);
+}
+
+// The bit table sees nearly all of a filter, which spares the unseen checks that would fail. Terms that were multiplied
+// out share their bitmaps there.
+BitTrial::Result CostModel::guess_trial(const Sample::Term& term) const {
+  constexpr double kMostBitmaps = 24, kShareRounded = 0.01, kUnseenEvents = 0.5;
+  constexpr double kGroups = double{kSampledEvents} / Bitmaps::kMostEvents;
+  double bitmaps = term.is_whole_filter ? 0 : term.check / (40.0 * term.siblings), rarest = kSampledEvents, guards = 1;
+  for (const Condition* each : term.conditions) {
+    bitmaps += each->feature.is_set ? each->size() : each->has_low() + each->has_high();
+    const double passing = count(Sample::trial_of(each).passing) + kUnseenEvents;
+    if ((each->feature.is_set && !each->can_be_key()) || passing >= rarest) continue;
+    rarest = passing;
+    guards = passing < kGroups ? std::max<double>(each->size(), 1) : 1;
+  }
+  const double runs = std::min(rarest, kGroups) * std::sqrt(term.siblings);
+  const double candidates = is_decided_by_a_box(term) ? count(term.passing_all) + kShareRounded * kSampledEvents
+                                                      : term.share_left * unseen_checks(term);
+  return {.programs = guards * std::sqrt(term.siblings),
+          .runs = runs,
+          .words_run = runs * std::min(bitmaps, kMostBitmaps) / 4,
+          .candidates = candidates * term.siblings};
+}
+
+// These figures are a third of what is measured, as those of the other tables are once they are slow enough to matter
+// and so out of the cache. They allow for groups that are not full. A tree is not linear, but its cost is given as if
+// it were. The matches of a term that has no unseen checks are left out here, as they are in the other tables.
+double CostModel::cost_in_bits(const Sample::Term& term, const BitTrial* trial) const {
+  constexpr double kCostOfARun = 1, kCostOfAWord = 1.2, kCostOfAPoint = 3, kCostOfAnEntry = 60;
+  const BitTrial::Result result = trial ? (*trial)[term.filter] : guess_trial(term);
+  const double matches = trial && term.check == 0 ? count(term.passing_all) * term.siblings : 0;
+  const double of_events = kCostOfARun * result.runs + kCostOfAWord * result.words_run + kCostOfAPoint * result.points +
+                           cost_of_a_whole_check(term) * std::max(result.candidates - matches, 0.0);
+  const double of_changes =
+      kCostOfAnEntry / sample_.filters() + 2 * (result.programs + result.points) * cost_of_a_copy({});
+  return (for_each_event(of_events) + of_changes) / term.siblings + kCostOfACheck * for_each_event(kUnseenMatches);
 }
 
 double CostModel::cost_to_search_by(const Cuts& cuts, Terms terms, double share) const {

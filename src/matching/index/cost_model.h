@@ -1,5 +1,6 @@
 #pragma once
 
+#include "matching/index/bit_trial.h"
 #include "matching/index/kernels.h"
 #include "matching/index/sample.h"
 
@@ -39,12 +40,21 @@ class CostModel {
   /// The part of reading that a term causes however few events lie in its box.
   double cost_of_descending(const Cuts& cuts, Tally tally) const;
 
+  /// Of the checks that a term needs in any table, because its conditions are not all that the filter asks.
+  double cost_of_unseen(const Sample::Term& term) const;
+  /// The bit table costs the first, and the second for each term. Without a trial, which needs real events, they are
+  /// guesses.
+  double cost_of_bitmaps(const BitTrial* trial) const;
+  double cost_in_bits(const Sample::Term& term, const BitTrial* trial) const;
+
   /// Their sum for terms of one form, if they were that share of all the filters. It is infinite if many do not fit.
   double cost_to_search_by(const Cuts& cuts, Terms terms, double share) const;
   /// A cost of reading that the sample may well miss.
   double noise() const { return 3 * for_each_event(1); }
 
  private:
+  double unseen_checks(const Sample::Term& term) const;
+  BitTrial::Result guess_trial(const Sample::Term& term) const;
   /// The share of events that pass the gates and have a value for every cut.
   double open_share(const Cuts& cuts) const;
   /// How many buckets an event finds.

@@ -11,10 +11,11 @@
 namespace weir::match {
 namespace {
 
-constexpr std::size_t kMostFromRemainder = 8, kMaxListedKeys = 48;
+constexpr std::size_t kMostFromRemainder = 8, kMostRefusedKeys = 48;
 /// After this many of a term's conditions only sets are read, and after twice as many nothing is.
 constexpr std::size_t kManyConditions = 24;
 constexpr std::size_t kMostConditionsCompared = 64;
+constexpr double kUnseenShare = 0.002;
 
 /// Whether an event that passes the step surely meets the condition, which is on the same attribute.
 bool implies(const Step& step, const Condition& condition) {
@@ -36,6 +37,34 @@ bool is_inexact(const Condition& condition, const Attribute& attribute) {
   const Facet facet = condition.feature.facet;
   if (attribute.is_from_loosening || facet == Facet::order) return true;
   return (facet == Facet::text || facet >= Facet::prefix) && !text_of(condition.key(condition.size() - 1));
+}
+
+/// The terms can have only its hull, which may pass far more events than those of a shorter one do.
+bool is_long_or(const Step& step) {
+  std::size_t alternatives = 0;
+  for (Bytes rest = step.operand; step.op == Op::any && !rest.empty() && alternatives <= kMaxTerms; ++alternatives)
+    Step::take(rest);
+  return alternatives > kMaxTerms;
+}
+
+/// How many times more events may pass it than its share says. Made-up events have just the values that negations
+/// refuse, and only one piece of a text.
+double doubt_of(const Condition& condition) {
+  constexpr double kLeastOfANegation = 0.5, kLeastOfAPiece = 0.1;
+  if (!condition.is_negated && condition.feature.facet != Facet::infix) return 1;
+  return std::max((condition.is_negated ? kLeastOfANegation : kLeastOfAPiece) / (condition.share + kUnseenShare), 1.0);
+}
+
+/// Whether the keys begin with the nearest doubles of all the integers.
+bool rounds_to(const Condition& integers, Bytes keys) {
+  Key previous = kAbsentKey;
+  for (std::size_t i = 0; i < integers.size(); ++i) {
+    const Key rounded = number_key(double(integer_of(integers.key(i))));
+    if (rounded == std::exchange(previous, rounded)) continue;
+    if (keys.empty() || load<Key>(keys.data()) != rounded) return false;
+    keys.remove_prefix(sizeof(Key));
+  }
+  return true;
 }
 
 }  // namespace
@@ -90,9 +119,20 @@ void FilterReader::read(const Filter& filter) {
   for (const std::size_t index : indexes_) members_.push_back(&conditions_[index]);
 }
 
-// Shares may have been guessed, so every OR is taken to rule out a good part of the events.
+std::uint32_t FilterReader::kind_of_remainder() const {
+  std::uint32_t kinds = 0;
+  Bytes rest = remainder();
+  for (std::size_t left = kMostFromRemainder; left > 0 && !rest.empty(); --left) {
+    const Step step = Step::take(rest);
+    kinds |= 1u << (4 * int(step.op) + 2 * step.negated + (is_expression(step.attribute) || is_long_or(step)));
+  }
+  return kinds;
+}
+
+// Shares may have been guessed, so every OR is taken to rule out a good part of the events. One that rules out
+// most of them is not given up for tests that may only seem to.
 void FilterReader::drop_weak_alternatives() {
-  constexpr double kChecksWorthATerm = 1e-5, kLeastRuledOut = 0.3, kUnseenShare = 0.002;
+  constexpr double kChecksWorthATerm = 1e-5, kLeastRuledOut = 0.3, kLeftByAStrongOr = 0.2;
   if (masks_.size() < 2 || conditions_.size() > TermMasks::kBits) return;
   const auto share_of = [&](const TermMasks& terms) {
     double sum = 0;
@@ -107,12 +147,16 @@ void FilterReader::drop_weak_alternatives() {
   for (const TermMasks::Mask term : masks_) terms.add(term);
   double checks = share_of(terms);  // For each event.
   if (checks * kLeastRuledOut > kChecksWorthATerm * (terms.size() - 1)) return;
+  double doubt = 1;
+  for (TermMasks::Mask rest = terms.in_all(); rest; rest &= rest - 1)
+    doubt *= doubt_of(conditions_[std::countr_zero(rest)]);
   for (TermMasks rest = terms.restricted_to(~terms.in_all()); rest.size() > 1;) {
     const TermMasks::Mask factor = rest.factor() & rest.in_any();
     const TermMasks alternatives = rest.restricted_to(factor);
     rest = rest.restricted_to(~factor);
     const double share = share_of(alternatives), terms_saved = terms.size() * (1 - 1.0 / alternatives.size());
-    if (checks / share * std::max(1 - share, kLeastRuledOut) > kChecksWorthATerm * terms_saved) continue;
+    const double without = checks / share * (share < kLeftByAStrongOr ? doubt : 1);
+    if (without * std::max(1 - share, kLeastRuledOut) > kChecksWorthATerm * terms_saved) continue;
     checks /= share;
     terms = terms.restricted_to(~factor);
   }
@@ -128,7 +172,7 @@ void FilterReader::drop_weak_alternatives() {
 void FilterReader::read_remainder(Bytes remainder) {
   shorter_remainder_.clear();
   listed_keys_.clear();
-  listed_keys_.room(kMostFromRemainder * kMaxListedKeys * sizeof(Key));
+  listed_keys_.room(remainder.size());  // A member takes more than its key, so conditions can point into it.
   while (!remainder.empty()) {
     const Bytes from = remainder;
     const Step step = Step::take(remainder);
@@ -146,7 +190,7 @@ void FilterReader::read_remainder(Bytes remainder) {
 
 bool FilterReader::take_list(const Step& step) {
   const Members members(step);
-  if (step.op != Op::member || !(step.negated || step.type == Facet::number) || members.size() > kMaxListedKeys)
+  if (step.op != Op::member || (step.negated ? members.size() > kMostRefusedKeys : step.type != Facet::number))
     return false;
   const std::size_t start = listed_keys_.size();
   Key previous = kAbsentKey;
@@ -207,6 +251,9 @@ void FilterReader::add_to_term(const ConstraintView& constraint, Bytes encoded) 
   if (attribute.is_popular &&
       std::ranges::count(std::span(conditions_).first(from_remainder_), Feature{attribute.id}, &Condition::feature))
     return;
+  for (const Condition& listed : std::span(conditions_).first(from_remainder_))
+    if (facet == Facet::number && listed.feature == Feature::of_integers(attribute.id) && rounds_to(listed, keys))
+      return;
   Condition& added = conditions_.emplace_back();
   added.feature = {attribute.id, facet, length, !keys.empty()};
   added.keys = keys;

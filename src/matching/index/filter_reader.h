@@ -40,6 +40,8 @@ class FilterReader {
   std::span<const TermMasks::Mask> masks() const { return masks_; }
   /// The steps of the filter's remainder that did not become conditions.
   Bytes remainder() const { return from_remainder_ == 0 ? whole_remainder_ : shorter_remainder_.view(); }
+  /// The same for remainders that have the same kinds of step, and zero for an empty one.
+  std::uint32_t kind_of_remainder() const;
   /// False if a term had so many conditions that some were left out.
   bool is_complete() const { return is_complete_; }
 

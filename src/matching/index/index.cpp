@@ -1,8 +1,11 @@
 #include "matching/index/index.h"
 
+#include <fmt/format.h>
+
 #include <atomic>
 
 #include "base/check.h"
+#include "matching/filter/arrays.h"
 #include "matching/filter/dimension_counts.h"
 #include "matching/index/adapter.h"
 #include "matching/index/lookup.h"
@@ -14,7 +17,7 @@ using namespace match;
 struct Index::Scratch::State {
   /// Keeps a few of the events, without their payloads.
   void sample(std::span<const Bytes> matched, std::size_t interval) {
-    constexpr std::size_t kMostEvents = 256, kMostBytes = 2048;
+    constexpr std::size_t kMostEvents = 512, kMostBytes = 2048;
     if (interval == 0) return;
     for (until_sample %= interval; until_sample < matched.size(); until_sample += interval) {
       const Bytes event = matched[until_sample];
@@ -26,6 +29,7 @@ struct Index::Scratch::State {
 
   std::uint64_t index_serial;
   Lookup lookup;
+  Unfolder unfolder;
   std::vector<std::string> events;
   std::size_t until_sample = 0;
   MatchCounts absorbed;
@@ -53,8 +57,9 @@ struct Index::Parts {
   Pool pool;
   Records records{pool};
   Catalog catalog{pool};
-  Placer placer{pool, catalog, records, kernels};
-  Adapter adapter{catalog, records, placer, kernels};
+  BitTable bits{pool, catalog};
+  Placer placer{pool, catalog, records, bits, kernels};
+  Adapter adapter{catalog, records, placer, bits, kernels};
 
   // For matching one event at a time.
   Scratch scratch;
@@ -103,7 +108,9 @@ void Index::match(std::span<const Bytes> events, Matches& matches, Scratch& scra
   WEIR_CHECK(events.size() <= Matches::kMaxEvents);
   const Parts& parts = *parts_;
   if (!scratch.state_ || scratch.state_->index_serial != parts.serial)
-    scratch.state_.reset(new Scratch::State{parts.serial, {parts.pool, parts.catalog, parts.records, parts.kernels}});
+    scratch.state_.reset(
+        new Scratch::State{parts.serial, {parts.pool, parts.catalog, parts.records, parts.bits, parts.kernels}});
+  events = scratch.state_->unfolder.unfold(events);
   scratch.state_->lookup.match(events, matches, observer);
   scratch.state_->sample(events.first(matches.events()), parts.adapter.sampling_interval());
 }
@@ -111,21 +118,26 @@ void Index::match(std::span<const Bytes> events, Matches& matches, Scratch& scra
 void Index::absorb(Scratch& scratch) {
   Scratch::State* state = scratch.state_.get();
   if (!state || state->index_serial != parts_->serial) return;
-  // These are near the planner's costs, with which the result is compared.
-  const auto work_of = [](const MatchCounts& counts) {
-    return 80 * counts.events + 35 * counts.lookups + 10 * counts.visits + 25 * counts.checks;
-  };
-  const MatchCounts now = state->lookup.counts(), before = std::exchange(state->absorbed, now);
-  parts_->adapter.on_matched(state->events, now.events - before.events, work_of(now) - work_of(before));
+  parts_->bits.trees().absorb(state->lookup.search_of_constants());
+  const MatchCounts now = state->lookup.counts();
+  parts_->adapter.on_matched(state->events, now - std::exchange(state->absorbed, now));
 }
 
 void Index::adapt() { parts_->adapter.use_spare_time(); }
 
-std::string Index::describe_plan() const { return parts_->placer.plan().describe(); }
+std::string Index::describe_plan() const {
+  const BitTable& bits = parts_->bits;
+  std::string tables = parts_->placer.plan().describe();
+  if (bits.size() == 0) return tables;
+  return tables + fmt::format("{} filters in the bit table, as {} programs on {} tests and {} points in trees\n",
+                              bits.size(), bits.programs(), bits.tests().size(), bits.trees().size());
+}
+
+std::string Index::describe(const Filter& filter) { return parts_->placer.describe(filter); }
 
 bool Index::is_adapting() const { return parts_->adapter.is_adapting(); }
 std::size_t Index::size() const { return parts_->records.size(); }
-std::size_t Index::memory_bytes() const { return parts_->pool.bytes_in_use(); }
+std::size_t Index::memory_bytes() const { return parts_->pool.bytes_in_use() + parts_->bits.memory_bytes(); }
 std::size_t Index::axis_bytes() const { return DimensionCounts::kBytesOfADimension * parts_->catalog.axes().size(); }
 std::size_t Index::spare_bytes() const { return parts_->pool.bytes_spare(); }
 std::size_t Index::vacant_bytes() const { return parts_->records.vacant_bytes(); }

@@ -90,6 +90,8 @@ class Index {
   bool is_adapting() const;
   /// For people to read: a line for each way in which the plan stores terms.
   std::string describe_plan() const;
+  /// Likewise, how it would store the filter now. The words can follow "it is".
+  std::string describe(const Filter& filter);
 
   std::size_t size() const;
   /// The memory of its trees, tables and records. Filters themselves are not counted.

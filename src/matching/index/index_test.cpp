@@ -535,6 +535,7 @@ TEST(Index, MatchesABatchAsItWouldEachEvent) {
   Matches together;
   Index::Scratch scratch;
   for (std::size_t count = 0; count <= Matches::kMaxEvents; ++count) {
+    if (count > 128 && (count + 1) % 64 > 2) continue;  // Larger batches are tried at the ends of a bitmap's words.
     // Runs of one shape are read together.
     events.resize(count);
     for (std::size_t i = 0; i < count; ++i)

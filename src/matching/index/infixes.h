@@ -1,8 +1,18 @@
 #pragma once
 
 #include "matching/filter/dimension.h"
+#include "matching/index/key_table.h"
+#include "matching/pieces/sieve.h"
 
 namespace weir::match {
+
+/// The last step in making a key, if the table is cut by an infix. The infix's hash can be read back from the result,
+/// so that the table's Sieve can follow its keys.
+inline std::uint64_t join_infix(std::uint64_t key, Key infix) {
+  const std::uint32_t low = join(key, infix);
+  return std::uint64_t{Sieve::hash_of(infix) ^ std::uint32_t(keyed_hash(low))} << 32 | low;
+}
+inline Sieve::Hash infix_in(std::uint64_t key) { return key >> 32 ^ keyed_hash(std::uint32_t(key)); }
 
 /// Calls visit(key) for each run of `length` bytes in the text.
 [[gnu::always_inline]] inline void for_each_infix(Bytes text, std::size_t length, auto visit) {

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/prefetch.h"
+#include "matching/index/bit_loops.h"
 #include "matching/index/vector_loops.h"
 
 namespace weir::match {
@@ -82,13 +83,13 @@ struct TestedRows {
 [[gnu::target("avx2,popcnt")]] void scan_with_avx2(std::span<const Visit> visits, const Signature* signatures,
                                                    Candidates& candidates, Candidates& matches) {
   constexpr std::size_t kAtOnce = 512;
-  Bursts bursts;
+  BurstPrefetcher prefetcher;
   for (std::size_t at = 0; at < visits.size();) {
     const std::size_t end = std::min(at + kAtOnce, visits.size());
     Link* links = candidates.links.room((end - at) * Visit::kMaxRows);
     std::uint8_t* events = candidates.events.room((end - at) * Visit::kMaxRows);
     for (; at < end; ++at) {
-      bursts.advance(at, visits.size(), [&](std::size_t later) {
+      prefetcher.advance(at, visits.size(), [&](std::size_t later) {
 #pragma GCC unroll 8
         for (const std::size_t position : visits[later].positions) prefetch_line(visits[later].rows + position);
       });
@@ -123,20 +124,64 @@ template <auto& kFunction, class Result, class... Arguments>
   return kFunction(arguments...);
 }
 
+template <auto& kFunction, class Result, class... Arguments>
+[[gnu::target("avx512f,avx512vl,bmi,popcnt"), gnu::flatten]] Result with_avx512(Arguments... arguments) {
+  return kFunction(arguments...);
+}
+
+using Bits128 [[gnu::vector_size(16)]] = std::uint64_t;
+using Bits256 [[gnu::vector_size(32)]] = std::uint64_t;
+using Bits512 [[gnu::vector_size(64)]] = std::uint64_t;
+bool any_of_64(const std::uint64_t& bits) { return bits != 0; }
+bool any_of_128(const Bits128& bits) { return (bits[0] | bits[1]) != 0; }
+[[gnu::target("avx2")]] bool any_of_256(const Bits256& bits) {
+  return !_mm256_testz_si256(__m256i(bits), __m256i(bits));
+}
+[[gnu::target("avx512f")]] bool any_of_512(const Bits512& bits) {
+  return _mm512_test_epi64_mask(__m512i(bits), __m512i(bits));
+}
+
+template <class OfFourWords, class OfEightWords>
+[[gnu::flatten]] void run_bit_programs(std::span<const BitVisit> visits, std::size_t count, const Bitmaps& bitmaps,
+                                       WorkList<BitHit>& hits) {
+  if (bitmaps.words() == 1) return BitLoops<std::uint64_t, 1, 4, any_of_64>::run(visits, count, bitmaps, hits);
+  if (bitmaps.words() == 2) return BitLoops<Bits128, 1, 4, any_of_128>::run(visits, count, bitmaps, hits);
+  if (bitmaps.words() == 4) return OfFourWords::run(visits, count, bitmaps, hits);
+  OfEightWords::run(visits, count, bitmaps, hits);
+}
+template <std::size_t kParts>
+using PlainBits = BitLoops<Bits128, kParts, 4 / kParts, any_of_128>;
+template <std::size_t kParts>
+using WideBits = BitLoops<Bits256, kParts, 4 / kParts, any_of_256>;
+using WidestBits = BitLoops<Bits512, 1, 4, any_of_512>;
+
+constexpr Kernels wide_kernels(const char* name, decltype(Kernels::run_bit_programs) run_bit_programs) {
+  return {name,
+          with_avx2<WideLoops::sift>,
+          scan_with_avx2,
+          with_avx2<WideLoops::search>,
+          with_avx2<WideLoops::best_children>,
+          with_avx2<WideLoops::hull>,
+          with_avx2<WideLoops::slots_holding>,
+          with_avx2<count_bits>,
+          run_bit_programs};
+}
+
 }  // namespace
 
 std::span<const Kernels> usable_kernels() {
   static constexpr Kernels kAll[] = {
-      {"avx2", with_avx2<WideLoops::sift>, scan_with_avx2, with_avx2<WideLoops::search>,
-       with_avx2<WideLoops::best_children>, with_avx2<WideLoops::hull>, with_avx2<WideLoops::slots_holding>,
-       with_avx2<count_bits>},
+      wide_kernels("avx512", with_avx512<run_bit_programs<WideBits<1>, WidestBits>>),
+      wide_kernels("avx2", with_avx2<run_bit_programs<WideBits<1>, WideBits<2>>>),
       {"plain", PlainLoops::sift, scan_plainly, PlainLoops::search, PlainLoops::best_children, PlainLoops::hull,
-       PlainLoops::slots_holding, count_bits}};
-  static const bool has_avx2 = [] {
+       PlainLoops::slots_holding, count_bits, run_bit_programs<PlainBits<2>, PlainBits<4>>}};
+  static const std::size_t unusable = [] {
     __builtin_cpu_init();
-    return __builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi") && __builtin_cpu_supports("popcnt");
+    if (!__builtin_cpu_supports("avx2") || !__builtin_cpu_supports("bmi") || !__builtin_cpu_supports("popcnt"))
+      return 2;
+    return __builtin_cpu_supports("avx512f") && __builtin_cpu_supports("avx512vl") ? 0 : 1;
   }();
-  return std::span(kAll).subspan(has_avx2 ? 0 : 1);
+  return std::span(kAll).subspan(unusable);
 }
 
 }  // namespace weir::match

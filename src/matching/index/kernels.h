@@ -8,6 +8,10 @@
 
 namespace weir::match {
 
+class Bitmaps;
+struct BitHit;
+struct BitVisit;
+
 /// A few rows of one page or leaf that one event must be tested against.
 struct alignas(32) Visit {
   static constexpr std::size_t kMaxRows = 8;
@@ -83,7 +87,7 @@ struct Search {
   bool has_too_many_visits() const { return all_visits() > most_visits; }
 };
 
-/// The inner loops, once in plain C++ and once for AVX2. Both give the same results.
+/// The inner loops, in plain C++, for AVX2 and for AVX-512. All give the same results.
 struct Kernels {
   const char* name;
 
@@ -101,6 +105,8 @@ struct Kernels {
   unsigned (*slots_holding)(Node& node, const std::uint32_t* field, std::uint32_t wanted);
 
   std::size_t (*count_bits)(std::span<const std::uint64_t> words);
+  /// See BitLoops::run().
+  void (*run_bit_programs)(std::span<const BitVisit>, std::size_t count, const Bitmaps&, WorkList<BitHit>& hits);
 };
 
 /// Those that this processor can run, fastest first.

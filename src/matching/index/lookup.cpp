@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "matching/index/bursts.h"
+#include "matching/index/burst_prefetcher.h"
 #include "matching/index/infixes.h"
 
 namespace weir::match {
@@ -11,7 +11,7 @@ namespace {
 
 using Verdict = CheckObserver::Verdict;
 
-static_assert(Matches::kMaxEvents == kGroupSize);
+static_assert(Matches::kMaxEvents == Bitmaps::kMostEvents);
 
 constexpr std::size_t kMaxObservedCandidates = 1 << 18;
 /// The checks of a group run without asking the observer until they have taken this much.
@@ -29,24 +29,83 @@ std::size_t bytes_to_search(const Filter& filter, const EventView& event) {
   return longest <= kShortStringBytes ? longest : filter.longest_string_searched(event);
 }
 
+/// The search for pieces of text cannot be interrupted, so long strings make a group shorter.
+std::size_t events_to_scan(std::span<const Bytes> events) {
+  constexpr std::size_t kMostBytes = 512 << 10, kShortEvent = kMostBytes / Matches::kMaxEvents;
+  std::size_t count = 0;
+  for (std::size_t bytes = 0; count < events.size() && bytes < kMostBytes; ++count)
+    if (const Bytes event = events[count]; event.size() > kShortEvent)
+      bytes += event.size() - EventView(event).payload().size();
+  return count;
+}
+
 }  // namespace
 
 void Lookup::match(std::span<const Bytes> events, Matches& matches, CheckObserver* observer) {
   observer_ = observer;
   is_for_routing_ = matches.is_for_routing;
-  for (count_ = events.size(); !walk(events.first(count_)); count_ = std::max<std::size_t>(count_ / 8, 1)) clear();
+  matches.clear(0);
+  const bool has_bits = bits_.size() > 0 && !events.empty();
+  if (has_bits) events = events.first(scan_bits(observer ? events.first(events_to_scan(events)) : events));
+  for (first_ = 0; first_ < events.size() && first_ == matches.events(); first_ += kGroupSize) {
+    if (observer && matches.all().size() > kMaxObservedCandidates / 2) break;
+    const std::span<const Bytes> group = events.subspan(first_, std::min(events.size() - first_, kGroupSize));
+    reader_ = &readers_[has_bits ? first_ / kGroupSize : 0];
+    if (!has_bits) reader_->read(group);
+    match_group(group.size(), matches);
+    reader_->clear();
+  }
+  counts_.matches += matches.all().size();
+  if (!has_bits) return;
+  for (EventReader& reader : readers_) reader.clear();
+  scan_.clear();
+}
+
+std::size_t Lookup::scan_bits(std::span<const Bytes> events) {
+  for (std::size_t first = 0; first < events.size(); first += kGroupSize)
+    readers_[first / kGroupSize].read(events.subspan(first, std::min(events.size() - first, kGroupSize)));
+  meter_.begin(observer_, /*may_give_up=*/false);
+  std::size_t count = events.size();
+  while (!scan_.run(readers_, count, observer_ && count > 1 ? kMaxObservedCandidates / 2 : SIZE_MAX, meter_))
+    count = std::max<std::size_t>(count / 8, 1);
+  counts_.bit_programs = scan_.programs_run();
+  counts_.constant_visits = scan_.nodes_read();
+  return count;
+}
+
+void Lookup::match_group(std::size_t count, Matches& matches) {
+  for (count_ = count; !walk(); count_ = std::max<std::size_t>(count_ / 8, 1)) clear();
+  const std::size_t from_rows = candidates_.links.size();
+  add_bit_candidates();
   run_checks();
-  if (observer && observer->wants_only_some) prefetch_wants();
+  const auto from_bits = std::count_if(candidates_.links.begin() + from_rows, candidates_.links.end(),
+                                       [&](Link link) { return !check_at(pool_, link).is_empty(); });
+  if (observer_ && observer_->wants_only_some) prefetch_wants();
+  prefetch_filters();
   collect(matches);
   counts_.events += count_;
   counts_.lookups += cursors_.size();
   counts_.visits += search_.all_visits();
-  counts_.checks += candidates_.links.size();
+  counts_.checks += from_rows + from_bits;
+  counts_.bit_checks += from_bits;
   clear();
 }
 
+void Lookup::add_bit_candidates() {
+  const Candidates& found = scan_.candidates(first_ / kGroupSize);
+  Link* const links = candidates_.links.room(found.links.size());
+  std::uint8_t* const events = candidates_.events.room(found.links.size());
+  std::size_t kept = 0;
+  for (std::size_t i = 0; i < found.links.size(); ++i) {
+    links[kept] = found.links[i];
+    events[kept] = found.events[i];
+    kept += found.events[i] < count_;
+  }
+  candidates_.links.commit_to(links + kept);
+  candidates_.events.commit_to(events + kept);
+}
+
 void Lookup::clear() {
-  reader_.clear();
   entered_.clear();
   cursors_.clear();
   events_of_cursors_.clear();
@@ -65,12 +124,11 @@ void Lookup::clear() {
   findings_.clear();
 }
 
-bool Lookup::walk(std::span<const Bytes> events) {
+bool Lookup::walk() {
   const bool may_give_up = observer_ && count_ > 1;
   meter_.begin(observer_, may_give_up);
-  reader_.read(events);
   if (const Table* table = catalog_.uncut()) enter(*table);
-  for (const AttributeId attribute : reader_.attributes())
+  for (const AttributeId attribute : reader_->attributes())
     for (const Table* table : catalog_.attributes()[attribute].tables) enter(*table);
   for (const KeyTable::Cursor& cursor : cursors_) cursor.look_ahead();
   for (std::size_t first = 0; const auto [table, end] : entered_) {
@@ -103,7 +161,7 @@ void Lookup::enter(const Table& table) {
   Open open;
   apply_screens(table, open);
   std::fill_n(open.hashes.begin(), open.count, 0);
-  const bool has_infix = !table.cuts.empty() && table.cuts.back().feature.facet == Facet::infix;
+  const bool has_infix = table.has_infix();
   for (std::size_t i = 0; i + has_infix < table.cuts.size() && open.count > 0; ++i)
     if (table.cuts[i].is_hashed()) apply(table.cuts[i], *table.axes[i], open);
   const std::size_t before = cursors_.size();
@@ -127,7 +185,7 @@ void Lookup::apply_screens(const Table& table, Open& open) {
   open.count = 0;
   for (const Screen& screen : table.screens) {
     if (screen.axis->feature.is_set || !screen.is_worth_testing) continue;
-    const float* numbers = reader_.floats(*screen.axis);
+    const float* numbers = reader_->floats(*screen.axis);
     const auto low = float(screen.interval.low), high = float(screen.interval.high);
     unsigned any = 0;
     for (std::size_t part = 0; part < parts; ++part) {
@@ -145,7 +203,7 @@ void Lookup::apply_screens(const Table& table, Open& open) {
   for (const Screen& screen : table.screens) {
     if (!screen.axis->feature.is_set || count == 0 || !screen.is_worth_testing) continue;
     const EventReader::Events before(open.events.data(), std::exchange(count, 0));
-    const std::uint8_t* bytes = reader_.bytes(*screen.axis, before);
+    const std::uint8_t* bytes = reader_->bytes(*screen.axis, before);
     for (const unsigned bins = screen.test.mask(); const std::uint8_t event : before) {
       open.events[count] = event;
       count += bins >> (bytes[event] >> 4) & 1;
@@ -156,8 +214,8 @@ void Lookup::apply_screens(const Table& table, Open& open) {
 
 // Every event is written, and only those that stay are counted, because a branch would often be mispredicted.
 void Lookup::apply(const Cut& cut, const Axis& axis, Open& open) {
-  const Key* keys = reader_.keys(axis, open.list());
-  const std::uint64_t* values = cut.kind == Cut::Kind::grid ? reader_.places(axis, open.list()) : keys;
+  const Key* keys = reader_->keys(axis, open.list());
+  const std::uint64_t* values = cut.kind == Cut::Kind::grid ? reader_->places(axis, open.list()) : keys;
   const std::size_t count = open.count, level = cut.level;
   std::size_t kept = 0;
   for (std::size_t i = 0; i < count; ++i) {
@@ -189,7 +247,7 @@ void Lookup::start_key_lookups(const Table& table, const Open& open) {
 }
 
 void Lookup::start_gate_lookups(const Table& table, const Open& open) {
-  const Key* keys = reader_.keys(*table.axes.front(), open.list());
+  const Key* keys = reader_->keys(*table.axes.front(), open.list());
   for (const std::uint8_t event : open.list())
     for (std::size_t index = 0; index < table.gates.size(); ++index) {
       if (!table.gates[index].contains(number_of(keys[event]))) continue;
@@ -200,22 +258,40 @@ void Lookup::start_gate_lookups(const Table& table, const Open& open) {
 
 // An infix that recurs in the text is looked up once, or a long repetitive string would find the same rows many times.
 void Lookup::start_infix_lookups(const Table& table, const Open& open) {
+  constexpr std::size_t kStretch = 1024, kFew = 16;
+  const auto drop_repeats = [](WorkList<std::uint64_t>& keys, std::size_t first) {
+    std::sort(keys.begin() + first, keys.end());
+    keys.commit_to(std::unique(keys.begin() + first, keys.end()));
+  };
   const Feature feature = table.cuts.back().feature;
   const KeyTable::Directory directory = table.keys.directory();
+  const Sieve::View sieve = table.infixes->view();
+  std::array<std::size_t, kGroupSize + 1> starts{};
+  infixes_.clear();
   for (std::size_t i = 0; i < open.count; ++i) {
-    infixes_.clear();
-    std::optional<std::uint64_t> previous;
-    for_each_infix(reader_.text(feature.attribute, open.events[i]), feature.length,
-                   [&, hash = open.hashes[i]](Key infix) {
-                     const std::uint64_t key = join(hash, infix);
-                     if (directory.cursor_for(key).passes_sieve() && key != std::exchange(previous, key)) [[unlikely]]
-                       infixes_.push(key);
-                   });
-    if (infixes_.size() > 1) {
-      std::ranges::sort(infixes_);
-      infixes_.commit_to(std::unique(infixes_.begin(), infixes_.end()));
+    const Bytes text = reader_->text(feature.attribute, open.events[i]);
+    for (std::size_t from = 0; from + feature.length <= text.size(); from += kStretch) {
+      Key* const first = infixes_.room(kStretch);
+      Key* end = first;
+      for_each_infix(text.substr(from, kStretch + feature.length - 1), feature.length, [&](Key infix) {
+        *end = infix;
+        end += sieve.may_have(Sieve::hash_of(infix));
+      });
+      infixes_.commit_to(std::unique(first, end));
     }
-    for (const std::uint64_t key : infixes_) {
+    if (infixes_.size() > starts[i] + kFew) drop_repeats(infixes_, starts[i]);
+    for (std::uint64_t& key : std::span(infixes_.begin() + starts[i], infixes_.end())) {
+      key = join_infix(open.hashes[i], key);
+      prefetch_line(directory.cursor_for(key).sieve_word);
+    }
+    starts[i + 1] = infixes_.size();
+  }
+  for (std::size_t i = 0; i < open.count; ++i) {
+    infix_keys_.clear();
+    for (std::size_t at = starts[i]; at < starts[i + 1]; ++at)
+      if (directory.cursor_for(infixes_[at]).passes_sieve()) infix_keys_.push(infixes_[at]);
+    if (infix_keys_.size() > 1) drop_repeats(infix_keys_, 0);
+    for (const std::uint64_t key : infix_keys_) {
       const KeyTable::Cursor cursor = directory.cursor_for(key);
       prefetch_line(cursor.slots + cursor.home());
       cursors_.push(cursor);
@@ -255,7 +331,7 @@ void Lookup::list_probes(const Table& table, KeyLookups lookups) {
   Probe* const probes = search_.probes.room(lookups.size());
   for (std::size_t c = 0, side = 0; side < table.geometry.sides; side += table.cuts[c++].sides()) {
     if (table.cuts[c].sides() == 0) continue;
-    const Word* words = reader_.words(*table.axes[c], table.geometry.unit(), lookups.events);
+    const Word* words = reader_->words(*table.axes[c], table.geometry.unit(), lookups.events);
     // A word is negated where it meets an upper bound. An absent one fails both kinds.
     const std::size_t last = side + table.cuts[c].sides() - 1;
     const Word last_sign = table.cuts[c].kind == Cut::Kind::low ? 1 : -1;
@@ -291,10 +367,10 @@ void Lookup::write_signatures(const Table& table, KeyLookups lookups) {
     const Column column = table.columns[c];
     if (!column.axis) continue;
     if (column.level == 0) {
-      const std::uint8_t* bytes = reader_.bytes(*column.axis, lookups.events);
+      const std::uint8_t* bytes = reader_->bytes(*column.axis, lookups.events);
       for (std::size_t i = 0; i < lookups.size(); ++i) signatures[i][c] = bytes[lookups.events[i]];
     } else {
-      const Place* places = reader_.places(*column.axis, lookups.events);
+      const Place* places = reader_->places(*column.axis, lookups.events);
       for (std::size_t i = 0; i < lookups.size(); ++i)
         signatures[i][c] = places[lookups.events[i]] >> (column.level - Cut::kBitsInACell);
     }
@@ -305,7 +381,7 @@ void Lookup::write_signatures(const Table& table, KeyLookups lookups) {
 // observer must hear of them event by event, which collect() sees to.
 void Lookup::run_checks() {
   const std::span<const Link> links(candidates_.links.begin(), candidates_.links.end());
-  Bursts bursts;
+  BurstPrefetcher prefetcher;
   repeats_.begin(links.size());
   const Work most_work = observer_ && observer_->wants_only_some ? 0 : kMostWorkUnasked;
   std::uint32_t* tags = search_.matches.links.room(links.size());
@@ -313,7 +389,7 @@ void Lookup::run_checks() {
   Work work = 0;
   std::array<std::uint64_t, kGroupSize> low_tags_found{};  // By event.
   for (std::size_t i = 0; i < links.size(); ++i) {
-    bursts.advance(i, links.size(), [&](std::size_t later) { prefetch_check(pool_, links[later]); });
+    prefetcher.advance(i, links.size(), [&](std::size_t later) { prefetch_check(pool_, links[later]); });
     const Check& check = check_at(pool_, links[i]);
     Finding finding{.link = links[i], .event = candidates_.events[i]};
     const std::uint64_t bit = is_for_routing_ && check.tag < 64 ? std::uint64_t{1} << check.tag : 0;
@@ -347,12 +423,24 @@ void Lookup::run_checks() {
   std::size_t searched = 0;
   if (observer_) {
     const CheckObserver::Marker::Step step(observer_->check_marker, check.tag);
-    finding.outcome = check.run(reader_, finding.event, searched);
+    finding.outcome = check.run(*reader_, finding.event, searched);
     finding.work_to_report = work_to_report(check.work + check.scans * searched);
   } else {
-    finding.outcome = check.run(reader_, finding.event, searched);
+    finding.outcome = check.run(*reader_, finding.event, searched);
   }
   finding.has_run = true;
+}
+
+// Each pass reads the memory that the pass before it prefetched.
+void Lookup::prefetch_filters() {
+  constexpr std::size_t kMostFilters = 512;
+  records_to_run_.clear();
+  for (const Finding& finding : findings_)
+    if (finding.outcome > Check::Outcome::passes && records_to_run_.size() < kMostFilters)
+      records_to_run_.push(&records_[check_at(pool_, finding.link).handle]);
+  for (const Record* record : records_to_run_) prefetch_line(record);
+  for (const Record* record : records_to_run_) record->filter.prefetch_remainder();
+  for (const Record* record : records_to_run_) record->filter.prefetch_long_remainder();
 }
 
 void Lookup::prefetch_wants() {
@@ -371,11 +459,12 @@ void Lookup::collect(Matches& matches) {
   std::fill_n(ends.begin(), count_ + 1, 0);
   for (const std::size_t event : events) ++ends[event + 1];
   std::partial_sum(ends.begin(), ends.begin() + count_, ends.begin());
-  matches.tags_.clear();
+  const std::size_t before = matches.tags_.size();
+  std::uint32_t* const starts = &matches.starts_[first_];
   std::uint32_t* const tags = matches.tags_.room(unsorted.size());
   for (std::size_t i = 0; i < unsorted.size(); ++i) tags[ends[events[i]]++] = unsorted[i];
 
-  if (findings_.empty()) std::copy_n(ends.begin(), count_, &matches.starts_[1]);
+  for (std::size_t event = 0; event < count_ && findings_.empty(); ++event) starts[event + 1] = before + ends[event];
   for (std::size_t event = 0, from = 0, to = 0; event < count_ && !findings_.empty(); ++event) {
     for (; from < ends[event] && event < count_; ++from) {
       if (tags[from] < kUndecided) {
@@ -388,10 +477,10 @@ void Lookup::collect(Matches& matches) {
       tags[to] = check_at(pool_, finding.link).tag;
       to += verdict == Verdict::accept;
     }
-    matches.starts_[event + 1] = to;
+    starts[event + 1] = before + to;
   }
-  matches.tags_.commit_to(tags + matches.starts_[count_]);
-  matches.events_ = count_;
+  matches.tags_.commit_to(matches.tags_.begin() + starts[count_]);
+  matches.events_ = first_ + count_;
 }
 
 Verdict Lookup::settle(Finding& finding) {
@@ -403,7 +492,7 @@ Verdict Lookup::settle(Finding& finding) {
       run_check(check, finding);
   }
   // A check is so short that it can be charged for afterwards.
-  if (finding.work_to_report > 0 && !observer_->on_check(check.tag, finding.work_to_report, finding.event))
+  if (finding.work_to_report > 0 && !observer_->on_check(check.tag, finding.work_to_report, first_ + finding.event))
     return Verdict::stop;
   if (finding.outcome == Check::Outcome::fails) return Verdict::reject;
   if (finding.outcome == Check::Outcome::passes) return Verdict::accept;
@@ -413,7 +502,7 @@ Verdict Lookup::settle(Finding& finding) {
 Verdict Lookup::run_filter(const Check& check, bool is_remainder_enough, std::size_t event) {
   const Filter& filter = records_[check.handle].filter;
   ++counts_.filters_run;
-  const EventView& view = reader_.event(event);
+  const EventView& view = reader_->event(event);
   const auto run = [&] {
     return (is_remainder_enough ? filter.remainder_accepts(view) : filter.accepts(view)) ? Verdict::accept
                                                                                          : Verdict::reject;
@@ -428,8 +517,9 @@ Verdict Lookup::run_filter(const Check& check, bool is_remainder_enough, std::si
   const std::size_t bytes = footprint.scans_strings() ? bytes_to_search(filter, view) : 0;
   const bool is_long = bytes > kAssumedStringBytes;
   const Work work = work_to_report(footprint.work_to_check(is_long ? 0 : bytes));
-  if (work > 0 && !observer_->on_check(check.tag, work, event)) return Verdict::stop;
-  if (is_long) return observer_->run_long_check(check.tag, LongCheck(filter, view, is_remainder_enough), event);
+  if (work > 0 && !observer_->on_check(check.tag, work, first_ + event)) return Verdict::stop;
+  if (is_long)
+    return observer_->run_long_check(check.tag, LongCheck(filter, view, is_remainder_enough), first_ + event);
   const CheckObserver::Marker::Step step(observer_->check_marker, check.tag);
   return run();
 }

@@ -3,6 +3,7 @@
 #include <span>
 
 #include "base/split_mix.h"
+#include "matching/index/bit_scan.h"
 #include "matching/index/check.h"
 #include "matching/index/matches.h"
 #include "matching/index/records.h"
@@ -13,14 +14,15 @@ namespace weir::match {
 
 /// Matches events for the Index::Scratch that owns it. A group of events goes through each stage together: the tables'
 /// keys, their buckets, the rows, and last the checks. Each stage prefetches for the next, so that cache misses
-/// overlap. It writes to nothing but itself.
+/// overlap. The bit table takes up to four such groups at once. It writes to nothing but itself.
 class Lookup {
  public:
-  Lookup(const Pool& pool, const Catalog& catalog, const Records& records, const Kernels& kernels)
-      : pool_(pool), catalog_(catalog), records_(records), kernels_(kernels), reader_(catalog) {}
+  Lookup(const Pool& pool, const Catalog& catalog, const Records& records, const BitTable& bits, const Kernels& kernels)
+      : pool_(pool), catalog_(catalog), records_(records), bits_(bits), kernels_(kernels) {}
 
   void match(std::span<const Bytes> events, Matches& matches, CheckObserver* observer);
   const MatchCounts& counts() const { return counts_; }
+  ConstantTrees::Scratch& search_of_constants() { return scan_.search(); }
 
  private:
   /// The events that are still to be looked up in a table, with the hashes of their values on the cuts so far.
@@ -52,8 +54,13 @@ class Lookup {
     Check::Outcome outcome;
   };
 
-  /// Finds the candidates of the events. Returns false if that is too much work to do at once.
-  bool walk(std::span<const Bytes> events);
+  /// Returns for how many of the events it has found the bit table's candidates.
+  std::size_t scan_bits(std::span<const Bytes> events);
+  /// Matches the first few of so many events, which `reader_` has read.
+  void match_group(std::size_t count, Matches& matches);
+  /// Finds their candidates. Returns false if that is too much work to do at once.
+  bool walk();
+  void add_bit_candidates();
   void clear();
   void enter(const Table& table);
   /// Lists the events that pass the table's screens.
@@ -68,6 +75,7 @@ class Lookup {
 
   void run_checks();
   void run_check(const Check& check, Finding& finding);
+  void prefetch_filters();
   void prefetch_wants();
   void collect(Matches& matches);
   /// These return accept, reject or stop.
@@ -78,8 +86,12 @@ class Lookup {
   const Pool& pool_;
   const Catalog& catalog_;
   const Records& records_;
+  const BitTable& bits_;
   const Kernels& kernels_;
-  EventReader reader_;
+  std::array<EventReader, BitScan::kParts> readers_{EventReader(catalog_), EventReader(catalog_), EventReader(catalog_),
+                                                    EventReader(catalog_)};
+  EventReader* reader_ = nullptr;  ///< That of the group.
+  BitScan scan_{bits_, kernels_};
   WalkMeter meter_{pool_};
   CheckObserver* observer_ = nullptr;
   bool is_for_routing_ = false;
@@ -88,17 +100,18 @@ class Lookup {
   MatchCounts counts_;
 
   // Working memory, kept to spare allocations.
-  std::size_t count_ = 0;
+  std::size_t first_ = 0, count_ = 0;  ///< Where the group lies among the events of the call.
   WorkList<Entered> entered_;
   WorkList<KeyTable::Cursor> cursors_;
   WorkList<std::uint8_t> events_of_cursors_;
-  WorkList<std::uint64_t> infixes_;
+  WorkList<std::uint64_t> infixes_, infix_keys_;
   WorkList<Signature> signatures_;  ///< One for each lookup.
   WorkList<Digest> digests_;        ///< Of the signatures.
   Search search_;
   Candidates candidates_;
   WorkList<Finding> findings_;
   WorkList<std::uint32_t> tags_to_ask_;
+  WorkList<const Record*> records_to_run_;
   Repeats repeats_;
 };
 

@@ -54,17 +54,32 @@ class CheckObserver {
 
 /// What matching has taken so far. Tests and benchmarks read it, since unlike time it is the same on every machine.
 struct MatchCounts {
-  std::uint64_t events = 0;
+  std::uint64_t events = 0, matches = 0;
   std::uint64_t lookups = 0;  ///< Of keys in hash tables, not counting those that a Bloom filter turned away.
   std::uint64_t visits = 0;   ///< To a node, to eight rows or to 32 digests, each of which is a few cache lines.
   std::uint64_t checks = 0;
-  std::uint64_t filters_run = 0;  ///< Where a check was not enough.
+  std::uint64_t filters_run = 0;      ///< Where a check was not enough.
+  std::uint64_t bit_programs = 0;     ///< Each is run on a whole group of events.
+  std::uint64_t constant_visits = 0;  ///< To a node of the trees of subscribers' own constants.
+  std::uint64_t bit_checks = 0;       ///< The part of `checks` that those two led to.
+
+  friend MatchCounts operator-(const MatchCounts& a, const MatchCounts& b) {
+    return {a.events - b.events,
+            a.matches - b.matches,
+            a.lookups - b.lookups,
+            a.visits - b.visits,
+            a.checks - b.checks,
+            a.filters_run - b.filters_run,
+            a.bit_programs - b.bit_programs,
+            a.constant_visits - b.constant_visits,
+            a.bit_checks - b.bit_checks};
+  }
 };
 
 /// The tags that each of a group of events matched. The caller owns it, and reuses it to save allocations.
 class Matches {
  public:
-  static constexpr std::size_t kMaxEvents = 128;
+  static constexpr std::size_t kMaxEvents = 512;
   using Tags = std::span<const std::uint32_t>;
 
   /// If the caller sets this, a filter that would have to search a long string is taken to accept the event, and
@@ -83,17 +98,17 @@ class Matches {
   void clear(std::size_t events) {
     events_ = events;
     tags_.clear();
-    starts_.fill(0);
+    std::fill_n(starts_.begin(), events + 1, 0);
   }
-  /// Takes the matches of both, for the events that both have. Each tag of `second` is replaced by its element of
-  /// `new_tags`, and is left out if that is UINT32_MAX.
+  /// Takes the matches of both, for the events that both have. Unless `new_tags` is empty, each tag of `second` is
+  /// replaced by its element of that, and is left out if that is UINT32_MAX.
   void merge(const Matches& first, const Matches& second, std::span<const std::uint32_t> new_tags) {
     clear(std::min(first.events_, second.events_));
     std::uint32_t* end = tags_.room(first.tags_.size() + second.tags_.size());
     for (std::size_t event = 0; event < events_; ++event) {
       end = std::ranges::copy(first[event], end).out;
       for (const std::uint32_t tag : second[event]) {
-        *end = new_tags[tag];
+        *end = new_tags.empty() ? tag : new_tags[tag];
         end += *end != UINT32_MAX;
       }
       starts_[event + 1] = end - tags_.begin();

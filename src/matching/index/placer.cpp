@@ -1,6 +1,10 @@
 #include "matching/index/placer.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+
+#include "matching/index/infixes.h"
 
 namespace weir::match {
 namespace {
@@ -19,6 +23,13 @@ std::uint8_t level_of(const Table& table, const Condition& condition) {
   return cut ? cut->level : 0;
 }
 
+/// Whether the tests that have a bit name no value or bound that an event must have.
+bool are_weak(const Tested& tested, unsigned which) {
+  for (; which; which &= which - 1)
+    if (const Condition& test = *tested[std::countr_zero(which)]; test.shape() != 0) return false;
+  return true;
+}
+
 }  // namespace
 
 void Placer::adopt(std::unique_ptr<Plan> plan) {
@@ -32,6 +43,7 @@ void Placer::adopt(std::unique_ptr<Plan> plan) {
 
 bool Placer::is_surely_as_planned(std::uint32_t handle) const {
   Record& record = records_[handle];
+  if (record.bit_entry) return record.plan == plan_number_ && !has_outdated_programs(record);
   return std::ranges::all_of(
       record.rows.all(), [&](const Location& row) { return record.plan >= catalog_.tables()[row.table].oldest_plan; });
 }
@@ -39,15 +51,38 @@ bool Placer::is_surely_as_planned(std::uint32_t handle) const {
 bool Placer::is_as_planned(std::uint32_t handle) {
   Record& record = records_[handle];
   read_filter(record.filter);
+  const bool is_for_bits = belongs_in_bits();
   boost::container::static_vector<TableId, kMaxTerms> wanted;
-  for (std::size_t i = 0; i < reader_.terms(); ++i) wanted.push_back(table_for(reader_.term(i)).id);
+  for (std::size_t i = 0; i < reader_.terms() && !is_for_bits; ++i) wanted.push_back(table_for(reader_.term(i)).id);
   forget_filter();
+  if (is_for_bits != (record.bit_entry != 0) || has_outdated_programs(record)) return false;
   const std::span<const Location> rows = record.rows.all();
   if (!std::ranges::all_of(wanted, [&](TableId id) { return std::ranges::count(rows, id, &Location::table); }) ||
       !std::ranges::all_of(rows, [&](const Location& row) { return std::ranges::count(wanted, row.table); }))
     return false;
   record.plan = plan_number_;
   return true;
+}
+
+std::string Placer::describe(const Filter& filter) {
+  read_filter(filter);
+  std::set<std::string> names;
+  double rows = 0;
+  bool is_keyless = false;
+  const bool is_for_bits = belongs_in_bits();
+  for (std::size_t i = 0; i < reader_.terms() && !is_for_bits; ++i) {
+    const Conditions term = reader_.term(i);
+    const Plan::Offer* offer = plan_->choose(term, Plan::form_of(term, reader_.kind_of_remainder()));
+    const Cuts cuts = offer ? offer->cuts : Plan::improvise(term);
+    for (const Cut& cut : cuts) names.insert(attribute_text(catalog_.attributes()[cut.feature.attribute].name));
+    rows += Copies::of(term, cuts).value_or(Copies()).rows;
+    is_keyless |= cuts.empty();
+  }
+  forget_filter();
+  if (is_for_bits) return bits_.describe(filter);
+  if (rows == 0) return "never true, and takes no room in the index";
+  if (is_keyless) return "read for every event";
+  return fmt::format("looked up by {}, in {:.0f} {}", fmt::join(names, " and "), rows, rows == 1 ? "row" : "rows");
 }
 
 // Each pass reads the memory that the pass before it prefetched.
@@ -61,14 +96,19 @@ void Placer::prefetch(std::span<const std::uint32_t> handles, Intent intent) {
     if (!intent.removes) continue;
     record.filter.prefetch_references();
     if (record.check) prefetch_check(pool_, record.check);
+    if (record.bit_entry) bits_.prefetch(record.bit_entry);
   }
   prefetched_.clear();
   for (const std::uint32_t handle : handles) {
     if (!records_.is_live(handle)) continue;
+    if (records_[handle].bit_entry && intent.removes) bits_.prefetch_places(records_[handle].bit_entry);
     const std::span<const Location> rows = records_[handle].rows.all();
     for (const Location& row : rows.first(std::min(kRowsAtOnce, rows.size()))) prefetched_.push_back(row);
   }
   prefetch_rows(prefetched_, intent);
+  if (!intent.removes || bits_.trees().size() == 0) return;
+  for (const std::uint32_t handle : handles)
+    if (records_.is_live(handle) && records_[handle].bit_entry) bits_.prefetch_leaf(records_[handle].bit_entry);
 }
 
 void Placer::prefetch_rows(std::span<const Location> locations, Intent intent) const {
@@ -97,6 +137,49 @@ void Placer::place(std::uint32_t handle, Filter filter, std::uint32_t similar) {
   record.filter = std::move(filter);
   record.plan = plan_number_;
   read_filter(record.filter);
+  if (belongs_in_bits())
+    place_in_bits(handle);
+  else
+    place_in_rows(handle, similar);
+  forget_filter();
+}
+
+// A few filters that most events would be checked against are dear, and yet too few for a sample to have.
+bool Placer::belongs_in_bits() {
+  constexpr float kManyEvents = 0.05F;
+  const std::uint32_t remainder = reader_.kind_of_remainder();
+  if (plan_number_ == 0 || (!plan_->offers_bits() && remainder == 0)) return false;
+  double saved = 0;
+  float unplanned_share = 0;
+  for (std::size_t i = 0; i < reader_.terms(); ++i) {
+    const Conditions term = reader_.term(i);
+    if (!Plan::suits_bits(term)) return false;
+    const Plan::FormKey form = Plan::form_of(term, remainder);
+    saved += plan_->saved_by_bits(term, form);
+    float share = remainder != 0 && !plan_->has_price_for(form);
+    for (const Condition* each : term)
+      share *= each->feature.facet == Facet::infix ? Plan::kShareOfAnInfix : each->share;
+    unplanned_share += share;
+  }
+  return saved > 0 || unplanned_share > kManyEvents;
+}
+
+bool Placer::has_outdated_programs(const Record& record) const {
+  return record.bit_entry && record.bit_edition != bit_edition_;
+}
+
+void Placer::place_in_bits(std::uint32_t handle) {
+  Record& record = records_[handle];
+  plan_->count(Plan::form_of(reader_.term(0), reader_.kind_of_remainder()));
+  const BitTable::Prepared prepared = bits_.prepare(record.filter);
+  const Check check{.tag = record.tag, .handle = handle, .may_repeat = prepared.may_repeat};
+  record.check = prepared.is_exact ? checks_.write_empty(check) : checks_.write(check, record.filter, reader_);
+  record.bit_entry = bits_.add(record.check);
+  record.bit_edition = bit_edition_;
+}
+
+void Placer::place_in_rows(std::uint32_t handle, std::uint32_t similar) {
+  Record& record = records_[handle];
   placings_.clear();
   listed_.clear();
   for (std::size_t i = 0; i < reader_.terms(); ++i) list_rows(reader_.term(i));
@@ -123,7 +206,6 @@ void Placer::place(std::uint32_t handle, Filter filter, std::uint32_t similar) {
     if (!needs_check) placings_[i].row = Row::of_tag(target);
     insert(placings_[i], {handle, i}, target, similar);
   }
-  forget_filter();
 }
 
 void Placer::read_filter(const Filter& filter) {
@@ -138,7 +220,20 @@ void Placer::forget_filter() {
   reader_.clear();
 }
 
+// A key that is made of one value stands for that value alone.
+void Placer::note_common_key() {
+  const auto only_key_of = [](const Listed& listed) -> const Condition* {
+    const Cuts& cuts = listed.table->cuts;
+    const bool has_one = listed.table->has_only_sets && std::ranges::count_if(cuts, &Cut::is_hashed) == 1;
+    return has_one ? listed.taken[std::ranges::find_if(cuts, &Cut::is_hashed) - cuts.begin()] : nullptr;
+  };
+  const Condition* const key = only_key_of(listed_.front());
+  if (key && std::ranges::count(listed_, key, only_key_of) == std::ssize(listed_))
+    reader_.conditions()[key - reader_.conditions().data()].is_implied = true;
+}
+
 bool Placer::note_what_rows_decide() {
+  if (reader_.masks().size() > 1) note_common_key();
   if (reader_.masks().size() != 1) return false;
   const Table& table = *placings_.front().table;
   const Row& row = placings_.front().row;
@@ -162,6 +257,7 @@ bool Placer::note_what_rows_decide() {
 void Placer::insert(const Placing& placing, Owner owner, std::uint32_t target, std::uint32_t similar) {
   Table& table = *placing.table;
   Bucket& bucket = table.keys.find_or_add(placing.key);
+  if (table.has_infix() && bucket.empty()) table.infixes->add(infix_in(placing.key));
   Location& location = records_[owner.handle].rows.all()[owner.index] = {placing.key, table.id};
   if (!table.has_trees()) {
     location.position = table.pages.add(bucket, placing.row, placing.digest);
@@ -177,7 +273,7 @@ void Placer::insert(const Placing& placing, Owner owner, std::uint32_t target, s
 }
 
 Table& Placer::table_for(Conditions term) {
-  const Plan::FormKey form = Plan::form_of(term);
+  const Plan::FormKey form = Plan::form_of(term, reader_.kind_of_remainder());
   const Plan::Offer* offer = plan_->choose(term, form);
   plan_->count(form);
   return offer ? plan_->table_of(*offer, term)
@@ -259,16 +355,20 @@ void Placer::note_usage(Table& table, Conditions term) {
 }
 
 // Two terms that lie in the same buckets share their rows, if that lets few more events through. Behind a gate that is
-// always so. Otherwise they may differ in one range, as the halves of NOT BETWEEN do.
+// always so, and it is worth assuming for many rows if one term only asks for an absence or a negation. Otherwise they
+// may differ in one range, as the halves of NOT BETWEEN do.
 bool Placer::merge(Listed& earlier, const Listed& added) {
+  constexpr std::size_t kManyRows = 4;
   const auto only_in = [](const Tested& one, const Tested& other) {
     unsigned tests = 0;
     for (std::size_t i = 0; i < Row::kTests; ++i) tests |= unsigned{one[i] && !std::ranges::count(other, one[i])} << i;
     return tests;
   };
   unsigned lost = only_in(earlier.tested, added.tested);
-  if (lost && !earlier.table->has_gates()) {
-    const unsigned gained = only_in(added.tested, earlier.tested);
+  const unsigned gained = only_in(added.tested, earlier.tested);
+  const bool is_weak =
+      earlier.end - earlier.first >= kManyRows && (are_weak(earlier.tested, lost) || are_weak(added.tested, gained));
+  if (lost && !earlier.table->has_gates() && !is_weak) {
     if (!std::has_single_bit(lost) || !std::has_single_bit(gained)) return false;
     const std::size_t index = std::countr_zero(lost);
     const Condition &one = *earlier.tested[index], &other = *added.tested[std::countr_zero(gained)];
@@ -320,7 +420,7 @@ void Placer::multiply(std::size_t first, const Cut& cut, const Condition& taken,
     const Digest digest = table.digester.of(digested, in_cell);
     for (std::size_t i = 0; i < before; ++i) {
       Placing& placing = placings_[first + copy * before + i] = placings_[first + i];
-      placing.key = join(placing.key, value);
+      placing.key = cut.feature.facet == Facet::infix ? join_infix(placing.key, value) : join(placing.key, value);
       placing.digest |= digest;
       if (column) placing.row.set(test, column, in_cell);
     }
@@ -333,8 +433,7 @@ bool Placer::may_repeat() const {
   const Table& table = *placings_[0].table;
   if (listed_.size() == 1 && table.has_only_sets && std::ranges::count_if(table.cuts, &Cut::is_hashed) == 1)
     return false;
-  if (listed_.size() > 1 || placings_.size() > Copies::kMost || table.cuts.back().feature.facet == Facet::infix)
-    return true;
+  if (listed_.size() > 1 || placings_.size() > Copies::kMost || table.has_infix()) return true;
   std::uint64_t seen[16]{};
   for (auto placing = placings_.begin(); placing != placings_.end(); ++placing) {
     const std::uint64_t key = placing->key, mark = key >> 54;
@@ -372,6 +471,7 @@ void Placer::remove(std::uint32_t handle, Sparse sparse) {
       prefetch_rows(rows.subspan(index, std::min(kRowsAtOnce, rows.size() - index)), {.adds = false});
     erase({handle, index}, sparse);
   }
+  if (records_[handle].bit_entry) bits_.remove(records_[handle].bit_entry);
   if (check) checks_.erase(check);
   records_.release(handle);
 }
@@ -387,6 +487,7 @@ void Placer::erase(Owner owner, Sparse sparse) {
           ? TreeWriter(pool_, records_, kernels_, table.geometry, bucket.tree).erase(location.position, owner, sparse)
           : table.pages.remove(bucket, record.check ? Row{.link = record.check} : Row::of_tag(record.tag),
                                location.position, sparse);
+  if (table.has_infix() && bucket.empty()) table.infixes->remove(infix_in(location.key));
   if (bucket.empty()) table.keys.erase(bucket);
   for (std::size_t i = 0; i < Row::kTests; ++i) catalog_.release_column(table, row.column(i));
   --table.rows;

@@ -7,11 +7,12 @@
 
 #include "base/split_mix.h"
 #include "matching/filter/expression.h"
+#include "matching/index/formula.h"
 
 namespace weir::match {
 
-Plan::FormKey Plan::form_of(Conditions term) {
-  FormKey form = 0;
+Plan::FormKey Plan::form_of(Conditions term, std::uint32_t kind_of_remainder) {
+  FormKey form = kind_of_remainder * SplitMix::kStep;
   for (const Condition* each : term)
     if (const FormKey shape = each->shape()) form += SplitMix::scramble(each->feature.bits() ^ shape << 60);
   return form;
@@ -52,10 +53,22 @@ void Plan::locate(std::span<Condition> conditions, Holder<Axis>& unplanned) {
 void Plan::count(FormKey form) {
   constexpr std::size_t kCommonOneIn = 64;
   ++terms_;
-  if (!prices_.contains(form)) unplanned_ += ++terms_of_unknown_forms_[form >> 56] > 8 + terms_ / kCommonOneIn;
+  if (!has_price_for(form)) unplanned_ += ++terms_of_unknown_forms_[form >> 56] > 8 + terms_ / kCommonOneIn;
 }
 
-const Plan::Offer* Plan::choose(Conditions term, FormKey form) const {
+bool Plan::suits_bits(Conditions term) {
+  return std::ranges::none_of(term, [](const Condition* each) { return each->size() > Formula::kLongestList; });
+}
+
+double Plan::saved_by_bits(Conditions term, FormKey form) const {
+  constexpr double kBeyondAnyPrice = 1e9;
+  if (!offers_bits()) return 0;
+  const auto own = prices_of_bits_.find(form);
+  return std::min(cheapest(term, form).second, kBeyondAnyPrice) -
+         (own == prices_of_bits_.end() ? usual_price_of_bits_ : own->second);
+}
+
+std::pair<const Plan::Offer*, double> Plan::cheapest(Conditions term, FormKey form) const {
   const auto own = prices_.find(form);
   const Offer* best = nullptr;
   double least = INFINITY;
@@ -67,7 +80,7 @@ const Plan::Offer* Plan::choose(Conditions term, FormKey form) const {
     least = price.of(*copies);
     best = &offers_[price.offer];
   }
-  return best;
+  return {best, least};
 }
 
 Table& Plan::table_of(const Offer& offer, Conditions term) {

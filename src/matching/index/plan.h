@@ -26,9 +26,9 @@ class Plan {
       return of_a_term + of_a_row * copies.weight() + of_exposure * copies.exposure;
     }
   };
-  /// Terms have the same *form* if the same cuts can take them.
+  /// Terms have the same *form* if the same cuts can take them, and their filters have the same kind of remainder.
   using FormKey = std::uint64_t;
-  static FormKey form_of(Conditions term);
+  static FormKey form_of(Conditions term, std::uint32_t kind_of_remainder);
 
   static constexpr float kShareOfAnInfix = 0.02F;
 
@@ -41,6 +41,9 @@ class Plan {
   /// the plan before put there need not move.
   std::size_t add_offer(const Cuts& cuts, Price price, bool keeps_its_terms);
   void add_price(FormKey form, Price price) { prices_[form].push_back(price); }
+  /// Offers the bit table too, at a price for each term. The first is for forms that have none of their own.
+  void offer_bits(double price) { usual_price_of_bits_ = price; }
+  void add_price_of_bits(FormKey form, double price) { prices_of_bits_[form] = price; }
   bool keeps_terms_in(const Cuts& cuts) const { return kept_.contains(hash_of(cuts)); }
 
   /// Null for a feature that was not in the sample.
@@ -53,7 +56,13 @@ class Plan {
   std::size_t unplanned() const { return unplanned_; }
 
   /// The offer in which the term's rows would cost least, if it fits any.
-  const Offer* choose(Conditions term, FormKey form) const;
+  const Offer* choose(Conditions term, FormKey form) const { return cheapest(term, form).first; }
+  bool offers_bits() const { return usual_price_of_bits_ < INFINITY; }
+  bool has_price_for(FormKey form) const { return prices_.contains(form) || prices_of_bits_.contains(form); }
+  /// What the term would save in the bit table, which may be less than nothing.
+  double saved_by_bits(Conditions term, FormKey form) const;
+  /// The bit table would leave a very long list to the check.
+  static bool suits_bits(Conditions term);
   Table& table_of(const Offer& offer, Conditions term);
   /// The cuts for a term that fits no offer.
   static Cuts improvise(Conditions term);
@@ -62,8 +71,12 @@ class Plan {
 
   /// Plans of one generation share their tables. A table learns from its first terms, so new axes begin another.
   std::uint32_t generation = 0;
+  /// The work that rows have lately taken, over what the Planner thought. It divides the bit table's prices.
+  double misjudgment = 1;
 
  private:
+  std::pair<const Offer*, double> cheapest(Conditions term, FormKey form) const;
+
   Catalog& catalog_;
   Holder<Axis> held_axes_;
   Holder<Table> held_tables_;
@@ -71,6 +84,8 @@ class Plan {
   std::vector<Offer> offers_;
   boost::unordered_flat_map<FormKey, std::vector<Price>, KeyedHash> prices_;
   std::vector<Price> usual_prices_;
+  boost::unordered_flat_map<FormKey, double, KeyedHash> prices_of_bits_;
+  double usual_price_of_bits_ = INFINITY;
   std::set<std::uint64_t> kept_;
   std::array<std::uint32_t, 256> terms_of_unknown_forms_{};  ///< By a hash of the form.
   std::size_t terms_ = 0, unplanned_ = 0;

@@ -15,6 +15,10 @@ constexpr double kMostSavedBySharing = 150;
 /// A term moves only if that saves a share of its cost, and its part of a fixed amount.
 constexpr double kShareSavedByAMove = 0.1, kSavedByMovingAll = 30;
 
+/// If the other tables cost less, the bit table is not tried.
+constexpr double kCostWorthATrial = 500;
+
+constexpr std::size_t kInBits = SIZE_MAX;
 constexpr std::size_t kFewTerms = 16, kMostCandidates = 1600, kTermsSearched = 128, kTermsPriced = 384, kMostSweeps = 4;
 
 /// The cuts that could be hashed for the conditions that terms have in common, the most selective first. A grid's cell
@@ -86,11 +90,17 @@ Sliced Planner::run(const Records& records, std::span<const std::string> events,
   for (const Sample::Dimension& dimension : sample_.dimensions()) plan_->add(*dimension.axis);
   plan_->add_axes_in_use(current);
   for (const Sample::Term& term : sample_.terms()) {
-    current_candidates_.push_back(propose(term.table ? term.table->cuts : Plan::improvise(term.conditions)));
+    const std::size_t candidate = propose(term.table ? term.table->cuts : Plan::improvise(term.conditions));
+    current_candidates_.push_back(term.is_in_bits ? kInBits : candidate);
     co_yield 200;
   }
   find_forms();
   co_yield 40 * sample_.terms().size();
+  for (Form& form : forms_)
+    for (const Sample::Term* term : form.terms) {
+      form.unseen_cost += model_.cost_of_unseen(*term) / form.terms.size();
+      co_yield 50;
+    }
   Families families;
   std::vector<const Sample::Term*> rare;
   for (const Sample::Term& term : sample_.terms())
@@ -110,10 +120,15 @@ Sliced Planner::run(const Records& records, std::span<const std::string> events,
   FacilityLocation problem(sample_.terms().size());
   double old_cost = 0;
   for (Sliced part = list_bids(problem, old_cost); !part.is_done();) co_yield part.advance();
+  compare_with_measurement(current);
   for (Sliced part = problem.solve(); !part.is_done();) co_yield part.advance();
+  if (problem.cost() * plan_->misjudgment > kCostWorthATrial || std::ranges::count(current_candidates_, kInBits)) {
+    for (Sliced part = list_bids_of_bits(events, problem, old_cost); !part.is_done();) co_yield part.advance();
+    for (Sliced part = problem.solve(); !part.is_done();) co_yield part.advance();
+  }
   // An OR that was left out when its filter was stored may not be now. Nothing says what such terms cost as they are.
   for (const Sample::Term& term : sample_.terms())
-    if (const double cost = problem.cost_of(number_of(&term)); !term.table)
+    if (const double cost = problem.cost_of(number_of(&term)); !term.table && !term.is_in_bits)
       old_cost += cost - std::exchange(current_costs_[number_of(&term)], cost);
   for (Sliced part = write_plan(problem); !part.is_done();) co_yield part.advance();
   for (; !candidates_.empty(); candidates_.pop_back()) co_yield 100 * (1 + candidates_.back().quotes.size());
@@ -129,7 +144,7 @@ Sliced Planner::run(const Records& records, std::span<const std::string> events,
 void Planner::find_forms() {
   boost::unordered_flat_map<Plan::FormKey, std::size_t, KeyedHash> numbers;
   for (const Sample::Term& term : sample_.terms()) {
-    const auto [entry, is_new] = numbers.emplace(Plan::form_of(term.conditions), forms_.size());
+    const auto [entry, is_new] = numbers.emplace(term.form, forms_.size());
     if (is_new) forms_.push_back({entry->first});
     forms_[entry->second].terms.push_back(&term);
   }
@@ -221,7 +236,7 @@ Sliced Planner::price(Form& form) {
     candidate.tally.reached += tally.reached;
     candidate.tally.screened = std::max(candidate.tally.screened, tally.screened);
     quote.cost_of_reading = model_.cost_of_reading(candidate.cuts, tally);
-    quote.cost_of_a_term = model_.cost_of_a_term(candidate.cuts, *tallied.front());
+    quote.cost_of_a_term = model_.cost_of_a_term(candidate.cuts, *tallied.front()) + form.unseen_cost;
     if (quote.terms.size() == form.terms.size())
       form.least_cost_of_reading = std::min(form.least_cost_of_reading, quote.cost_of_reading / form.terms.size());
     const double of_descending = model_.cost_of_descending(candidate.cuts, tally);
@@ -262,7 +277,9 @@ Sliced Planner::list_bids(FacilityLocation& problem, double& old_cost) {
         double cost = price.of(copies);
         if (current_candidates_[number_of(term)] == number) {
           current_costs_[number_of(term)] = cost;
-          old_cost += cost + (std::exchange(facility.is_open, true) ? 0 : facility.fixed_cost);
+          const double with_table = cost + (std::exchange(facility.is_open, true) ? 0 : facility.fixed_cost);
+          old_cost += with_table;
+          cost_of_matching_rows_ += with_table - price.of_a_row * copies.weight();
         } else {
           cost += reluctance * (kShareSavedByAMove * cost + kSavedByMovingAll / sample_.filters());
         }
@@ -274,12 +291,49 @@ Sliced Planner::list_bids(FacilityLocation& problem, double& old_cost) {
   }
 }
 
+// A sample can miss what makes rows slow. Once those filters have left, nothing shows it any more, so it is forgotten
+// only slowly. Rows that are quicker than predicted are trusted less far, since not all their work is measured.
+void Planner::compare_with_measurement(const Plan& current) {
+  constexpr double kUsualError = 300, kRemembered = 0.9, kLeastMisjudgment = 0.5, kMostMisjudgment = 1000;
+  const bool is_measured = sample_.has_real_events() && measured_ > 0;
+  const double ratio = is_measured ? (measured_ + kUsualError) / (cost_of_matching_rows_ + kUsualError) : 1;
+  const double remembered = current.misjudgment > 1 ? kRemembered * current.misjudgment : 0;
+  plan_->misjudgment = std::clamp(std::max(ratio, remembered), kLeastMisjudgment, kMostMisjudgment);
+}
+
+Sliced Planner::list_bids_of_bits(std::span<const std::string> events, FacilityLocation& problem, double& old_cost) {
+  const BitTrial* const trial = events.empty() ? nullptr : &trial_;
+  if (trial)
+    for (Sliced part = trial_.run(sample_.drawn(), events); !part.is_done();) co_yield part.advance();
+  for (Form& form : forms_)
+    for (const Sample::Term* term : form.terms) {
+      form.cost_in_bits += model_.cost_in_bits(*term, trial) / (form.terms.size() * plan_->misjudgment);
+      co_yield 50 + 20 * term->conditions.size();
+    }
+  has_priced_bits_ = true;
+  FacilityLocation::Facility facility{model_.cost_of_bitmaps(trial) / plan_->misjudgment};
+  for (const Sample::Term& term : sample_.terms()) {
+    if (!term.is_in_bits && !Plan::suits_bits(term.conditions)) continue;
+    double cost = forms_by_term_[number_of(&term)]->cost_in_bits;
+    if (term.is_in_bits) {
+      current_costs_[number_of(&term)] = cost;
+      old_cost += cost + (std::exchange(facility.is_open, true) ? 0 : facility.fixed_cost);
+    } else {
+      cost += kShareSavedByAMove * cost + kSavedByMovingAll / sample_.filters();
+    }
+    facility.bids.push_back({std::uint32_t(number_of(&term)), float(cost)});
+    co_yield 30;
+  }
+  problem.add(std::move(facility));
+}
+
 // A table without cuts is never offered, or terms of forms that nobody has planned for would all go there.
 Sliced Planner::write_plan(const FacilityLocation& solution) {
   std::vector<double> saved_by_review(candidates_.size());
   for (std::size_t term = 0; term < current_candidates_.size(); ++term)
-    saved_by_review[current_candidates_[term]] +=
-        current_costs_[term] - solution.cost_of(term) - kSavedByMovingAll / 4 / sample_.filters();
+    if (current_candidates_[term] != kInBits)
+      saved_by_review[current_candidates_[term]] +=
+          current_costs_[term] - solution.cost_of(term) - kSavedByMovingAll / 4 / sample_.filters();
   for (std::size_t number = 0; number < candidates_.size(); ++number) {
     Candidate& candidate = candidates_[number];
     if (!solution.is_open(number) || candidate.cuts.empty()) continue;
@@ -288,6 +342,14 @@ Sliced Planner::write_plan(const FacilityLocation& solution) {
     for (const Quote& quote : candidate.quotes) plan_->add_price(quote.form->key, price_of(candidate, quote));
     co_yield 200 * candidate.quotes.size();
   }
+  if (!has_priced_bits_ || !solution.is_open(candidates_.size())) co_return;
+  double usual_price = 0;
+  for (const Form& form : forms_) {
+    plan_->add_price_of_bits(form.key, form.cost_in_bits);
+    usual_price += form.cost_in_bits * form.terms.size() / sample_.terms().size();
+    co_yield 50;
+  }
+  plan_->offer_bits(usual_price);
 }
 
 }  // namespace weir::match

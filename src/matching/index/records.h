@@ -64,9 +64,11 @@ struct alignas(Pool::kLineBytes) Record {
   Filter filter;
   [[no_unique_address]] Locations rows;
   Link check = 0;
-  std::uint32_t tag = 0;   ///< In a free record, the next free handle.
-  std::uint32_t plan = 0;  ///< The number of the plan by which it was stored.
+  std::uint32_t tag = 0;     ///< In a free record, the next free handle.
+  std::uint32_t plan = 0;    ///< The number of the plan by which it was stored.
+  Pool::Line bit_entry = 0;  ///< If it is in the bit table, in which case it has no rows.
   bool is_live = false;
+  std::uint8_t bit_edition = 0;  ///< See Placer::outdate_programs().
 };
 
 static_assert(sizeof(Record) == Pool::kLineBytes);

@@ -6,13 +6,14 @@
 
 #include "matching/filter/loosening.h"
 #include "matching/index/infixes.h"
+#include "matching/index/share_left.h"
 
 namespace weir::match {
 namespace {
 
 constexpr std::size_t kFewestFilters = 128, kMostFilters = 2048, kMostTerms = 3072, kMostTrials = 12'288;
 constexpr std::size_t kLikelySize = 300'000;
-constexpr std::size_t kMostKeysTried = 256, kMostBytesSearched = 128, kMostValuesFitted = 2048, kFewBands = 12;
+constexpr std::size_t kMostKeysTried = 256, kMostBytesSearched = 256, kMostValuesFitted = 2048, kFewBands = 12;
 
 /// As std::partition_point(), without a branch to mispredict.
 template <class Value>
@@ -88,6 +89,7 @@ Sliced Sample::draw(const Records& records, std::span<const std::string> events,
     const bool is_live = records.is_live(handle);
     if (is_live) count_expressions(drawn.emplace_back(records[handle].filter), 6 + wanted / 200);
     if (is_live) note_tables(records[handle].rows.all());
+    if (is_live) are_in_bits_.push_back(records[handle].bit_entry != 0);
     co_yield is_live ? 400 : 100;
   }
   for (std::size_t terms = 0; const Filter& filter : drawn) {
@@ -202,6 +204,14 @@ void Sample::add_terms(std::size_t filter, FilterReader& reader, const Plan& cur
     term.conditions.reserve(reader.term(i).size());
     for (const Condition* condition : reader.term(i))
       if (const Condition* copy = copies[condition - reader.conditions().data()]) term.conditions.push_back(copy);
+    term.form = Plan::form_of(term.conditions, reader.kind_of_remainder());
+    term.siblings = reader.terms();
+    term.share_left = i == 0 ? share_left_by(reader) : (&term)[-1].share_left;
+    term.is_in_bits = are_in_bits_[filter];
+    const bool is_all_seen = reader.remainder().empty() && reader.terms() == reader.masks().size() &&
+                             reader.is_complete() && term.conditions.size() == reader.term(i).size() &&
+                             std::ranges::none_of(term.conditions, &Condition::is_negated);
+    if (!is_all_seen) term.check = filters_[filter].footprint().work_to_check(kUsualStringBytes);
   }
   find_tables(std::span(terms_).last(reader.terms()), filter, current);
 }
@@ -211,7 +221,7 @@ void Sample::add_terms(std::size_t filter, FilterReader& reader, const Plan& cur
 void Sample::find_tables(std::span<Term> terms, std::size_t filter, const Plan& current) const {
   const auto tables = tables_.all().subspan(table_starts_[filter], table_starts_[filter + 1] - table_starts_[filter]);
   for (Term& term : terms) {
-    const Plan::Offer* offer = current.choose(term.conditions, Plan::form_of(term.conditions));
+    const Plan::Offer* offer = current.choose(term.conditions, term.form);
     const auto rank = [&](const Table* table) {
       return offer && offer->table == table ? SIZE_MAX : table->cuts.size();
     };
@@ -227,14 +237,15 @@ void Sample::find_tables(std::span<Term> terms, std::size_t filter, const Plan& 
 }
 
 // Of a string's many infixes, only a few that filters name become points, and one more says that it is present.
-Sliced Sample::read_points(const Dimension& dimension, std::span<const std::string> events,
+Sliced Sample::read_points(Dimension& dimension, std::span<const std::string> events,
                            std::vector<Point>& points) const {
-  constexpr std::size_t kMostInfixes = 4;
+  constexpr std::size_t kMostInfixes = 12;
   const Feature feature = dimension.feature;
   const ConstraintView view{catalog_.attributes()[feature.attribute].name, feature.facet};
   boost::unordered_flat_set<Key, KeyedHash> infixes;
   if (feature.facet == Facet::infix)
-    for (const Condition* set : dimension.trials) infixes.insert(set->key(0));
+    for (const Trial* set : dimension.trials) infixes.insert(set->key(set->filter % set->size()));
+  double texts = 0;
   for (std::uint32_t event = 0; event < events.size(); ++event) {
     const std::optional<Value> value = view.value_in(EventView(events[event]));
     if (!value) {
@@ -244,6 +255,7 @@ Sliced Sample::read_points(const Dimension& dimension, std::span<const std::stri
     } else if (const Bytes* text = std::get_if<Bytes>(&*value); text && feature.facet == Facet::infix) {
       const std::size_t most = points.size() + kMostInfixes;
       points.push_back({0, event});
+      dimension.text_bytes += (double(text->size()) - dimension.text_bytes) / ++texts;
       for_each_infix(text->substr(0, kMostBytesSearched), feature.length, [&](Key key) {
         if (infixes.contains(key) && points.size() < most) points.push_back({key, event});
       });
@@ -251,7 +263,7 @@ Sliced Sample::read_points(const Dimension& dimension, std::span<const std::stri
                key && (feature.is_set || !std::isnan(number_of(*key)))) {
       points.push_back({*key, event});
     }
-    co_yield feature.facet == Facet::infix ? 500 : 50 + 4 * view.attribute.size();
+    co_yield feature.facet == Facet::infix ? 800 : 50 + 4 * view.attribute.size();
   }
 }
 

@@ -35,6 +35,11 @@ class Sample {
     std::vector<const Condition*> conditions;  ///< Each is a Trial.
     std::size_t filter;
     bool is_whole_filter;
+    Plan::FormKey form = 0;
+    std::size_t siblings = 1;  ///< The terms of its filter.
+    Work check = 0;            ///< That of its filter, if events that pass the term may still fail that.
+    double share_left = 1;     ///< A guess at how many of those events pass the filter too.
+    bool is_in_bits = false;
     const Table* table = nullptr;  ///< Where it is now, unless it has no rows of its own.
     SampledEvents events;          ///< Those that count for it: all but any that were made up from its own filter.
     SampledEvents passing_all;     ///< Those of `events` that no table could rule out.
@@ -47,6 +52,8 @@ class Sample {
     std::vector<Trial*> trials;
     SampledEvents present;
     SampledEvents exceptional;  ///< Those that pass one of its exceptions.
+
+    double text_bytes = 60;  ///< For an infix, the mean length of the texts that are searched.
 
     // For intervals.
     std::vector<Place> places;  ///< By event.
@@ -82,6 +89,7 @@ class Sample {
 
   bool has_real_events() const { return has_real_events_; }
   std::size_t filters() const { return filters_.size(); }
+  std::span<const Filter> drawn() const { return filters_; }
   /// How many filters each sampled one stands for.
   double weight() const { return weight_; }
 
@@ -98,7 +106,7 @@ class Sample {
   void add_trials(const Filter& filter, const FilterReader& reader);
   void add_terms(std::size_t filter, FilterReader& reader, const Plan& current);
   void find_tables(std::span<Term> terms, std::size_t filter, const Plan& current) const;
-  Sliced read_points(const Dimension& dimension, std::span<const std::string> events, std::vector<Point>& points) const;
+  Sliced read_points(Dimension& dimension, std::span<const std::string> events, std::vector<Point>& points) const;
   std::vector<Point> invent_points(const Dimension& dimension, std::uint64_t seed);
   void choose_axis(Dimension& dimension, std::span<const Point> points, Axis* before);
   static void rank(Dimension& dimension, std::span<const Point> points);
@@ -109,6 +117,7 @@ class Sample {
   Holder<Axis> axes_;
   Holder<Table> tables_;  ///< Those of each filter in turn.
   std::vector<std::size_t> table_starts_{0};
+  std::vector<bool> are_in_bits_;
   std::vector<Filter> filters_;
   std::vector<std::vector<const Trial*>> trials_by_filter_;  ///< One for each condition, or null.
   std::vector<SampledEvents> made_from_;  ///< By filter, the events that have a value made up from it.

@@ -9,7 +9,7 @@
 #include <cstring>
 
 #include "matching/index/bucket.h"
-#include "matching/index/bursts.h"
+#include "matching/index/burst_prefetcher.h"
 #include "matching/index/kernels.h"
 
 namespace weir::match {
@@ -43,9 +43,9 @@ struct VectorLoops {
     using Positions [[gnu::vector_size(16)]] = std::uint16_t;
     constexpr std::size_t kInALine = Page::kDigestsInALine;
     std::array<std::uint16_t, Page::kMaxRows + Visit::kMaxRows> passed;
-    Bursts bursts(/*size=*/6);
+    BurstPrefetcher prefetcher(/*size=*/6);
     for (std::size_t at = 0; at < search.pages.size(); ++at) {
-      bursts.advance(at, search.pages.size(), [&](std::size_t later) {
+      prefetcher.advance(at, search.pages.size(), [&](std::size_t later) {
         const PageVisit& page = search.pages[later];
         for (std::size_t first = 0, last = page.size - 1; first <= last; first += 4 * kInALine)
 #pragma GCC unroll 4
@@ -160,7 +160,7 @@ struct VectorLoops {
   /// Prefetches the nodes in a queue some way ahead of the one being read.
   struct Prefetcher {
     void advance(const WorkList<NodeVisit>& queue, std::size_t reading) {
-      bursts.advance(reading, queue.size(), [&](std::size_t later) {
+      prefetcher.advance(reading, queue.size(), [&](std::size_t later) {
         const Probe& probe = probes[queue[later].probe];
         const char* words = pool[queue[later].node / 2];
         for (std::size_t s = 0, sides = probe.sides, step = probe.capacity * sizeof(Word); s <= sides; ++s)
@@ -170,7 +170,7 @@ struct VectorLoops {
 
     const Pool& pool;
     const Probe* probes;
-    Bursts bursts{/*size=*/16};
+    BurstPrefetcher prefetcher{/*size=*/16};
   };
 
   // The search is breadth first, so that the cache misses of many trees overlap.

@@ -3,6 +3,7 @@
 #include <span>
 
 #include "base/split_mix.h"
+#include "matching/index/bit_loops.h"
 #include "matching/index/check.h"
 #include "matching/index/kernels.h"
 #include "matching/index/matches.h"
@@ -54,6 +55,13 @@ class WalkMeter {
       const Visit& visit = search.visits[random_.next() % search.visits.size()];
       return tag_of(visit.rows[visit.positions[random_.next() % visit.count]]);
     });
+  }
+  /// For work that has been sampled already.
+  void report(Link link, Work work) {
+    if (observer_) observer_->on_walk(check_at(pool_, link).tag, work);
+  }
+  void add_programs(const BitVisit& visit, std::int64_t work) {
+    sample(work, [&] { return check_at(pool_, visit.owners[random_.next() % visit.count].link).tag; });
   }
 
  private:

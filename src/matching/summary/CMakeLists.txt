@@ -1,1 +1,1 @@
-weir_library(summary USES weir_filter)
+weir_library(summary USES weir_filter TEST_USES weir_index)

@@ -17,7 +17,7 @@ struct SummaryEntry : Term {
 
   /// Unless this is empty, the entry accepts only what one of these encoded terms does, and its own term is their hull.
   std::string alternatives;
-  std::string exclusions;  ///< See exclusions.h.
+  std::string remainder;  ///< See remainder.h.
   /// The id of an entry that probably differs little, beside which an index can store it. It may be any number.
   /// Whoever renumbers entries on their way renumbers this too.
   mutable std::uint32_t similar = kNoEntry;
@@ -66,6 +66,8 @@ class Summary {
     remove(member);
     return {};
   }
+  /// The member's filter, or null if the summary does not keep it.
+  virtual const Filter* filter_of(Member) const { return nullptr; }
   /// These fetch the place of a member, and of the one that will be added after so many others.
   virtual void prefetch_member(Member) const {}
   virtual void prefetch_upcoming(std::size_t /*after*/) const {}

@@ -6,7 +6,8 @@
 #include <map>
 #include <random>
 
-#include "matching/summary/exclusions.h"
+#include "matching/index/index.h"
+#include "matching/summary/remainder.h"
 #include "matching/summary/switching.h"
 #include "tests/support/summary_link.h"
 
@@ -262,7 +263,7 @@ TEST(UnmergedSummary, ExcludesNoLongNumberThatOnlyRoundsToAnExcludedOne) {
   Link link(make_summary("unmerged"));
   link.add("x <> 1e40");
   link.send();
-  EXPECT_TRUE(link.admits(Event().set("x", '1' + std::string(39, '0') + '1').set_second_value("x", 1e40)));
+  EXPECT_TRUE(link.admits(Event().set("x", fmt::format("1{:040}", 1)).set_second_value("x", 1e40)));
 }
 
 TEST(UnmergedSummary, SendsSeveralTermsAsOneEntryThatAdmitsNoMoreThanTheyDo) {
@@ -298,16 +299,78 @@ TEST(Alternatives, ThatAreCutShortOrTooManyAreRefused) {
   }
 }
 
-TEST(Exclusions, ThatAreCutShortOrSpoiltAreRefusedOrSafeToRun) {
-  Buffer whole;
-  write_exclusions(whole, parsed("room NOT IN ('lab', 'hall') AND size NOT IN (1, 2.5)"));
-  const auto excluding = [](Bytes exclusions) { return filter_of({.exclusions = std::string(exclusions)}); };
-  ASSERT_TRUE(excluding(whole.view()));
-  EXPECT_FALSE(excluding(whole.view().substr(0, whole.size() - 1)));
+TEST(UnmergedSummary, KeepsBackWhatOnlyTheRemainderRejects) {
+  const auto event = [](const char* text, double x) { return Event().set("text", text).set("x", x).set("y", 3.0); };
+  for (const char* selector : {"text LIKE '%oil%' AND text LIKE '%gas%'", "text LIKE 'o%/%s'", "2 * x + 3 * y > 20",
+                               "text NOT LIKE '%coal%'", "text BETWEEN 'oil/ and f' AND 'oil/ and h'"}) {
+    Link link(make_summary("unmerged"));
+    link.add(selector);
+    link.send();
+    EXPECT_TRUE(link.admits(event("oil/ and gas", 6))) << selector;
+    EXPECT_FALSE(link.admits(event("oil, coals", 5))) << selector;
+  }
+}
+
+TEST(UnmergedSummary, CoversWithARemainderOnlyTheFiltersThatHaveIt) {
+  Link link(make_summary("unmerged"));
+  const Summary::Member wide = link.add("room = 'lab' AND 2 * x + 3 * y > 20");
+  EXPECT_EQ(link.send(), 1u);
+  link.add("room = 'lab' AND size > 5 AND text NOT LIKE 'a%' AND 2 * x + 3 * y > 20");
+  EXPECT_EQ(link.send(), 0u);
+  link.add("room = 'lab' AND size > 5 AND 2 * x + 4 * y > 20");
+  EXPECT_EQ(link.send(), 1u);
+
+  link.summary->remove(wide);
+  Instant now(1s);
+  link.settle(now);
+  const auto event = [](double size) { return Event().set("room", "lab").set("text", "b").set("size", size); };
+  EXPECT_TRUE(link.admits(event(6).set("x", 17.0).set("y", -4.0)));
+  EXPECT_FALSE(link.admits(event(4).set("x", 17.0).set("y", -4.0)));
+}
+
+std::string remainder_for(const Filter& filter) {
+  Buffer remainder;
+  write_remainder(remainder, filter, filter.terms());
+  return std::string(remainder.view());
+}
+
+TEST(Remainder, IsLeftOutIfItOnlyConfirmsHashes) {
+  const Filter filter = parsed("room IN ('a rather long name', 'lab') AND path LIKE 'a long prefix%'");
+  EXPECT_FALSE(filter.terms_are_exact());
+  EXPECT_EQ(remainder_for(filter), "");
+}
+
+TEST(Remainder, HasOnlyTheStepsThatFitItsLimits) {
+  std::string selector = "size NOT IN (0";
+  for (int value = 1; value < 1000; ++value) selector += fmt::format(", {}", value);
+  selector += ") AND room <> 'lab'";
+  for (int word = 0; word < 100; ++word) selector += fmt::format(" AND text NOT LIKE '%<{}>%'", word);
+  const Filter filter = parsed(selector);
+  EXPECT_FALSE(filter_of({.remainder = std::string(filter.remainder())}));
+  const Filter carried = filter_of({.remainder = remainder_for(filter)}).value();
+  const auto event = [](const char* room, const char* text) { return Event().set("room", room).set("text", text); };
+  EXPECT_TRUE(carried.accepts(event("hall", "<99>").view()));
+  EXPECT_FALSE(carried.accepts(event("hall", "<0>").view()));
+  EXPECT_FALSE(carried.accepts(event("lab", "").view()));
+}
+
+TEST(Remainder, ThatIsCutShortOrSpoiltIsRefusedOrSafeToIndex) {
+  const std::string whole =
+      remainder_for(parsed("room NOT IN ('lab', 'hall') AND size NOT IN (1, 2.5) AND 2 * x + 3 * y > 4 AND "
+                           "(text LIKE '%a_b%c%' OR text > 'a long string' OR flag <> TRUE OR z IS NULL)"));
+  ASSERT_TRUE(filter_of({.remainder = whole}));
+  EXPECT_FALSE(filter_of({.remainder = whole.substr(0, whole.size() - 1)}));
+  const Event event = Event().set("room", "den").set("size", 3.0).set("x", 1.0).set("y", 1.0).set("text", "aabc");
   for (std::size_t bit = 0; bit < 8 * whole.size(); ++bit) {
-    std::string spoilt(whole.view());
+    std::string spoilt = whole;
     spoilt[bit / 8] ^= 1 << bit % 8;
-    EXPECT_FALSE(excluding(spoilt).value_or(Filter()).accepts(Event().view()));
+    const std::optional<Filter> filter = filter_of({.remainder = spoilt});
+    if (!filter) continue;
+    Index index;
+    index.add(*filter, 0);
+    std::vector<std::uint32_t> tags;
+    index.match(event.bytes(), tags);
+    EXPECT_EQ(tags.size(), filter->accepts(event.view())) << bit;
   }
 }
 

@@ -34,6 +34,7 @@ class SwitchingSummary final : public Summary {
   void prefetch(std::span<const Member> members) const;
   void remove(Member member) override;
   Filter take(Member member) override;
+  const Filter* filter_of(Member member) const override { return &members_[member].filter; }
   void prefetch_member(Member member) const override {
     if (member < members_.end()) prefetch_to_write(&members_[member]);
   }

@@ -7,7 +7,7 @@
 #include "base/codec.h"
 #include "base/shrink.h"
 #include "matching/filter/constraint_view.h"
-#include "matching/summary/exclusions.h"
+#include "matching/summary/remainder.h"
 
 namespace weir::summary {
 namespace {
@@ -79,8 +79,8 @@ void UnmergedSummary::remove(Member member) {
 UnmergedSummary::Nodes UnmergedSummary::acquire(const Filter& filter, const Nodes& similar) {
   Nodes nodes;
   filter.terms(terms_);
-  exclusions_.clear();
-  write_exclusions(exclusions_, filter);
+  remainder_.clear();
+  write_remainder(remainder_, filter, terms_);
   for (Term& term : terms_) round_outwards(term, grid_bits_);
   const auto next_similar = [&] { return nodes.size() < similar.size() ? similar[nodes.size()] : kNone; };
   if (!should_join_terms()) {
@@ -101,8 +101,8 @@ bool UnmergedSummary::should_join_terms() const {
     const bool has_set = std::ranges::any_of(term.constraints, &Constraint::is_set);
     return term.constraints.size() + has_set <= kMostTestsOfACoverer;
   };
-  const auto is_covered = [this](const Term& term) { return find_coverer(term) != kNone; };
-  return terms_.size() > 1 && (!exclusions_.empty() || std::ranges::none_of(terms_, may_cover_many)) &&
+  const auto is_covered = [this](const Term& term) { return find_coverer(term, remainder_.view()) != kNone; };
+  return terms_.size() > 1 && (!remainder_.empty() || std::ranges::none_of(terms_, may_cover_many)) &&
          !std::ranges::all_of(terms_, is_covered);
 }
 
@@ -110,26 +110,26 @@ UnmergedSummary::NodeId UnmergedSummary::acquire(const Term& term, NodeId simila
   encoding_.clear();
   encode_term(encoding_, term);
   encode(encoding_, alternatives);
-  encoding_.append(exclusions_.view());
+  encoding_.append(remainder_.view());
   const std::uint64_t hash = keyed_hash(encoding_.view());
   const auto [found, is_new] = by_hash_.try_emplace(hash, kNone);
   if (!is_new && nodes_[found->second].encoded == encoding_.view()) {
     const NodeId id = found->second;
-    if (nodes_[id].members++ == 0) list(id, term);
+    if (nodes_[id].members++ == 0) list(id, term, remainder_.view());
     return id;
   }
   const NodeId id = nodes_.insert({.encoded = std::string(encoding_.view()),
                                    .hash = hash,
                                    .members = 1,
                                    .similar = similar,
-                                   .is_bare_term = exclusions_.empty() && alternatives.empty()});
+                                   .has_alternatives = !alternatives.empty()});
   found->second = id;
-  place(id, term);
+  place(id, term, remainder_.view());
   return id;
 }
 
-void UnmergedSummary::place(NodeId id, const Term& term) {
-  const NodeId coverer = find_coverer(term);
+void UnmergedSummary::place(NodeId id, const Term& term, Bytes remainder) {
+  const NodeId coverer = find_coverer(term, remainder);
   nodes_[id].coverer = coverer;
   if (coverer != kNone) {
     ++nodes_[coverer].covered;
@@ -140,7 +140,7 @@ void UnmergedSummary::place(NodeId id, const Term& term) {
   nodes_[id].entry = reused ? tracker_.widen(*reused) : tracker_.open(id);
   encoded_bytes_ += nodes_[id].encoded.size();
   dimensions_.add(dimensions_of(nodes_[id].encoded));
-  list(id, term);
+  list(id, term, remainder);
 }
 
 void UnmergedSummary::release(NodeId id) {
@@ -189,11 +189,13 @@ void UnmergedSummary::erase(NodeId id) {
   nodes_.erase(id);
 }
 
-UnmergedSummary::NodeId UnmergedSummary::find_coverer(const Term& term) const {
+UnmergedSummary::NodeId UnmergedSummary::find_coverer(const Term& term, Bytes remainder) const {
   const auto search = [&](std::uint64_t key) {
     if (const auto found = coverers_.find(key); found != coverers_.end())
       for (const NodeId id : found->second)
-        if (covers(*nodes_[id].listed, term)) return id;
+        if (const Coverer& wide = *nodes_[id].listed;
+            remainder_covers(wide.remainder, remainder) && covers(wide.term, term))
+          return id;
     return kNone;
   };
   NodeId coverer = search(kNoSet);
@@ -202,24 +204,32 @@ UnmergedSummary::NodeId UnmergedSummary::find_coverer(const Term& term) const {
   return coverer;
 }
 
-/// In a full list it takes the place of the one that covers the fewest, which then covers no more.
-void UnmergedSummary::list(NodeId id, const Term& term) {
-  if (!nodes_[id].is_bare_term) return;
+/// In a full list it takes the place of the one that covers the fewest, which then covers no more. One with a remainder
+/// seldom covers any, so it takes only a free place, or that of one which it covers.
+void UnmergedSummary::list(NodeId id, const Term& term, Bytes remainder) {
+  if (nodes_[id].has_alternatives) return;
+  const auto worth = [&](NodeId other) {
+    const Coverer& listed = *nodes_[other].listed;
+    if (remainder_covers(remainder, listed.remainder) && covers(term, listed.term)) return 0u;
+    return 1 + listed.remainder.empty() + nodes_[other].covered;
+  };
   for_each_list(term, [&](std::uint64_t key) {
-    if (!nodes_[id].listed) nodes_[id].listed = std::make_unique<Term>(term);
     Nodes& list = coverers_[key];
-    if (list.size() < (key == kNoSet ? kCoverersWithNoSet : kCoverersForAValue)) return list.push_back(id);
-    const auto worth = [&](NodeId other) {
-      return covers(term, *nodes_[other].listed) ? 0 : 1 + nodes_[other].covered;
-    };
-    *std::ranges::min_element(list, {}, worth) = id;
+    if (list.size() < (key == kNoSet ? kCoverersWithNoSet : kCoverersForAValue)) {
+      list.push_back(id);
+    } else {
+      NodeId& least = *std::ranges::min_element(list, {}, worth);
+      if (!remainder.empty() && worth(least) > 0) return;
+      least = id;
+    }
+    if (!nodes_[id].listed) nodes_[id].listed = std::make_unique<Coverer>(Coverer{term, std::string(remainder)});
   });
 }
 
 void UnmergedSummary::unlist(NodeId id) {
-  const std::unique_ptr<Term> term = std::move(nodes_[id].listed);
-  if (!term) return;
-  for_each_list(*term, [&](std::uint64_t key) {
+  const std::unique_ptr<Coverer> listed = std::move(nodes_[id].listed);
+  if (!listed) return;
+  for_each_list(listed->term, [&](std::uint64_t key) {
     const auto found = coverers_.find(key);
     if (found == coverers_.end()) return;
     Nodes& list = found->second;
@@ -231,7 +241,8 @@ void UnmergedSummary::unlist(NodeId id) {
 bool UnmergedSummary::uncover(NodeId id) {
   const NodeId coverer = nodes_[id].coverer;
   if (coverer == kNone || nodes_[coverer].members > 0) return false;
-  place(id, term_of(id));
+  const SummaryEntry& entry = term_of(id);
+  place(id, entry, entry.remainder);
   --nodes_[coverer].covered;
   on_unused(coverer);
   return nodes_[id].coverer == kNone;
@@ -269,7 +280,7 @@ const SummaryEntry& UnmergedSummary::term_of(NodeId id) const {
   Reader in(nodes_[id].encoded);
   read_term(in, decoded_);
   decoded_.alternatives = in.sized_bytes();
-  decoded_.exclusions = in.rest();
+  decoded_.remainder = in.rest();
   const NodeId similar = nodes_[id].similar;
   const bool is_an_entry = similar < nodes_.end() && nodes_[similar].coverer == kNone;
   decoded_.similar = is_an_entry ? nodes_[similar].entry : SummaryEntry::kNoEntry;

@@ -10,13 +10,13 @@
 
 namespace weir::summary {
 
-/// The most precise policy: a member's terms are an entry as they are, with the values that it excludes. A change
+/// The most precise policy: a member's terms are an entry as they are, with its remainder. A change
 /// therefore costs about one update, and a busy key or a dozen tests cost no precision.
 ///
 /// A range is rounded outwards to a grid, which is its slack, and equal terms share a *node*. A term with few tests is
-/// a *coverer*: later terms that it covers are not sent. If its own members leave, it stays upstream until a sweep has
-/// placed those terms again, in slices. An entry that nobody needs is kept for a moment, so that the next new term can
-/// take its id, and one update does for both.
+/// a *coverer*: later terms that it covers are not sent, if their remainders have all the steps of its own. If its own
+/// members leave, it stays upstream until a sweep has placed those terms again, in slices. An entry that nobody needs
+/// is kept for a moment, so that the next new term can take its id, and one update does for both.
 class UnmergedSummary final : public Summary {
  public:
   /// The grid has at least 2^`grid_bits` steps in a range's width.
@@ -52,29 +52,33 @@ class UnmergedSummary final : public Summary {
   using Nodes = boost::container::small_vector<NodeId, 2>;
   static constexpr NodeId kNone = ~NodeId{0};
 
+  struct Coverer {
+    Term term;
+    std::string remainder;
+  };
   struct Node {
-    std::string encoded;  ///< The term, its alternatives and its exclusions.
+    std::string encoded;  ///< The term, its alternatives and its remainder.
     std::uint64_t hash = 0;
     std::uint32_t members = 0, covered = 0;
     NodeId coverer = kNone;  ///< Without one, the node is an entry.
     EntryId entry = 0;
     NodeId similar = kNone;          ///< The term that it was added to replace. That node may since have gone.
     std::uint32_t needed_until = 0;  ///< The round in which it was last needed.
-    bool is_in_unneeded = false, is_bare_term = false;
-    std::unique_ptr<Term> listed;  ///< Its term, while it is listed as a coverer.
+    bool is_in_unneeded = false, has_alternatives = false;
+    std::unique_ptr<Coverer> listed;  ///< It is null unless the node is listed as one.
   };
 
   Nodes acquire(const Filter& filter, const Nodes& similar = {});
   bool should_join_terms() const;
   NodeId acquire(const Term& term, NodeId similar, Bytes alternatives = {});
   void release(NodeId id);
-  void place(NodeId id, const Term& term);
+  void place(NodeId id, const Term& term, Bytes remainder);
   void on_unused(NodeId id);
   std::optional<EntryId> take_unneeded(bool is_for_reuse);
   void erase(NodeId id);
 
-  NodeId find_coverer(const Term& term) const;
-  void list(NodeId id, const Term& term);
+  NodeId find_coverer(const Term& term, Bytes remainder) const;
+  void list(NodeId id, const Term& term, Bytes remainder);
   void unlist(NodeId id);
   /// Returns whether it had to open an entry.
   bool uncover(NodeId id);
@@ -102,7 +106,7 @@ class UnmergedSummary final : public Summary {
   Instant next_slice_, next_sweep_;
 
   std::vector<Term> terms_;
-  Buffer encoding_, exclusions_, alternatives_;
+  Buffer encoding_, remainder_, alternatives_;
   mutable SummaryEntry decoded_;
 };
 

@@ -27,9 +27,10 @@ std::string name_of_file_system(const os::Descriptor& folder) {
 FileDisk::FileDisk(os::Descriptor folder, Options options)
     : event_fd_(options.event_fd),
       file_system_(name_of_file_system(folder)),
-      writer_(std::move(folder), options.segment_bytes, options.reserve_bytes),
+      writer_(std::move(folder), options.segment_bytes, options.reserve_bytes, options.predates_seals),
       reader_(writer_.folder()),
       recent_(options.recent_bytes),
+      least_room_for_pins_(2 * options.reserve_bytes + 4 * options.segment_bytes),
       free_bytes_(writer_.do_housekeeping(Instant::clock::now())),
       worker_("weir-disk", [this] { do_housekeeping(); }) {
   if (!options.always_on_thread) aio_.emplace(event_fd_);
@@ -37,8 +38,11 @@ FileDisk::FileDisk(os::Descriptor folder, Options options)
 
 FileDisk::~FileDisk() {
   stopping_ = true;
+  resume();
   flush(0);
   for (take_flushed(); executor_ != Executor::none; take_flushed()) std::this_thread::sleep_for(1ms);
+  // A copy that was taken meanwhile then has an earlier seal, and shows even if it is written over these very files.
+  worker_.post([this] { writer_.renew_seal(); });
 }
 
 std::optional<std::string> FileDisk::read(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) {
@@ -78,17 +82,41 @@ void FileDisk::post_removal(std::uint64_t segment) {
 }
 
 void FileDisk::remove_now(std::uint64_t segment) {
-  writer_.remove(segment);
+  writer_.remove(segment, /*may_reuse=*/!pinned_.keep_if_pinned(segment));
+  free_pinned_room_if_short();
   writer_.hold_space(bytes_to_hold_);
   free_bytes_ = writer_.free_bytes();
   const std::lock_guard lock(removals_mutex_);
   removals_to_do_.erase(segment);
 }
 
+void FileDisk::pause(Instant until, OnPinned done) {
+  resume();
+  paused_until_ = until;
+  on_pinned_ = std::move(done);
+  pin_if_still();
+}
+
+/// The worker has then done every removal that was posted before, and does no later one until they are pinned.
+void FileDisk::pin_if_still() {
+  if (!on_pinned_ || executor_ != Executor::none) return;
+  worker_.post([this, end = end_, done = std::exchange(on_pinned_, {})] { done(pinned_.pin_all(end)); });
+}
+
+bool FileDisk::resume() {
+  if (!std::exchange(paused_until_, std::nullopt)) return false;
+  const OnPinned too_late = std::exchange(on_pinned_, {});
+  if (too_late) too_late(Error{Code::unavailable, "its disk did not finish a write in time"});
+  if (executor_ == Executor::none && (next_.token || !next_.removals.empty())) begin_batch();
+  return !too_late;
+}
+
 void FileDisk::begin_batch() {
+  if (paused_until_) return;
   std::uint64_t batch_bytes = 0;
   for (auto& [segment, bytes] : appends_) {
     recent_.append(segment, bytes.view());
+    end_ = {segment, (segment == end_.segment ? end_.bytes : 0) + bytes.size()};
     batch_bytes += bytes.size();
     bytes.clear();
     if (bytes.capacity() <= kLargestSpareBuffer) spare_buffer_.swap(bytes);
@@ -145,12 +173,14 @@ bool FileDisk::has_batch_ended() {
 }
 
 std::optional<std::uint64_t> FileDisk::take_flushed() {
+  if (paused_until_ && Instant::clock::now() > *paused_until_) resume();
   if (!has_batch_ended()) return std::nullopt;
   executor_ = Executor::none;
   const std::optional<std::uint64_t> token = current_.token;
   for (const std::uint64_t segment : current_.removals) post_removal(segment);
   if (appends_.empty())
     for (const std::uint64_t segment : std::exchange(next_.removals, {})) post_removal(segment);
+  pin_if_still();
   if (next_.token || !next_.removals.empty()) begin_batch();
   return token;
 }
@@ -160,6 +190,7 @@ bool FileDisk::write_when_there_is_room(const Write& write) {
   os::log("disk_full", "writes wait until there is room");
   free_bytes_ = 0;
   writer_.free_spare_space();
+  free_pinned_room_if_short();
   while (!writer_.write(write, current_.is_busy)) {
     if (stopping_) return false;
     std::unique_lock lock(removals_mutex_);
@@ -172,7 +203,12 @@ bool FileDisk::write_when_there_is_room(const Write& write) {
   return true;
 }
 
+void FileDisk::free_pinned_room_if_short() {
+  pinned_.do_housekeeping(Instant::clock::now(), free_bytes_ < least_room_for_pins_);
+}
+
 void FileDisk::do_housekeeping() {
+  free_pinned_room_if_short();
   writer_.hold_space(bytes_to_hold_);
   free_bytes_ = writer_.do_housekeeping(Instant::clock::now());
 }

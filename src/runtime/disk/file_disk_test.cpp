@@ -11,6 +11,7 @@
 #include <sys/wait.h>
 
 #include <fstream>
+#include <future>
 #include <random>
 
 #include "runtime/os/files.h"
@@ -19,6 +20,12 @@
 
 namespace weir::disk {
 namespace {
+
+std::ptrdiff_t files_beside_the_seal(const std::filesystem::path& folder) {
+  return std::count_if(std::filesystem::directory_iterator(folder), {}, [](const auto& file) {
+    return file.path().extension() != ".seal" && file.path().extension() != ".stamp";
+  });
+}
 
 class FileDiskTest : public testing::Test {
  protected:
@@ -126,7 +133,7 @@ TEST(SegmentWriter, PreparesOneBlankFileForTheNextSegmentIfRoomIsAmple) {
   constexpr std::uint64_t kSegmentBytes = 2 * BlankFile::kPieceBytes;
   const os::ScratchFolder folder;
   std::optional<SegmentWriter> writer;
-  const auto files = [&] { return std::distance(std::filesystem::directory_iterator(folder.path()), {}); };
+  const auto files = [&] { return files_beside_the_seal(folder.path()); };
   const auto files_after_preparing = [&] {
     for (int piece = 0; piece < 10; ++piece) writer->prepare_spare();
     return files();
@@ -175,7 +182,7 @@ TEST(SegmentWriter, LeavesNothingOfARemovedSegmentInABlankFile) {
   RecentPages pages(0);
   pages.append(2, "record");
   ASSERT_TRUE(writer.write(pages.take_writes().front(), /*is_busy=*/false));
-  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(folder.path()), {}), 1);
+  EXPECT_EQ(files_beside_the_seal(folder.path()), 1);
   std::ifstream file(folder / segment_file_name(2));
   EXPECT_EQ(std::count(std::istreambuf_iterator<char>(file), {}, 'x'), 0);
 }
@@ -203,7 +210,7 @@ TEST_F(FileDiskTest, TheNextProcessFindsWhatWasAppendedAndNotWhatWasRemoved) {
   EXPECT_EQ(disk->segments(), (std::vector<std::uint64_t>{10, 300}));
   EXPECT_EQ(disk->read(10, 0, 11), "hello world");
   EXPECT_EQ(disk->read(300, 0, 4), "last");
-  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(folder.path()), {}), 2);
+  EXPECT_EQ(files_beside_the_seal(folder.path()), 2);
 }
 
 TEST_F(FileDiskTest, ALaterSegmentHasNothingOfARemovedOne) {
@@ -429,7 +436,7 @@ TEST_F(FileDiskTest, SpaceIsNotYetHeldOnAFileSystemThatCannotAllocateAhead) {
     only_claim_to_allocate();
     SegmentWriter writer(std::move(*os::lock_folder(folder.path())), 1 << 20, 4 << 20);
     writer.hold_space(12 << 20);
-    EXPECTED_TO_FAIL(EXPECT_LE(bytes_free_to_all(), 12 << 20));
+    EXPECTED_TO_FAIL(EXPECT_LE(bytes_free_to_all(), 12 << 20), "actual: 2[0-9]{7} vs");
   });
 }
 
@@ -443,6 +450,70 @@ TEST_F(FileDiskTest, SpareFilesGoWhenNothingIsLeftBesideTheReserveAndTheRoomForS
     writer.hold_space(15 << 20);
     EXPECT_EQ(writer.do_housekeeping(Instant::clock::now()), 20 << 20);
   });
+}
+
+class PausedDiskTest : public FileDiskTest {
+ protected:
+  using Segments = std::vector<PinnedSegments::Segment>;
+
+  Segments pause(Duration limit) {
+    std::promise<Segments> pinned;
+    disk->pause(Instant::clock::now() + limit, [&](const Result<Segments>& segments) { pinned.set_value(*segments); });
+    auto answer = pinned.get_future();
+    while (answer.wait_for(1ms) != std::future_status::ready) take_flushed();
+    return answer.get();
+  }
+};
+
+TEST_F(PausedDiskTest, PinsTheWriteInProgressAndBeginsNoOtherUntilItResumes) {
+  open();
+  append(1, "closed");
+  append(2, "begun");
+  disk->flush(++asked);
+  const Segments segments = pause(1h);
+  append(2, " and held");
+  disk->flush(++asked);
+  ASSERT_EQ(segments.size(), 2);
+  EXPECT_NE(segments[0].version, "");
+  EXPECT_EQ(std::pair(segments[1].bytes, segments[1].version), std::pair(std::uint64_t{5}, std::string()));
+  std::this_thread::sleep_for(50ms);
+  EXPECT_EQ(take_flushed(), asked - 1);
+  EXPECT_EQ(file_of(2).substr(0, 6), std::string("begun\0", 6));
+  EXPECT_TRUE(disk->resume());
+  await_flush();
+  EXPECT_EQ(*disk->pinned_segments().read(2, 0, 100), "begun");
+}
+
+TEST_F(PausedDiskTest, ResumesByItselfAndSaysSo) {
+  open();
+  append(1, "first");
+  flush();
+  pause(0s);
+  append(1, "second");
+  disk->flush(++asked);
+  await_flush();
+  EXPECT_FALSE(disk->resume());
+}
+
+TEST_F(PausedDiskTest, KeepsARemovedSegmentFromReuseUnlessItNeedsTheRoom) {
+  open();
+  append(1, "wanted");
+  append(2, "open");
+  flush();
+  pause(1h);
+  disk->resume();
+  disk->remove(1);
+  for (std::uint64_t segment = 3; segment < 6; ++segment) {
+    append(segment, "later");
+    flush();
+  }
+  ASSERT_FALSE(std::filesystem::exists(folder / segment_file_name(1)));
+  EXPECT_EQ(*disk->pinned_segments().read(1, 0, 6), "wanted");
+  disk->pinned_segments().do_housekeeping(Instant::clock::now(), /*is_room_short=*/true);
+  EXPECT_EQ(disk->pinned_segments().read(1, 0, 6).error().code, Code::disk_full);
+  EXPECT_EQ(*disk->pinned_segments().read(2, 0, 4), "open");
+  disk->pinned_segments().do_housekeeping(Instant::clock::now() + 2 * PinnedSegments::kIdleLimit, false);
+  EXPECT_EQ(disk->pinned_segments().read(2, 0, 4).error().code, Code::conflict);
 }
 
 }  // namespace

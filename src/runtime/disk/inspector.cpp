@@ -3,7 +3,9 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include "runtime/disk/segment_writer.h"
+#include "runtime/disk/folder.h"
+#include "runtime/disk/recent_pages.h"
+#include "runtime/os/descriptor.h"
 
 namespace weir::disk {
 namespace {
@@ -12,9 +14,9 @@ struct alignas(kBlockBytes) Block {
   char bytes[kBlockBytes];
 };
 
-Disk::Inspection read_from_device(int folder, std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) {
-  const os::Descriptor file(openat(folder, segment_file_name(segment).c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file) return {.has_failed = errno != ENOENT};
+}  // namespace
+
+Disk::Inspection read_from_device(const os::Descriptor& file, std::uint64_t byte_offset, std::size_t length) {
   struct stat status {};
   if (fstat(*file, &status) != 0) return {.has_failed = true};
   const std::uint64_t end = std::min<std::uint64_t>(byte_offset + length, status.st_size);
@@ -37,10 +39,12 @@ Disk::Inspection read_from_device(int folder, std::uint64_t segment, std::uint64
   return {.bytes = std::string(bytes + (byte_offset - start), end - byte_offset)};
 }
 
-}  // namespace
-
 void Inspector::inspect_bytes(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) {
-  start([=, this] { return read_from_device(folder_, segment, byte_offset, length); });
+  start([=, this]() -> Disk::Inspection {
+    const os::Descriptor file(openat(folder_, segment_file_name(segment).c_str(), O_RDONLY | O_CLOEXEC));
+    if (!file) return {.has_failed = errno != ENOENT};
+    return read_from_device(file, byte_offset, length);
+  });
 }
 
 void Inspector::inspect_segments() {

@@ -29,22 +29,26 @@ std::optional<Label> parse(const std::string& text) {
 
 }  // namespace
 
-Result<std::optional<std::uint64_t>> check_label(const std::filesystem::path& folder, std::string_view broker) {
+std::optional<std::string> Label::misfit_for(std::string_view name) const {
+  if (format < kOldestFormat || format > kFormat)
+    return fmt::format("is in format {}, and this build reads {} to {}", format, kOldestFormat, kFormat);
+  if (broker != name) return fmt::format("belongs to the broker {}, and this is {}", broker, name);
+  return std::nullopt;
+}
+
+Result<std::optional<Label>> read_label(const std::filesystem::path& folder) {
   const auto text = os::read_file(folder / kFileName);
   // A label that cannot be read just now may be another broker's, and must not be replaced.
   if (std::error_code failure; !text && (std::filesystem::exists(folder / kFileName, failure) || failure))
     return text.error();
-  const auto label = text ? parse(*text) : std::nullopt;
-  if (!label) return std::optional<std::uint64_t>();
-  if (label->format < Label::kOldestFormat || label->format > Label::kFormat)
-    return refuse_folder(folder, fmt::format("is in format {}, and this build reads {} to {}", label->format,
-                                             Label::kOldestFormat, Label::kFormat));
-  if (label->broker != broker)
-    return refuse_folder(folder, fmt::format("belongs to the broker {}, and this is {}", label->broker, broker));
-  // A broker must start on a full disk too. The next start tries again.
-  if (label->format < Label::kFormat)
-    std::ignore = write_label(folder, {.cluster = label->cluster, .broker = label->broker});
-  return std::optional(label->cluster);
+  return text ? parse(*text) : std::nullopt;
+}
+
+Result<std::optional<Label>> check_label(const std::filesystem::path& folder, std::string_view broker) {
+  Result<std::optional<Label>> label = read_label(folder);
+  if (const auto misfit = label && *label ? (*label)->misfit_for(broker) : std::nullopt)
+    return refuse_folder(folder, *misfit);
+  return label;
 }
 
 bool label_names(const std::filesystem::path& folder, std::string_view broker) {

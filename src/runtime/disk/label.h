@@ -11,18 +11,24 @@ namespace weir::disk {
 /// offsets alike, so without the label another cluster's journal could be mistaken for an old copy of ours.
 struct Label {
   /// Rises whenever an earlier build could not read what this one writes.
-  static constexpr std::uint32_t kFormat = 6, kOldestFormat = 4;
+  static constexpr std::uint32_t kFormat = 7, kOldestFormat = 4;
 
   std::uint32_t format = kFormat;
   std::uint64_t cluster = 0;  ///< Membership::identity
   std::string broker;
+
+  /// Such a folder may have no Seal, and then counts as an original.
+  bool predates_seals() const { return format < 7; }
+  /// If that broker may not use the folder, this finishes the sentence "the folder ...".
+  std::optional<std::string> misfit_for(std::string_view name) const;
 };
 
-/// Returns the cluster that the folder belongs to, or why this broker may not use it.
+/// Returns the folder's label, if it has one.
 /// A damaged label counts as none, since a broker must be able to come back with any damage. The journal then
-/// says whose it is. A label that cannot be read is an `io_error`. A label of an earlier format is
-/// raised to the present one, so that earlier builds refuse the folder from then on.
-Result<std::optional<std::uint64_t>> check_label(const std::filesystem::path& folder, std::string_view broker);
+/// says whose it is. A label that cannot be read is an `io_error`.
+Result<std::optional<Label>> read_label(const std::filesystem::path& folder);
+/// The same, but it is an error too if this broker may not use the folder.
+Result<std::optional<Label>> check_label(const std::filesystem::path& folder, std::string_view broker);
 
 /// Whether the label has the line that names this broker, whatever else it has.
 bool label_names(const std::filesystem::path& folder, std::string_view broker);

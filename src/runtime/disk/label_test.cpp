@@ -24,7 +24,7 @@ class ALabel : public testing::Test {
 TEST_F(ALabel, NamesTheClusterToItsOwnBrokerAndRefusesAnother) {
   EXPECT_EQ(*check_label(folder, "a1"), std::nullopt);
   ASSERT_FALSE(write_label(folder, {.cluster = 0xfedc'ba98'7654'3210, .broker = "a1"}));
-  EXPECT_EQ(*check_label(folder, "a1"), 0xfedc'ba98'7654'3210);
+  EXPECT_EQ(check_label(folder, "a1")->value().cluster, 0xfedc'ba98'7654'3210);
   EXPECT_THAT(refusal_of("a2"), HasSubstr("belongs to the broker a1"));
 }
 
@@ -33,10 +33,11 @@ TEST_F(ALabel, OfAnotherFormatIsRefused) {
   EXPECT_THAT(refusal_of("a1"), HasSubstr("is in format 99"));
 }
 
-TEST_F(ALabel, OfTheFormatBeforeIsAcceptedAndRaised) {
+TEST_F(ALabel, OfTheFormatBeforeIsAcceptedAndLeftAsItIs) {
   ASSERT_FALSE(write_label(folder, {.format = 4, .cluster = 7, .broker = "a1"}));
-  EXPECT_EQ(*check_label(folder, "a1"), 7);
-  EXPECT_THAT(*os::read_file(folder / "label"), HasSubstr("format 6"));
+  EXPECT_EQ(check_label(folder, "a1")->value().cluster, 7);
+  EXPECT_TRUE(check_label(folder, "a1")->value().predates_seals());
+  EXPECT_THAT(*os::read_file(folder / "label"), HasSubstr("format 4"));
 }
 
 TEST_F(ALabel, ThatCannotBeReadIsAnError) {

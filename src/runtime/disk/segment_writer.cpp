@@ -1,6 +1,5 @@
 #include "runtime/disk/segment_writer.h"
 
-#include <dirent.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/stat.h>
@@ -38,35 +37,18 @@ void exit_unless(bool succeeded, std::string_view doing) {
   _exit(1);
 }
 
+Seal seal_of(int folder) {
+  Result<Seal> seal = Seal::read(folder);
+  if (!seal) throw DiskError(seal.error().message);
+  return std::move(*seal);
+}
+
 }  // namespace
 
-std::string segment_file_name(std::uint64_t segment) { return fmt::format("{:016x}.segment", segment); }
-
-Result<std::vector<std::string>> names_in(int folder) {
-  os::Descriptor opened(openat(folder, ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  const std::unique_ptr<DIR, int (*)(DIR*)> listing(opened ? fdopendir(*opened) : nullptr, closedir);
-  if (!listing) return os::last_error("cannot list the data folder");
-  opened.release();
-  for (std::vector<std::string> names;;) {
-    errno = 0;  // Nothing else tells an error from the end.
-    const dirent* entry = readdir(listing.get());
-    if (!entry && errno != 0) return os::last_error("cannot list the data folder");
-    if (!entry) return names;
-    names.emplace_back(entry->d_name);
-  }
-}
-
-std::vector<std::uint64_t> segments_among(const std::vector<std::string>& names) {
-  std::vector<std::uint64_t> segments;
-  for (const std::string& name : names)
-    if (const std::uint64_t number = std::strtoull(name.c_str(), nullptr, 16); name == segment_file_name(number))
-      segments.push_back(number);
-  std::ranges::sort(segments);
-  return segments;
-}
-
-SegmentWriter::SegmentWriter(os::Descriptor folder, std::uint64_t segment_bytes, std::uint64_t reserve_bytes)
+SegmentWriter::SegmentWriter(os::Descriptor folder, std::uint64_t segment_bytes, std::uint64_t reserve_bytes,
+                             bool predates_seals)
     : folder_(std::move(folder)),
+      seal_(seal_of(*folder_)),
       segment_bytes_(segment_bytes),
       reserve_bytes_(reserve_bytes),
       blank_(*folder_, spare_file_name(kNoSegment), (segment_bytes / kBlockBytes + 1) * kBlockBytes) {
@@ -75,6 +57,11 @@ SegmentWriter::SegmentWriter(os::Descriptor folder, std::uint64_t segment_bytes,
   for (const std::string& name : *names)
     if (name == spare_file_name(std::strtoull(name.c_str(), nullptr, 16))) unlinkat(*folder_, name.c_str(), 0);
   found_ = segments_among(*names);
+  if (seal_.state() == Seal::State::intact) {
+    copy_id_ = *seal_.copy_id();
+  } else if (seal_.state() == Seal::State::broken || !(found_.empty() || predates_seals)) {
+    copy_id_ = random_id();
+  }
   // A process that was killed leaves bytes that can be read but would not survive a power cut.
   for (const std::uint64_t segment : found_) {
     const os::Descriptor file(openat(*folder_, segment_file_name(segment).c_str(), O_RDONLY | O_CLOEXEC));
@@ -127,8 +114,18 @@ bool SegmentWriter::open_segment(std::uint64_t segment) {
   is_direct_ = fcntl(*file_, F_SETFL, O_DIRECT) == 0;
   allocated_ = lseek(*file_, 0, SEEK_END);
   folder_dirty_ = true;
+  renew_seal();
   sync_folder();
   return true;
+}
+
+/// A broker must write on a full disk too. If that leaves the seal broken, the worst is a needless break in its logs.
+void SegmentWriter::renew_seal() {
+  if (segment_ == 0) return;
+  const std::optional<Error> error = seal_.renew(copy_id_, segment_);
+  if (error && !is_seal_due_) os::log("folder_unsealed", error->message);
+  is_seal_due_ = error.has_value();
+  if (!error) folder_dirty_ = false;
 }
 
 void SegmentWriter::allocate(std::uint64_t bytes, bool is_busy) {
@@ -194,13 +191,13 @@ bool SegmentWriter::write_once(const Write& write) {
   return static_cast<std::uint64_t>(count) == write.length;
 }
 
-void SegmentWriter::remove(std::uint64_t segment) {
+void SegmentWriter::remove(std::uint64_t segment, bool may_reuse) {
   if (segment == segment_) file_ = {};
   folder_dirty_ = true;
   const std::string name = segment_file_name(segment);
   // If the ballast is gone, space is short. A file from an earlier process is not reused, since it may hold records of
   // any segment number.
-  bool keep = ballast_ && spares_.size() < kMostSpares && !std::ranges::binary_search(found_, segment);
+  bool keep = may_reuse && ballast_ && spares_.size() < kMostSpares && !std::ranges::binary_search(found_, segment);
   // Nor is one that a large record has stretched. It would keep its size, and so its room, through every reuse.
   struct stat status {};
   keep = keep && fstatat(*folder_, name.c_str(), &status, 0) == 0 &&
@@ -257,6 +254,7 @@ std::uint64_t SegmentWriter::do_housekeeping(Instant now) {
   std::uint64_t free = free_bytes();
   if (!has_room_for_blank(free)) blank_.discard();
   for (; spares_.size() * segment_bytes_ > room_for_events(free) / 4; free = free_bytes()) delete_oldest_spare();
+  if (is_seal_due_) renew_seal();
   sync_folder();
   if (!ballast_ && free - held_.bytes() > 4 * kBallastBytes) {
     ballast_ = os::Descriptor(openat(*folder_, "ballast", O_WRONLY | O_CREAT | O_CLOEXEC, 0600));

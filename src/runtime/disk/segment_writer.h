@@ -5,18 +5,13 @@
 
 #include "base/time.h"
 #include "runtime/disk/blank_file.h"
+#include "runtime/disk/folder.h"
 #include "runtime/disk/held_space.h"
 #include "runtime/disk/recent_pages.h"
+#include "runtime/disk/seal.h"
 #include "runtime/os/descriptor.h"
-#include "weir/error.h"
 
 namespace weir::disk {
-
-std::string segment_file_name(std::uint64_t segment);
-/// Lists the whole folder, or fails.
-Result<std::vector<std::string>> names_in(int folder);
-/// The numbers of those files that are segments, in rising order.
-std::vector<std::uint64_t> segments_among(const std::vector<std::string>& names);
 
 /// Writes and removes the segment files of one folder, with blocking calls. FileDisk owns it and makes those calls on
 /// its worker thread. Any error other than a full disk ends the process.
@@ -37,10 +32,15 @@ class SegmentWriter {
 
   /// Deletes spare files left by an earlier process, whose segment numbers may have run ahead of this one's.
   /// Throws DiskError if it cannot list the folder or open a segment.
-  SegmentWriter(os::Descriptor folder, std::uint64_t segment_bytes, std::uint64_t reserve_bytes = 0);
+  SegmentWriter(os::Descriptor folder, std::uint64_t segment_bytes, std::uint64_t reserve_bytes = 0,
+                bool predates_seals = false);
 
   int folder() const { return *folder_; }
   const std::vector<std::uint64_t>& found_at_start() const { return found_; }
+  /// As in Disk. It never changes, so any thread may ask.
+  std::uint64_t copy_id() const { return copy_id_; }
+  /// Each new segment does this too. It does nothing before the first write.
+  void renew_seal();
 
   /// Returns false if the disk is full. The same call must then be made again before any other write.
   /// A busy broker's file is given all its space at once, unless room is short.
@@ -49,7 +49,7 @@ class SegmentWriter {
   Space ready_space() const { return is_direct_ ? Space{*file_, segment_, allocated_} : Space{}; }
   /// `outcome` is a count of bytes or a negated errno. If this returns false, the write must be made again.
   static bool is_complete(const Write& write, std::int64_t outcome);
-  void remove(std::uint64_t segment);
+  void remove(std::uint64_t segment, bool may_reuse = true);
   /// Writes another piece of a blank spare file, if there is none and room is ample.
   void prepare_spare();
 
@@ -86,6 +86,9 @@ class SegmentWriter {
   void delete_oldest_spare();
 
   os::Descriptor folder_;
+  Seal seal_;
+  std::uint64_t copy_id_ = 0;
+  bool is_seal_due_ = false;  ///< The last attempt to renew it failed.
   const std::uint64_t segment_bytes_, reserve_bytes_;
   std::vector<std::uint64_t> found_;
   std::deque<Spare> spares_;

@@ -17,6 +17,7 @@ struct Operation {
   Store::Writes required;
   Store::Done done;
   std::optional<std::string> compressed;  ///< `bytes` as etcd keeps them. A short text needs none.
+  bool may_have_acted = false;            ///< It is a swap that was part of an earlier transaction.
 };
 
 /// The identity under which a transaction is sent. A transaction with a swap also writes two keys under the prefix:

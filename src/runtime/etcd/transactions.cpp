@@ -102,9 +102,7 @@ void Transactions::send_batch(std::vector<Operation> operations) {
     members_.note_revision(member, outcome->answers.front().newest.revision);
     const std::uint64_t interruptions = members_.interruptions().note_answer(member, outcome->raft_term);
     if (outcome->is_writer_stale) {
-      batch->finished = true;
-      --batches_in_flight_;
-      send_batch(std::move(batch->operations));
+      send_again(*batch, batch->operations.size());
       return true;
     }
     if (writes) {
@@ -114,7 +112,12 @@ void Transactions::send_batch(std::vector<Operation> operations) {
       else if (!batch->was_resent)
         idle_writers_.push_back(batch->writer);
     }
-    for (Store::Answer& answer : outcome->answers) answer.interruptions = interruptions;
+    for (std::size_t n = 0; n < outcome->answers.size(); ++n) {
+      Store::Answer& answer = outcome->answers[n];
+      answer.interruptions = interruptions;
+      // Its own first attempt may be what has made it fail.
+      if (batch->operations[n].may_have_acted && !answer.swapped && !answer.lacks_required) answer = {};
+    }
     finish(*batch, std::move(outcome->answers));
     return true;
   };
@@ -132,16 +135,22 @@ void Transactions::send_batch(std::vector<Operation> operations) {
   });
 }
 
+/// The batch may have been applied all the same: by another copy, or by an etcd that then found itself out of space.
+void Transactions::send_again(Batch& batch, std::size_t operations_in_each) {
+  batch.finished = true;
+  --batches_in_flight_;
+  std::vector<Operation> next;
+  for (Operation& operation : batch.operations) {
+    operation.may_have_acted = operation.is_swap;
+    next.push_back(std::move(operation));
+    if (next.size() == operations_in_each) send_batch(std::exchange(next, {}));
+  }
+}
+
 /// One operation may be to blame, so each is then sent by itself.
 void Transactions::on_refused(Batch& batch, const std::string& refusal) {
   if (batch.operations.size() == 1) return finish(batch, {Store::Answer{.refusal = refusal}}, kPauseForARefusal);
-  batch.finished = true;
-  --batches_in_flight_;
-  for (Operation& operation : batch.operations) {
-    std::vector<Operation> alone;
-    alone.push_back(std::move(operation));
-    send_batch(std::move(alone));
-  }
+  send_again(batch, 1);
 }
 
 void Transactions::finish(Batch& batch, std::vector<Store::Answer> answers, Duration least_pause) {

@@ -40,6 +40,7 @@ class Transactions {
   std::vector<Operation> take_batch();
   Writer take_writer();
   void send_batch(std::vector<Operation> operations);
+  void send_again(Batch& batch, std::size_t operations_in_each);
   void on_refused(Batch& batch, const std::string& refusal);
   void finish(Batch& batch, std::vector<Store::Answer> answers, Duration least_pause = {});
 

@@ -117,12 +117,13 @@ TEST_F(Heap, CountsSpareMemoryThatItCannotGiveBack) {
 }
 
 TEST_F(Heap, DoesNotYetCountAllResidentMemoryAgainstTheLimit) {
-  EXPECTED_TO_FAIL(expect_in_new_process([] {
+  const auto is_counted = [] {
     auto blocks = filled(200);
     limit_spare(128 * kMiB);
     thin_out(blocks, 2);
     return os::resident_bytes() < bytes_in_use() + 32 * kMiB;
-  }));
+  };
+  EXPECTED_TO_FAIL(expect_in_new_process(is_counted), "Exited with exit status 1");
 }
 
 TEST_F(Heap, TakesNoAddressSpaceToGiveBack) {

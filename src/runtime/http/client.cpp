@@ -8,9 +8,10 @@
 #include <map>
 #include <thread>
 
+#include "runtime/dns/resolver.h"
 #include "runtime/http/transport.h"
 #include "runtime/os/process.h"
-#include "runtime/os/resolver.h"
+#include "runtime/os/socket.h"
 
 namespace weir::http {
 
@@ -24,7 +25,7 @@ struct Client::State {
   std::optional<os::Endpoint> source;
   tls::Context tls;
   bool may_be_plain = false;
-  os::Resolver resolver;
+  dns::Resolver resolver;
   /// The connections to one server. They are made one at a time, since a request that waits can often reuse one.
   struct Pool {
     std::vector<std::unique_ptr<Transport>> idle;
@@ -86,6 +87,10 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
     stop_connecting();
   }
 
+  std::optional<os::Endpoint> endpoint_at(const std::string& numeric_host) const {
+    return os::Endpoint::numeric({numeric_host, request_.server.port});
+  }
+
   void take_connection() {
     if (!pool_.idle.empty()) {
       socket_ = std::move(pool_.idle.back());
@@ -94,10 +99,10 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
       return write();
     }
     pool_.connecting = this;
-    if (const auto endpoint = state_.resolver.known(request_.server)) return connect(endpoint);
-    state_.resolver.resolve(request_.server, [&io = state_.io, weak = weak_from_this()](auto endpoint) {
-      asio::post(io, [weak, endpoint] {
-        if (const auto self = weak.lock(); self && !self->over_) self->connect(endpoint);
+    if (const auto endpoint = endpoint_at(state_.resolver.known(request_.server.host))) return connect(endpoint);
+    state_.resolver.resolve(request_.server.host, [&io = state_.io, weak = weak_from_this()](const std::string& found) {
+      asio::post(io, [weak, found] {
+        if (const auto self = weak.lock(); self && !self->over_) self->connect(self->endpoint_at(found));
       });
     });
   }

@@ -9,6 +9,7 @@
 #include <boost/beast/http.hpp>
 #include <thread>
 
+#include "base/text.h"
 #include "base/time.h"
 #include "runtime/http/transport.h"
 #include "runtime/os/log_limiter.h"
@@ -40,12 +41,12 @@ std::string credential_in(const std::string& authorization) {
   const std::size_t space = authorization.find(' ');
   const std::string scheme = authorization.substr(0, space);
   std::string token = authorization.substr(space + 1);
-  if (beast::iequals(scheme, "Bearer")) return token;
+  if (beast::iequals(scheme, "Bearer")) return first_word(token);
   if (!beast::iequals(scheme, "Basic")) return "";
   std::vector<unsigned char> decoded(token.size() + 1);
   EVP_DecodeBlock(decoded.data(), reinterpret_cast<const unsigned char*>(token.data()), token.size());
   const std::string user_and_password(decoded.begin(), std::ranges::find(decoded, 0));
-  return user_and_password.substr(user_and_password.find(':') + 1);
+  return first_word(user_and_password.substr(user_and_password.find(':') + 1));
 }
 
 /// Adds some bytes to a total for as long as it lives, which may be longer than the server does.

@@ -8,8 +8,8 @@
 
 namespace weir::loop {
 
-/// Tells how much longer a thread's work takes because it has to wait for a processor. Batches count as so much dearer
-/// (base/linger.h), so a machine that is short of processors makes fewer. EventLoop owns it. It has no clock.
+/// Tells how much longer a thread's work takes because it has to wait for a processor. Waits grow with that
+/// (base/waits.h), so a machine that is short of processors makes fewer batches. EventLoop owns it. It has no clock.
 class Contention {
  public:
   bool wants_sample(Instant now) const { return now - sampled_at_ >= kBetweenSamples; }

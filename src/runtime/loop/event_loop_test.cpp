@@ -13,6 +13,7 @@
 #include "protocol/frame.h"
 #include "runtime/tls/certificates.h"
 #include "runtime/workers/pool.h"
+#include "runtime/workers/thread_work_clock.h"
 #include "tests/support/no_new_threads.h"
 
 namespace weir::loop {
@@ -45,11 +46,10 @@ enum class Io { on_the_loop, on_threads, moving };
 class EventLoopTest : public testing::TestWithParam<Io>, public Protocol {
  protected:
   void start(net::TcpNetwork::Options options = {}) {
-    if (GetParam() != Io::on_the_loop) options.peer_agents = options.client_agents = 2;
-    options.least_offloaded = GetParam() == Io::moving ? 20us : 0us;
+    options.share_of_io = GetParam() == Io::moving ? 20us : 0us;
     loop.emplace(options);
     pool.emplace(workers::Pool::Options{.threads = GetParam() == Io::on_the_loop ? 0u : 3u,
-                                        .wake_loop = [this](Workers::Priority) { network().notify(); }});
+                                        .wake_loop = [this](Workers::Priority) { loop->notify(); }});
     network().use_workers(&*pool);
     auto listener = os::listen_on({"127.0.0.1", 0});
     address = os::local_address(*listener);
@@ -82,7 +82,7 @@ class EventLoopTest : public testing::TestWithParam<Io>, public Protocol {
     return {dialled, accepted.back()};
   }
 
-  void begin_turn(Instant) override {}
+  void begin_turn(Turn, Instant) override {}
   Instant end_turn() override {
     if (turn_hook) turn_hook();
     return kNever;
@@ -209,6 +209,23 @@ TEST_P(EventLoopTest, SharedFramesKeepTheirPlaceAndAreLetGoEvenIfNobodyReads) {
   EXPECT_TRUE(frames[reader] == sent);
 }
 
+TEST_P(EventLoopTest, SharedFramesAwaitAWriteOnlyUntilTheyAreOfferedEvenIfNobodyReads) {
+  start();
+  const auto [reader, writer] = connect();
+  network().pause_input(reader, true);
+  const auto frame = std::make_shared<const std::string>(framed(std::string(1 << 20, 'a')));
+  for (int n = 0; n < 32; ++n) {
+    network().share(writer, *frame, frame);
+    ASSERT_EQ(network().awaiting_write(Port::client), frame->size());
+    ASSERT_TRUE(run_until([&] { return network().awaiting_write(Port::client) == 0; }));
+  }
+  EXPECT_GT(network().backlog(writer), 0);
+  network().share(writer, *frame, frame);
+  network().close(writer);
+  turn();
+  EXPECT_EQ(network().awaiting_write(Port::client), 0);
+}
+
 TEST_P(EventLoopTest, RetainedInputOutlivesItsTurnThoughReadingIsPaused) {
   start();
   const auto [writer, reader] = connect();
@@ -234,23 +251,27 @@ TEST_P(EventLoopTest, RetainedInputOutlivesItsTurnThoughReadingIsPaused) {
 }
 
 TEST_P(EventLoopTest, AnIdlePortSendsAtOnceAndABusyOneWhenItIsFullOrAtItsDeadline) {
-  start({.linger = 1ms});
+  start();
   const ConnectionId client = connect().second;
   const net::TcpNetwork::Counters& counters = network().counters();
-  network().set_slowdown(1);
+  network().set_pace(/*slowdown=*/1, /*linger=*/1ms);
   const Instant now = Instant::clock::now() + 1h;
+  const auto end_turn = [&](Instant at) {
+    network().hand_over_output(Turn::shard, at);
+    network().write_sockets(Turn::shard);
+  };
   const auto send = [&](std::size_t bytes) {
     network().output(client).append(framed(std::string(bytes, 'x')));
-    network().send_output(now);
+    end_turn(now);
   };
   for (int n = 0; n < 20; ++n) send(10);
-  EXPECT_EQ(counters.sent_at_once, 7);
+  EXPECT_EQ(counters.sent_at_once, 1);
   send(100'000);
   EXPECT_EQ(counters.sent_when_full, 1);
   send(10);
-  network().send_output(now + 999us);
+  end_turn(now + 999us);
   EXPECT_EQ(counters.sent_at_deadline, 0);
-  network().send_output(now + 1ms);
+  end_turn(now + 1ms);
   EXPECT_EQ(counters.sent_at_deadline, 1);
 }
 
@@ -366,7 +387,7 @@ TEST_P(EventLoopTest, APauseHoldsBackTheVeryNextFrameAndPushesBack) {
   settle();
   EXPECT_EQ(frames[in].size(), 1);
   EXPECT_GT(network().backlog(out), 0);
-  EXPECT_GT(network().due(), Instant::clock::now());  // It does not spin meanwhile.
+  EXPECT_GT(network().due(Turn::whole), Instant::clock::now());  // It does not spin meanwhile.
 }
 
 TEST_P(EventLoopTest, PendingOutputArrivesBeforeTheCloseOfWhichOnlyTheOtherSideIsTold) {

@@ -1,1 +1,1 @@
-weir_library(net USES weir_accept weir_protocol)
+weir_library(net USES weir_dns weir_accept weir_protocol)

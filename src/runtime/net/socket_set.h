@@ -3,98 +3,104 @@
 #include <sys/epoll.h>
 
 #include <atomic>
-#include <deque>
 #include <span>
 
-#include "runtime/net/exchange.h"
+#include "ports/workers.h"
 #include "runtime/net/read_queue.h"
-#include "runtime/os/log_limiter.h"
+#include "runtime/net/socket.h"
 
 namespace weir::net {
 
-struct WholeFrames {
-  std::size_t bytes = 0;
-  bool is_garbage_next = false;
-};
-/// Measures the whole frames at the start of `input`.
-WholeFrames whole_frames(Bytes input, Port port);
-
-/// Some of a port's sockets. It does all their system calls and TLS, as Commands tell it to, and says what happened in
-/// Reports. An IoAgent owns it, and one thread at a time may call it. It never blocks, and it reads and writes in short
-/// slices, so that neither holds up the other.
+/// The sockets that one thread serves for one purpose. That thread alone calls it, and needs no lock to do so.
+/// TcpNetwork owns it.
+///
+/// The owner does the reads and writes itself. Only a batch that would take it longer than a share is divided with
+/// workers, which are woken once for it and wake nobody when they end.
 class SocketSet {
  public:
-  /// It lowers `open_sockets` for each one that it closes.
-  SocketSet(Port port, std::atomic<std::size_t>& open_sockets);
+  struct Sharing {
+    Workers* workers = &InlineWorkers::without_a_clock();
+    Duration share{};  ///< One worker is woken for each so much work in a batch.
+  };
+
+  SocketSet();
+  ~SocketSet() { finish_writing(); }
+
+  void share_with(Sharing sharing);
+  /// How much work a batch may have, if it is to take about that long.
+  Duration work_in(Duration time) const { return time * static_cast<int>(scratch_.size()); }
 
   /// It is readable while poll() would find something.
   int descriptor() const { return *epoll_; }
-  /// Whether read() or write() has something to do.
+  /// Whether read() or begin_writing() has something to do.
   bool has_work() const { return !to_read_.empty() || !to_write_.empty(); }
-  /// Roughly how long that will take, and how much some commands would add.
-  Duration cost_of_work() const { return has_work() ? queued_cost_ : Duration{}; }
-  static Duration cost_of(std::span<const Command> commands);
+  /// Whether the core may be waiting for something that take_served() would show.
+  bool has_news() const { return has_awaited_; }
+  /// How long sockets are waiting to be read.
+  Duration input_delay() const { return input_delay_; }
 
-  void apply(std::span<Command> commands, Reports& reports);
-  void poll(Reports& reports);
-  void read(Reports& reports);
-  void write(Reports& reports);
+  // These must not be called between begin_writing() and finish_writing().
+  void add(std::unique_ptr<Socket> socket);
+  std::unique_ptr<Socket> remove(ConnectionId id);
+  /// Sends what it can without waiting, and closes.
+  void close(ConnectionId id) { remove(id)->write(scratch_.front()); }
+  void allow_reading(ConnectionId id, std::uint64_t up_to, InputGroup group);
+  /// Queues the output for begin_writing(), and returns what that will cost.
+  Duration send(ConnectionId id, Output output);
+  void prefetch_socket(ConnectionId id) const;
+  void poll();
+  /// Reads sockets until their costs add up to `most`. The groups share that equally.
+  void read(Duration most);
+
+  /// Does a light batch of writes, or leaves a heavy one to workers so that the caller can do something else.
+  void begin_writing();
+  /// Helps with what is left of that, and waits for it.
+  void finish_writing();
+  bool is_writing() const { return job_ != nullptr; }
+
+  /// Calls `take` with each socket that has been read, written or broken since the last call.
+  template <class Take>
+  void take_served(const Take& take) {
+    for (const ConnectionId id : served_) {
+      Socket* const socket = find(id);
+      if (!socket) continue;
+      socket->is_served = false;
+      take(*socket);
+    }
+    served_.clear();
+    has_awaited_ = false;
+  }
+  /// The caller takes what has been counted in these.
+  std::span<IoScratch> scratch() { return scratch_; }
 
  private:
-  struct Socket {
-    ConnectionId id;
-    os::Descriptor descriptor;
-    std::unique_ptr<tls::Stream> tls;
-    Buffer partial_frame, unsent;
-    Output next;  ///< It follows `unsent`, and waits here only until the socket's turn to write.
-    std::uint64_t received = 0, read_up_to = 0, taken = 0;
-    std::size_t last_read_bytes = 0;
-    InputGroup group = 0;
-    Instant queued_to_read_at, unsent_since;
+  using Action = void (Socket::*)(IoScratch&);
 
-    bool is_readable = false;  ///< There may be input or an end of stream that epoll will not report again.
-    bool is_writable = false;  ///< The kernel took all of the last write, or has since announced room.
-    bool has_hung_up = false;  ///< The other side will send no more.
-    bool has_ended = false, is_broken = false;
-    bool is_queued_to_read = false, is_queued_to_write = false;
-    bool was_full = false;  ///< The last write left something unsent.
-
-    bool can_be_read() const { return is_readable && !has_ended && received < read_up_to; }
-    bool has_to_send(const Buffer& bytes) const { return tls ? tls->has_to_send(bytes) : !bytes.empty(); }
-    bool has_to_send() const { return has_to_send(unsent); }
-  };
-
-  /// Returns null if the socket has been closed.
+  /// Returns null if the socket has left the set.
   Socket* find(ConnectionId id) const;
-  void prefetch_socket(ConnectionId id) const;
-  void apply(ConnectionId id, command::Open& open, Reports& reports);
-  void apply(ConnectionId id, Output& output, Reports& reports);
-  void apply(ConnectionId id, const command::Read& read, Reports& reports);
-  void apply(ConnectionId id, command::Close, Reports& reports);
-
   void queue_to_read(Socket& socket);
   void queue_to_write(Socket& socket);
-  void read(Socket& socket, Instant now, Reports& reports);
-  /// Appends one read to `into`, and returns false at the end of the stream.
-  bool receive(Socket& socket, Buffer& into);
-  void end_input(Socket& socket, Reports& reports);
-  void write(Socket& socket, Reports& reports);
-  /// Writes as much as the kernel takes, and returns the number of bytes.
-  std::size_t send(Socket& socket, Reports& reports);
-  static std::size_t send(Socket& socket, Buffer& bytes, Reports& reports);
-  void report(const Socket& socket, Reports& reports, Buffer frames = {}, Buffer spare = {}) const;
+  void note_served(Socket& socket);
+  /// These do `action` to each socket of `batch_`.
+  void begin_batch(Action action, Duration cost);
+  void work_on_batch(IoScratch& scratch);
+  void finish_batch();
 
-  const Port port_;
-  std::atomic<std::size_t>& open_sockets_;
   os::Descriptor epoll_{epoll_create1(EPOLL_CLOEXEC)};
   std::vector<epoll_event> events_;
   std::vector<std::unique_ptr<Socket>> slots_;  ///< Null where a slot is free or is another set's.
   ReadQueue to_read_;
-  std::deque<ConnectionId> to_write_;
-  Duration queued_cost_{};  ///< Of all that has joined those queues since both were empty.
-  Buffer shared_input_, shared_output_;
-  std::uint64_t reads_ = 0, writes_ = 0;
-  os::LogLimiter tls_log_limiter_;
+  std::vector<ConnectionId> to_write_, served_;
+  Duration input_delay_{};
+  bool has_awaited_ = false;
+  Sharing sharing_;
+  std::vector<IoScratch> scratch_ = std::vector<IoScratch>(1);  ///< The owner's, and one for each part of a job.
+
+  std::vector<Socket*> batch_;
+  Action action_ = nullptr;
+  std::size_t threads_ = 1;
+  std::atomic<std::size_t> next_in_batch_ = 0;
+  std::unique_ptr<Job> job_;
 };
 
 }  // namespace weir::net

@@ -2,7 +2,7 @@
 
 #include "runtime/net/tcp_network.h"
 
-#include "protocol/client_messages.h"
+#include "protocol/client/opening.h"
 
 namespace weir::net {
 namespace {
@@ -26,32 +26,24 @@ std::string tls_required_reply() {
 
 }  // namespace
 
-TcpNetwork::TcpNetwork(os::Inbox& inbox, Options options)
-    : inbox_(inbox),
-      options_(std::move(options)),
-      ports_{PortState(/*linger=*/{}), PortState(options_.linger, options_.client_writes)} {
-  for (const auto& [port, count] :
-       {std::pair(Port::peer, options_.peer_agents), {Port::client, options_.client_agents}})
-    while (state_of(port).agents.size() < count)
-      state_of(port).agents.push_back(std::make_unique<IoAgent>(port, connections_, news_));
+TcpNetwork::TcpNetwork(os::Inbox& inbox, Options options) : inbox_(inbox), options_(std::move(options)) {
+  state_of(Lane::clients).write_budget = WriteBudget(options_.client_writes);
 }
 
 void TcpNetwork::use_workers(Workers* workers) {
-  for (const PortState& port : ports_)
-    for (const auto& agent : port.agents) agent->end_job();
-  workers_ = workers && workers->count() > 1 ? workers : nullptr;
+  for (LaneState& lane : lanes_)
+    lane.sockets.share_with({workers ? workers : &InlineWorkers::without_a_clock(), options_.share_of_io});
 }
 
-Offload TcpNetwork::offload_of(const PortState& port) const {
-  // An event crosses several links between brokers, and would wait for a worker twice on each.
-  const int factor = &port == &ports_[raw(Port::peer)] ? 4 : 1;
-  return {workers_, factor * options_.least_offloaded / static_cast<int>(agents_in_use(port))};
+std::span<const Lane> TcpNetwork::lanes_of(Turn turn) {
+  static constexpr std::array kLanes{Lane::peers, Lane::publishers, Lane::clients};
+  const std::span<const Lane> all = kLanes;
+  return turn == Turn::whole ? all : turn == Turn::transit ? all.first(2) : all.last(1);
 }
 
-/// Each agent that is in use may wake a worker for its batch, so few connections use few agents.
-std::size_t TcpNetwork::agents_in_use(const PortState& port) const {
-  constexpr std::size_t kConnectionsForAnAgent = 100;
-  return std::min(port.agents.size(), 2 + connections() / kConnectionsForAnAgent);
+Connection* TcpNetwork::find(ConnectionId id, Lane lane) const {
+  Connection* const found = find(id);
+  return found && found->lane == lane ? found : nullptr;
 }
 
 Connection* TcpNetwork::find(ConnectionId id) const {
@@ -59,7 +51,7 @@ Connection* TcpNetwork::find(ConnectionId id) const {
   return found && found->id == id && !found->is_closed ? found : nullptr;
 }
 
-Connection& TcpNetwork::add(Port port) {
+Connection& TcpNetwork::add(Lane lane) {
   if (free_slots_.empty()) {
     free_slots_.push_back(slots_.size());
     slots_.emplace_back();
@@ -67,37 +59,36 @@ Connection& TcpNetwork::add(Port port) {
   const std::uint32_t slot = free_slots_.back();
   free_slots_.pop_back();
   ++connections_;
-  slots_[slot].reset(new Connection{.id = ConnectionId{++serial_ << kSlotBits | slot}, .port = port});
+  slots_[slot].reset(new Connection{.id = ConnectionId{++serial_ << kSlotBits | slot}, .lane = lane});
   return *slots_[slot];
 }
 
-void TcpNetwork::attach(Connection& connection, command::Open open) {
-  const PortState& port = state_of(connection.port);
-  const std::span in_use(port.agents.data(), agents_in_use(port));
-  connection.agent = std::ranges::min_element(in_use, {}, &IoAgent::connections)->get();
-  ++connection.agent->connections;
-  connection.descriptor = *open.socket;
-  connection.agent->commands().push_back({connection.id, std::move(open)});
+void TcpNetwork::attach(Connection& connection, os::Descriptor descriptor, std::unique_ptr<tls::Stream> tls,
+                        Buffer partial_frame) {
+  connection.has_socket = true;
+  connection.descriptor = *descriptor;
+  connection.arriving.reset(
+      new Socket{connection.id, connection.port(), std::move(descriptor), std::move(tls), std::move(partial_frame)});
   touch(connection);
 }
 
 ConnectionId TcpNetwork::dial_for_client(std::string_view address) {
   const bool has_room = connections() < options_.most_connections;
   counters_.refused += !has_room;
-  return dial(has_room ? address : "", Port::client);  // Dialling an empty address fails at once.
+  return dial(has_room ? address : "", Lane::clients);  // Dialling an empty address fails at once.
 }
 
-ConnectionId TcpNetwork::dial(std::string_view text, Port port) {
-  Connection& connection = add(port);
+ConnectionId TcpNetwork::dial(std::string_view text, Lane lane) {
+  Connection& connection = add(lane);
   const auto address = os::Address::parse(text);
   const std::string host = address ? address->host : "";
-  const auto target = address ? resolver_.known(*address) : std::nullopt;
+  const auto target = address ? os::Endpoint::numeric({resolver_.known(host), address->port}) : std::nullopt;
   if (target || !address) {
     connect(connection, target, host);
     return connection.id;
   }
-  resolver_.resolve(*address, [this, id = connection.id, host](std::optional<os::Endpoint> resolved) {
-    inbox_.post([this, id, host, resolved] {
+  resolver_.resolve(host, [this, id = connection.id, host, number = address->port](const std::string& found) {
+    inbox_.post([this, id, host, resolved = os::Endpoint::numeric({found, number})] {
       if (Connection* waiting = find(id)) connect(*waiting, resolved, host);
     });
   });
@@ -108,7 +99,7 @@ void TcpNetwork::connect(Connection& connection, const std::optional<os::Endpoin
   os::Descriptor socket = target ? os::socket_toward(*target, options_.source) : os::Descriptor();
   if (socket && (::connect(*socket, target->get(), target->length) == 0 || errno == EINPROGRESS)) {
     const tls::Context& context = options_.tls.as_client;
-    attach(connection, {std::move(socket), context ? std::make_unique<tls::Stream>(context, host) : nullptr});
+    attach(connection, std::move(socket), context ? std::make_unique<tls::Stream>(context, host) : nullptr, {});
   } else {
     connection.status.has_ended = connection.status.is_broken = true;
   }
@@ -117,20 +108,24 @@ void TcpNetwork::connect(Connection& connection, const std::optional<os::Endpoin
 
 accept::Listener TcpNetwork::listener(os::Descriptor socket, Port port) {
   const bool is_for_peers = port == Port::peer;
+  auto& queue = state_of(is_for_peers ? Lane::peers : Lane::clients).accepted;
   return {.socket = std::move(socket),
           .tls = is_for_peers ? options_.tls.for_peers : options_.tls.for_clients,
           .client_kind = is_for_peers ? "a peer" : "a client",
           .reply_to_plaintext = is_for_peers ? "" : tls_required_reply(),
           .check_first_message = check_first_frame,
-          .on_accepted = [this, port](std::shared_ptr<accept::AcceptedConnection> accepted) {
-            inbox_.post([this, port, accepted = std::move(accepted)] { state_of(port).accepted.push_back(accepted); });
+          .on_accepted = [this, &queue](std::shared_ptr<accept::AcceptedConnection> accepted) {
+            inbox_.post([&queue, accepted = std::move(accepted)] { queue.push_back(accepted); });
           }};
 }
 
-void TcpNetwork::take_accepted(Port port, Receiver& receiver) {
-  auto& queue = state_of(port).accepted;
+void TcpNetwork::take_accepted(Lane lane, Receiver& receiver) {
+  auto& queue = state_of(lane).accepted;
   if (queue.empty()) return;
-  const Instant stop = Instant::clock::now() + options_.client_read_budget / 2;
+  const Port port = lane == Lane::peers ? Port::peer : Port::client;
+  AcceptBudget& budget = state_of(lane).accept_budget;
+  const Instant began = Instant::clock::now();
+  const Instant stop = began + std::max(options_.client_read_budget / 2, budget.allowance(began));
   for (bool has_time = true; has_time && !queue.empty(); has_time = Instant::clock::now() < stop) {
     const std::shared_ptr<accept::AcceptedConnection> accepted = std::move(queue.front());
     queue.pop_front();
@@ -140,7 +135,7 @@ void TcpNetwork::take_accepted(Port port, Receiver& receiver) {
     }
     ++counters_.accepted;
     counters_.bytes_read += accepted->bytes.size();
-    Connection& connection = add(port);
+    Connection& connection = add(lane);
     connection.caller = os::remote_host(accepted->socket);
     const Bytes bytes = accepted->bytes;
     const std::size_t whole = whole_frames(bytes, port).bytes;
@@ -149,11 +144,13 @@ void TcpNetwork::take_accepted(Port port, Receiver& receiver) {
     rest.append(bytes.substr(whole));
     connection.input_read_at = turn_began_;
     add_input(connection, std::move(frames));
-    attach(connection, {std::move(accepted->socket), std::move(accepted->tls), std::move(rest)});
+    attach(connection, std::move(accepted->socket), std::move(accepted->tls), std::move(rest));
     receiver.on_accepted(connection.id, port);
     // Read it now, so that a new connection's first frame does not take an established client's place in the queue.
     read(connection, receiver);
   }
+  const Instant ended = Instant::clock::now();
+  budget.spend(ended - began, ended);
 }
 
 void TcpNetwork::close(ConnectionId id) {
@@ -163,14 +160,43 @@ void TcpNetwork::close(ConnectionId id) {
   touch(*connection);
 }
 
-Instant TcpNetwork::due() const {
+void TcpNetwork::move_to_transit(ConnectionId id) {
+  if (Connection* connection = find(id, Lane::clients)) move(*connection, Lane::publishers);
+}
+
+void TcpNetwork::move(Connection& connection, Lane to) {
+  connection.next_lane = to;
+  touch(connection);
+}
+
+/// The queues of the old lane may still list it, and pass it over.
+void TcpNetwork::finish_moving(Connection& connection) {
+  if (connection.has_socket && !connection.arriving)
+    connection.arriving = state_of(connection.lane).sockets.remove(connection.id);
+  count_awaiting_write(connection, 0);
+  connection.lane = connection.next_lane;
+  connection.is_lingering = connection.is_queued_to_read = false;
+  touch(connection);
+  resume_input(connection);
+}
+
+Instant TcpNetwork::due(Turn turn) const {
   Instant due = kNever;
-  for (const PortState& port : ports_) {
-    if (!port.to_read.empty() || !port.accepted.empty() || !port.touched.empty()) return Instant();
-    for (const auto& agent : port.agents) due = std::min(due, agent->due());
-    if (!port.lingering.empty()) due = std::min(due, port.deadline);
+  for (const Lane lane : lanes_of(turn)) {
+    const LaneState& state = state_of(lane);
+    if (!state.to_read.empty() || !state.accepted.empty() || !state.touched.empty()) return Instant();
+    if (!state.lingering.empty()) due = std::min(due, state.deadline);
+    if (!state.paced.empty()) due = std::min(due, std::max(state.deadline, state.paced.top().first));
   }
   return due;
+}
+
+bool TcpNetwork::have_sockets_work(Turn turn) const {
+  return std::ranges::any_of(lanes_of(turn), [this](Lane lane) { return state_of(lane).sockets.has_work(); });
+}
+
+bool TcpNetwork::have_sockets_news(Turn turn) const {
+  return std::ranges::any_of(lanes_of(turn), [this](Lane lane) { return state_of(lane).sockets.has_news(); });
 }
 
 }  // namespace weir::net

@@ -25,7 +25,7 @@ struct SocketPair {
 
 TEST(ExitHelper, KeepsOpenOnlyWhatItWasGivenAndEndsWithItsProcess) {
 #ifdef WEIR_SANITIZED
-  GTEST_SKIP();
+  GTEST_SKIP() << "sanitizers treat every clone() as a fork()";
 #endif
   SocketPair before, held, after;
   const pid_t child = fork();

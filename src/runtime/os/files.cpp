@@ -6,6 +6,7 @@
 
 #include <vector>
 
+#include "runtime/os/file_status.h"
 #include "runtime/os/process.h"
 
 #include "base/text.h"
@@ -43,12 +44,8 @@ bool is_absent(const std::filesystem::path& path) {
 }
 
 std::uint64_t identity_of(const std::filesystem::path& path) {
-  struct statx status {};
-  if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) return 0;
-  // Some file systems number their files anew when they are mounted, so the time of birth is better.
-  const statx_timestamp born = status.stx_btime;
-  if (!(status.stx_mask & STATX_BTIME) || born.tv_sec == 0) return status.stx_ino;
-  return static_cast<std::uint64_t>(born.tv_sec) * 1'000'000'000 + born.tv_nsec;
+  const Result<FileStatus> status = status_of(AT_FDCWD, path);
+  return status ? status->identity() : 0;
 }
 
 Result<std::string> read_file(const std::filesystem::path& path) {

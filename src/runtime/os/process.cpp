@@ -3,15 +3,18 @@
 #include <fmt/core.h>
 #include <jemalloc/jemalloc.h>
 #include <pthread.h>
+#include <sched.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <ctime>
 #include <filesystem>
 #include <fstream>
 #include <sstream>
 #include <utility>
 
+#include "base/text.h"
 #include "runtime/os/background_log.h"
 
 #pragma weak mallctl
@@ -42,12 +45,11 @@ std::string log_line(std::string_view what, std::string_view detail) {
   std::tm calendar;
   char seconds[32];
   std::strftime(seconds, sizeof seconds, "%FT%T", gmtime_r(&now.tv_sec, &calendar));
-  std::string line = fmt::format("{}.{:06}Z {} {}\n", seconds, now.tv_nsec / 1000, what, detail);
   // Details quote names that clients chose, which must not be able to forge lines.
-  for (std::size_t at = 0; at + 1 < line.size(); ++at) {
-    if (static_cast<unsigned char>(line[at]) < ' ') line[at] = ' ';
-  }
-  return line;
+  std::string text = fmt::format("{} {}", what, detail);
+  std::ranges::replace_if(
+      text, [](unsigned char letter) { return letter < ' '; }, ' ');
+  return fmt::format("{}.{:06}Z {}\n", seconds, now.tv_nsec / 1000, printable(text));
 }
 
 void log(std::string_view what, std::string_view detail) {
@@ -120,6 +122,11 @@ std::uint64_t page_faults_of_this_thread() {
 }
 
 void name_this_thread(const char* name) { pthread_setname_np(pthread_self(), name); }
+
+void stop_preempting_others() {
+  const sched_param none{};
+  if (sched_getscheduler(0) == SCHED_OTHER) sched_setscheduler(0, SCHED_BATCH, &none);
+}
 
 std::filesystem::path own_program() { return std::filesystem::read_symlink("/proc/self/exe"); }
 

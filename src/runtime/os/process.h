@@ -50,6 +50,9 @@ std::uint64_t page_faults_of_this_thread();
 
 /// The name that top and perf show for the calling thread.
 void name_this_thread(const char* name);
+/// From now on the calling thread, when it is woken, waits for a processor instead of taking one from another thread.
+/// Its share of the time stays the same. It does nothing if the thread was given a policy other than the usual one.
+void stop_preempting_others();
 
 std::filesystem::path own_program();
 

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <memory>
 #include <optional>
+#include <string>
 
 #include "weir/error.h"
 
@@ -19,6 +20,13 @@ struct Files {
   std::filesystem::path authority, certificate, key;
 };
 
+/// A server shows this in place of its own certificate to a client that asks for any name in it but `own_host`.
+struct SecondCertificate {
+  std::filesystem::path certificate, key;
+  std::string own_host;
+  std::string needed_name;  ///< Unless it is empty, a certificate that lacks it is refused.
+};
+
 /// The trusted authority and our own certificate, for one side of TLS. It is cheap to copy, and any thread may use it.
 /// A default-constructed one means plain TCP.
 class Context {
@@ -30,7 +38,7 @@ class Context {
   };
 
   Context() = default;
-  static Result<Context> load(Side side, const Files& files);
+  static Result<Context> load(Side side, const Files& files, std::optional<SecondCertificate> second = {});
 
   explicit operator bool() const { return loaded_ != nullptr; }
 

@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "runtime/os/process.h"
 #include "runtime/os/signal_stack.h"
+#include "runtime/os/spin.h"
 #include "runtime/os/try_thread.h"
 #include "runtime/workers/thread_work_clock.h"
 
@@ -18,27 +19,29 @@ constexpr std::size_t kMostWokenByAWorker = 3;
 
 template <class Condition>
 void Pool::wait_on_own_thread(Lock& lock, Condition condition) {
-  is_own_thread_waiting_ = true;
+  const Instant spins_until = Instant::clock::now() + time_to_spin_.load(std::memory_order_relaxed);
+  for (Duration left; !condition() && (left = spins_until - Instant::clock::now()) > 0s;) {
+    const std::uint64_t seen = parts_ended_.load(std::memory_order_relaxed);
+    lock.unlock();
+    os::spin_until([&] { return parts_ended_.load(std::memory_order_relaxed) != seen && lock.try_lock(); }, left);
+    if (!lock) lock.lock();
+  }
+  ++waiters_;
   part_ended_.wait(lock, condition);
-  is_own_thread_waiting_ = false;
+  --waiters_;
 }
 
-/// The pool's lock guards all that changes in it. It is queued while `begun` is less than `ready`.
+/// The pool's lock guards all that changes in it. It is queued while `begun` is less than `parts`.
 class Pool::QueuedJob final : public Job {
  public:
-  QueuedJob(Pool& pool, Priority priority, Stages stages, Task task)
-      : priority(priority),
-        task(std::move(task)),
-        parts(stages.parts()),
-        ready(stages.first),
-        is_open(stages.is_open),
-        pool_(pool) {}
+  QueuedJob(Pool& pool, Priority priority, std::size_t parts, Task task)
+      : priority(priority), task(std::move(task)), parts(parts), has_part_ended(parts), pool_(pool) {}
 
   ~QueuedJob() override {
     if (is_done()) return;
     Lock lock(pool_.mutex_);
     std::erase(pool_.queue_of(priority), this);
-    parts = ready = begun;
+    parts = begun;
     is_awaited = true;
     pool_.wait_on_own_thread(lock, [this] { return ended == begun; });
   }
@@ -46,18 +49,10 @@ class Pool::QueuedJob final : public Job {
   bool is_done() const override { return has_ended.load(std::memory_order_acquire); }
 
   void wait() override {
-    if (is_done()) return;
-    Lock lock(pool_.mutex_);
-    is_awaited = true;
-    for (;;) {
-      pool_.wait_on_own_thread(lock, [this] { return begun < ready || is_done(); });
-      if (is_done()) return;
-      const std::size_t part = take_part();
-      pool_.wake_and_unlock(lock, priority, 1);
-      task(part, pool_.own_thread());
-      lock.lock();
-      pool_.end_part(*this);
-    }
+    help_until([this] { return is_done(); });
+  }
+  void wait_for(std::size_t part) override {
+    help_until([&] { return has_part_ended[part]; });
   }
 
   bool cancel_unless_begun() override {
@@ -68,35 +63,41 @@ class Pool::QueuedJob final : public Job {
     return true;
   }
 
-  void extend(Stages more) override {
-    Lock lock(pool_.mutex_);
-    WEIR_CHECK(is_open && more.first > 0);
-    if (begun == ready) pool_.queue_of(priority).push_back(this);
-    parts += more.parts();
-    ready += more.first;
-    is_open = more.is_open;
-    pool_.wake_and_unlock(lock, priority, 1);
-  }
-
   std::size_t take_part() {
-    if (++begun == ready) std::erase(pool_.queue_of(priority), this);
+    if (++begun == parts) std::erase(pool_.queue_of(priority), this);
     return begun - 1;
   }
 
   const Priority priority;
   const Task task;
   const Instant started = Instant::clock::now();
-  std::size_t parts, ready, begun = 0, ended = 0;
-  bool is_open, is_awaited = false;
+  std::size_t parts, begun = 0, ended = 0;
+  boost::container::small_vector<bool, 64> has_part_ended;
+  bool is_awaited = false;
   /// It is read without the lock, and the job may be destroyed as soon as it is set.
   std::atomic<bool> has_ended = false;
 
  private:
+  template <class Condition>
+  void help_until(Condition is_enough) {
+    if (is_done()) return;
+    Lock lock(pool_.mutex_);
+    is_awaited = true;
+    for (;;) {
+      pool_.wait_on_own_thread(lock, [&] { return begun < parts || is_enough(); });
+      if (is_enough()) return;
+      const std::size_t part = take_part();
+      pool_.wake_and_unlock(lock, priority, 1);
+      task(part, pool_.own_thread());
+      lock.lock();
+      pool_.end_part(*this, part);
+    }
+  }
+
   Pool& pool_;
 };
 
-Pool::Pool(Options options)
-    : wake_loop_(std::move(options.wake_loop)), longest_part_(options.longest_part), inline_(options.own_clock) {
+Pool::Pool(Options options) : wake_loop_(std::move(options.wake_loop)), longest_part_(options.longest_part) {
   Lock lock(mutex_);
   for (std::size_t index = 1; index <= options.threads; ++index) {
     auto next = std::make_unique<Thread>();
@@ -118,9 +119,14 @@ Pool::~Pool() {
   for (const auto& each : threads_) each->thread.join();
 }
 
-std::unique_ptr<Job> Pool::start(Priority priority, Stages stages, Task task) {
-  if (threads_.empty() || stages.parts() == 0) return inline_.start(priority, stages, std::move(task));
-  auto job = std::make_unique<QueuedJob>(*this, priority, stages, std::move(task));
+Worker Pool::own_thread() const {
+  thread_local ThreadWorkClock clock;
+  return {0, &clock};
+}
+
+std::unique_ptr<Job> Pool::start(Priority priority, std::size_t parts, Task task) {
+  if (threads_.empty() || parts == 0) return InlineWorkers(own_thread().clock).start(priority, parts, std::move(task));
+  auto job = std::make_unique<QueuedJob>(*this, priority, parts, std::move(task));
   Lock lock(mutex_);
   queue_of(priority).push_back(job.get());
   wake_and_unlock(lock, priority, 1);
@@ -129,6 +135,7 @@ std::unique_ptr<Job> Pool::start(Priority priority, Stages stages, Task task) {
 
 void Pool::set_slowdown(double slowdown) {
   constexpr long kLeast = 2;
+  time_to_spin_.store(os::time_to_spin(slowdown), std::memory_order_relaxed);
   most_computing_.store(std::max(std::lround(threads_.size() / (slowdown * slowdown)), kLeast),
                         std::memory_order_relaxed);
 }
@@ -143,18 +150,20 @@ std::size_t Pool::room_for(Priority priority) const {
 
 std::size_t Pool::parts_to_begin(Priority priority) {
   std::size_t parts = 0;
-  for (const QueuedJob* job : queue_of(priority)) parts += job->ready - job->begun;
+  for (const QueuedJob* job : queue_of(priority)) parts += job->parts - job->begun;
   return std::min(parts, room_for(priority));
 }
 
-void Pool::wait_for_stuck_parts(Instant now) {
-  if (now < next_check_) return;
+Duration Pool::wait_for_stuck_parts(Instant now) {
+  if (now < next_check_) return {};
+  const Instant began = Instant::clock::now();
   next_check_ = now + longest_part_;
   Lock lock(mutex_);
   for (const auto& each : threads_) {
     wait_on_own_thread(lock, [&] { return each->progress % 2 == 0 || each->progress != each->progress_at_check; });
     each->progress_at_check = each->progress;
   }
+  return Instant::clock::now() - began;
 }
 
 Duration Pool::time_in_live_jobs() {
@@ -196,23 +205,19 @@ Pool::QueuedJob* Pool::next_job() {
   return background.back();
 }
 
-bool Pool::end_part(QueuedJob& job) {
-  if (is_own_thread_waiting_) part_ended_.notify_one();
-  ++job.ended;
-  if (job.is_open) return false;
-  if (job.ended == job.parts) {
-    job.has_ended.store(true, std::memory_order_release);
-    return true;
-  }
-  if (job.ended == job.ready) {
-    job.ready = job.parts;
-    queue_of(job.priority).push_front(&job);
-  }
-  return false;
+bool Pool::end_part(QueuedJob& job, std::size_t part) {
+  parts_ended_.fetch_add(1, std::memory_order_relaxed);
+  if (waiters_ > 0) part_ended_.notify_all();
+  job.has_part_ended[part] = true;
+  if (++job.ended < job.parts) return false;
+  job.has_ended.store(true, std::memory_order_release);
+  return true;
 }
 
 void Pool::work(Thread& self, std::size_t index) {
   os::name_this_thread("weir-worker");
+  // A part that has not begun can be taken by whoever waits for it, but one that is interrupted holds the job up.
+  os::stop_preempting_others();
   const os::SignalStack signal_stack;
   ThreadWorkClock clock;
   Lock lock(mutex_);
@@ -247,7 +252,7 @@ void Pool::work(Thread& self, std::size_t index) {
     --running;
     if (priority == Priority::live && running == 0) time_in_live_jobs_ += ended - in_live_since_;
     const bool is_awaited = job->is_awaited;
-    if (!end_part(*job) || is_awaited) continue;
+    if (!end_part(*job, part) || is_awaited) continue;
     lock.unlock();
     wake_loop_(priority);
     lock.lock();

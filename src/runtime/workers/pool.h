@@ -23,7 +23,6 @@ class Pool final : public Workers {
   struct Options {
     /// Besides the broker's own. If the system cannot start so many, the pool does with fewer.
     std::size_t threads = 0;
-    WorkClock* own_clock = nullptr;  ///< That of the broker's thread.
     /// Called on the pool's thread that ends a job, to cause a turn.
     std::function<void(Priority)> wake_loop;
     Duration longest_part = 1h;  ///< See wait_for_stuck_parts().
@@ -41,9 +40,8 @@ class Pool final : public Workers {
   ~Pool() override;
 
   std::size_t count() const override { return 1 + threads_.size(); }
-  std::unique_ptr<Job> start(Priority priority, Stages stages, Task task) override;
-  Worker own_thread() const override { return inline_.own_thread(); }
-  void wake_loop() override { wake_loop_(Priority::live); }
+  std::unique_ptr<Job> start(Priority priority, std::size_t parts, Task task) override;
+  Worker own_thread() const override;
 #ifdef WEIR_SANITIZED
   /// Tests are too small to be worth a thread, and a sanitizer would then see none.
   Duration least_part() const override { return 1ns; }
@@ -53,7 +51,8 @@ class Pool final : public Workers {
   void set_slowdown(double slowdown);
   /// Call it in each turn. It waits for any part that has run for between one and two times `longest_part`. A broker
   /// with a hung worker then falls silent and is failed over, where its heartbeats would have kept its sessions stuck.
-  void wait_for_stuck_parts(Instant now);
+  /// Returns how long it waited.
+  Duration wait_for_stuck_parts(Instant now);
   /// For how long, in all, some part of a live job has been running on the pool's threads.
   Duration time_in_live_jobs();
   Usage usage(Priority priority);
@@ -81,18 +80,19 @@ class Pool final : public Workers {
   /// Wakes up to `most` threads for the parts of that priority which no thread is coming for.
   void wake_and_unlock(Lock& lock, Priority priority, std::size_t most);
   /// Returns whether that was the job's last part. The job may have been destroyed by then.
-  bool end_part(QueuedJob& job);
+  bool end_part(QueuedJob& job, std::size_t part);
   template <class Condition>
   void wait_on_own_thread(Lock& lock, Condition condition);
 
   const std::function<void(Priority)> wake_loop_;
   const Duration longest_part_;
-  InlineWorkers inline_;
   std::vector<std::unique_ptr<Thread>> threads_;
   std::vector<os::ThreadId> thread_ids_;
   Instant next_check_;
 
   std::atomic<std::size_t> most_computing_ = SIZE_MAX;
+  std::atomic<Duration> time_to_spin_{};
+  std::atomic<std::uint64_t> parts_ended_ = 0;
   std::mutex mutex_;
   std::condition_variable part_ended_;
   std::array<std::deque<QueuedJob*>, kPriorities> queues_;  ///< The jobs with parts that can begin.
@@ -102,7 +102,8 @@ class Pool final : public Workers {
   std::array<Usage, kPriorities> usage_;
   Instant in_live_since_;
   Duration time_in_live_jobs_{};
-  bool is_own_thread_waiting_ = false, is_stopping_ = false;
+  std::size_t waiters_ = 0;  ///< The broker's own threads that are waiting for `part_ended_`.
+  bool is_stopping_ = false;
 };
 
 }  // namespace weir::workers

@@ -1,6 +1,7 @@
 #include "runtime/workers/pool.h"
 
 #include <gmock/gmock.h>
+#include <sched.h>
 
 #include <future>
 #include <latch>
@@ -37,6 +38,7 @@ struct Blocker {
 TEST(Pool, RunsEachPartOnceAndNeverTwoUnderOneIndex) {
   Pool pool(with_threads(3));
   for (std::size_t parts = 0; parts < 200; ++parts) {
+    if (parts == 100) pool.set_slowdown(1);  // A waiter then spins before it sleeps.
     std::vector<int> runs(parts);
     std::vector<std::atomic<int>> running(pool.count());
     const auto job = pool.start(parts % 2 ? live : background, parts, [&](std::size_t part, Worker worker) {
@@ -50,42 +52,47 @@ TEST(Pool, RunsEachPartOnceAndNeverTwoUnderOneIndex) {
   }
 }
 
-TEST(Pool, BeginsTheSecondStageWhenTheFirstHasEnded) {
-  Pool pool(with_threads(3));
-  for (std::size_t round = 0; round < 600; ++round) {
-    std::vector<int> firsts(1 + round % 5), sums(1 + round % 7);
-    const auto job = pool.start(live, {firsts.size(), sums.size()}, [&](std::size_t part, Worker) {
-      if (part < firsts.size())
-        firsts[part] = 1;
-      else
-        sums[part - firsts.size()] = std::ranges::count(firsts, 1);
-    });
-    if (round % 3 == 0) continue;
-    if (round % 3 == 1) job->wait();
-    poll_until_done(*job);
-    EXPECT_THAT(sums, Each(firsts.size()));
-  }
+TEST(Pool, AWokenWorkerTakesNoOtherThreadsProcessor) {
+  const int own_policy = sched_getscheduler(0);
+  Pool pool(with_threads(1));
+  int policy = -1;
+  poll_until_done(*pool.start(live, 1, [&](std::size_t, Worker) { policy = sched_getscheduler(0); }));
+  EXPECT_EQ(policy, own_policy == SCHED_OTHER ? SCHED_BATCH : own_policy);
+  EXPECT_EQ(sched_getscheduler(0), own_policy);
 }
 
-TEST(Pool, AnOpenJobEndsOnlyWithItsLastExtension) {
+TEST(Pool, AWaiterForOnePartDoesNotWaitForLaterOnes) {
+  Pool pool(with_threads(2));
+  std::latch have_begun(2), may_end(1);
+  bool has_first_ended = false;
+  const auto job = pool.start(live, 2, [&](std::size_t part, Worker) {
+    have_begun.count_down();
+    if (part == 0)
+      has_first_ended = true;
+    else
+      may_end.wait();
+  });
+  have_begun.wait();
+  job->wait_for(0);
+  EXPECT_TRUE(has_first_ended);
+  EXPECT_FALSE(job->is_done());
+  may_end.count_down();
+}
+
+TEST(Pool, ServesTwoThreadsThatEachWaitForTheirOwnJobs) {
   Pool pool(with_threads(3));
-  for (std::size_t round = 0; round < 600; ++round) {
-    std::vector<int> firsts(5), sums(2);
-    const auto job = pool.start(live, Workers::Stages::open(2), [&](std::size_t part, Worker) {
-      if (part < firsts.size())
-        ++firsts[part];
-      else
-        sums[part - firsts.size()] = std::ranges::count(firsts, 1);
-    });
-    if (round % 2 == 0) std::this_thread::sleep_for(20us);
-    job->extend(Workers::Stages::open(2));
-    EXPECT_FALSE(job->is_done());
-    if (round % 3 == 0) continue;
-    job->extend({1, sums.size()});
-    if (round % 3 == 1) job->wait();
-    poll_until_done(*job);
-    EXPECT_THAT(sums, Each(firsts.size()));
-  }
+  const auto start_and_wait = [&] {
+    for (std::size_t round = 0; round < 2000; ++round) {
+      std::vector<int> runs(1 + round % 7);
+      const auto job = pool.start(live, runs.size(), [&](std::size_t part, Worker) { ++runs[part]; });
+      for (std::size_t part = 0; part < runs.size(); ++part) {
+        job->wait_for(part);
+        ASSERT_EQ(runs[part], 1);
+      }
+    }
+  };
+  const std::jthread other(start_and_wait);
+  start_and_wait();
 }
 
 TEST(Pool, StopsItsOwnerForAPartThatHasRunTooLong) {

@@ -11,7 +11,11 @@ namespace weir::workers {
 /// the steady clock stands in. A thread that loses its processor is usually away for longer than those.
 class ThreadWorkClock final : public WorkClock {
  public:
-  Duration read() override {
+  Duration read() override { return read_actual() / kSlowdownOfBuild; }
+  std::optional<Instant> now() override { return Instant::clock::now(); }
+
+  /// Makes no allowance for a slow build.
+  Duration read_actual() {
     const Instant now = Instant::clock::now();
     Duration worked = now - std::exchange(last_read_, now);
     if (now - last_asked_ >= kShortInterval) {
@@ -23,7 +27,7 @@ class ThreadWorkClock final : public WorkClock {
       assumed_ += worked;
     }
     total_ += worked;
-    return total_ / kSlowdownOfBuild;
+    return total_;
   }
 
  private:
@@ -48,6 +52,17 @@ class ThreadWorkClock final : public WorkClock {
   Duration kernel_time_{};  ///< At `last_asked_`.
   Duration assumed_{};      ///< What has been added to `total_` since then.
   Duration total_{};
+};
+
+/// The processor time of whichever thread reads it.
+class CallersWorkClock final : public WorkClock {
+ public:
+  static ThreadWorkClock& of_this_thread() {
+    thread_local ThreadWorkClock clock;
+    return clock;
+  }
+  Duration read() override { return of_this_thread().read(); }
+  std::optional<Instant> now() override { return Instant::clock::now(); }
 };
 
 }  // namespace weir::workers

@@ -168,30 +168,41 @@ struct RecoverFlags : ClientFlags {
   std::string site;
 };
 
-Result<std::string> recover(const RecoverFlags& flags) {
-  const ClientOptions options = flags.options();
+Result<std::string> recover(const ClientOptions& options, const std::string& log, const std::string& name,
+                            admin::RecoverFrom from) {
   // This is read first, so that the order holds only if the log's holders have not changed since they were examined.
-  const auto placement = read_placement(options, flags.log);
+  const auto placement = read_placement(options, log);
   if (!placement) return placement.error();
   const admin::Health health = admin::check_cluster(options, kRecoveryCheckTimeout);
-  const admin::BrokerHealth* broker = health.find(flags.broker);
-  if (!broker) return no_such_broker(health, flags.broker);
+  const admin::BrokerHealth* broker = health.find(name);
+  if (!broker) return no_such_broker(health, name);
   // The broker compares the copies too, but cannot say which command to run instead.
-  if (Error error = admin::check_recovery(health, flags.log, flags.broker, flags.empty); error.code != Code::ok)
+  if (Error error = admin::check_recovery(health, log, name, from == admin::RecoverFrom::nothing);
+      error.code != Code::ok)
     return error;
   explain_interruption();
   const Error error =
-      admin::order_recovery(options, broker->client, flags.log, flags.empty, *placement, kCommandTimeout, print_doubt);
+      admin::order_recovery(options, broker->client, log, from, *placement, kCommandTimeout, print_doubt);
   if (error.code != Code::ok) return error;
-  return fmt::format("{} is taking over {}. weir status will tell when it has two copies.", flags.broker, flags.log);
+  return fmt::format("{} is taking over {}. weir status will tell when it has two copies.", name, log);
 }
 
-Result<std::string> recover_or_start_afresh(const RecoverFlags& flags) {
-  RecoverFlags from_copy = flags;
-  from_copy.empty = false;
-  Result<std::string> outcome = recover(from_copy);
+/// Starts the log afresh only with --empty, and only once every copy that might do has been refused.
+Result<std::string> recover_from_best_copy(const RecoverFlags& flags, const admin::PlannedRecovery& planned) {
+  using enum admin::RecoverFrom;
+  const auto order = [&](const std::string& broker, admin::RecoverFrom from) {
+    return recover(flags.options(), planned.log, broker, from);
+  };
+  if (!planned.empty) return order(planned.broker, copy);
+  if (!planned.may_do && flags.empty) return order(planned.broker, nothing);
   // Only this refusal says that the copy will not do.
-  return outcome || outcome.error().code != Code::data_lost ? outcome : recover(flags);
+  const auto is_unfit = [](const Result<std::string>& outcome) {
+    return !outcome && outcome.error().code == Code::data_lost;
+  };
+  const admin::RecoverFrom older_copy = flags.empty ? copy_without_filters : copy;
+  Result<std::string> outcome = order(planned.broker, older_copy);
+  if (is_unfit(outcome) && !planned.runner_up.empty()) outcome = order(planned.runner_up, older_copy);
+  return is_unfit(outcome) && flags.empty ? order(planned.broker, nothing) : outcome;
 }
 
 /// Whether --all or --site covers this log, which waits.
@@ -220,23 +231,18 @@ Result<std::string> recover_all(const RecoverFlags& flags) {
     if (outcome) return recovered.push_back(log);
     if (std::ranges::count(lost, log) == 0) failures.emplace_back(log, outcome.error());
   };
-  for (const auto& [log, broker, empty, may_do] : admin::plan_recoveries(health)) {
+  for (const admin::PlannedRecovery& planned : admin::plan_recoveries(health)) {
+    const std::string& log = planned.log;
     const Result<bool> is_meant = is_named_by(flags, health, log);
     if (!is_meant) failures.emplace_back(log, is_meant.error());
     if (!is_meant || !*is_meant) continue;
-    if (empty && !flags.empty) {
+    if (planned.empty && !flags.empty) {
       lost.push_back(log);
-      if (!may_do) continue;  // The broker knows whether it can go on without what it lacks, and refuses otherwise.
+      // The broker knows whether it can go on without what it lacks, and refuses otherwise.
+      if (!planned.may_do) continue;
     }
     if (under_way.size() == kMostAtOnce) finish_one();
-    RecoverFlags one = flags;
-    one.log = log;
-    one.broker = broker;
-    one.empty = empty && flags.empty;
-    // A session group's older copy has filters that their owners may have replaced, which --empty is to give up.
-    const bool tries_copy_first = one.empty && may_do && log.starts_with("stream-");
-    under_way.emplace_back(log,
-                           std::async(std::launch::async, tries_copy_first ? recover_or_start_afresh : recover, one));
+    under_way.emplace_back(log, std::async(std::launch::async, recover_from_best_copy, flags, planned));
   }
   while (!under_way.empty()) finish_one();
   if (!failures.empty() || !lost.empty()) {
@@ -286,8 +292,8 @@ const Registration recover_command("recover", "Restart a log whose other copy is
   command.option("--on", flags.broker, "The broker that is to lead it, from its own copy").value_name("BROKER");
   command.flag("--all", flags.all, "Recover every log that waits, each from its best copy");
   command.flag("--empty", flags.empty,
-               "Start afresh, giving up any older copy, unless --all can use a stream's. Sessions that lose something "
-               "are told so");
+               "Start afresh. With --all, only the logs that have no copy to go on from, and the sessions of an older "
+               "copy must give their filters again");
   command
       .option("--site", flags.site,
               "Give this site up for good: retire its brokers, and start afresh the logs that only it had")
@@ -301,7 +307,9 @@ const Registration recover_command("recover", "Restart a log whose other copy is
       return print_outcome(flags, give_up_site(flags));
     if (!flags.site.empty() || flags.log.empty() != flags.all || flags.broker.empty() != flags.all)
       return print_outcome(flags, Error{Code::invalid_request, "give either LOG and --on BROKER, or --all, or --site"});
-    return print_outcome(flags, flags.all ? recover_all(flags) : recover(flags));
+    if (flags.all) return print_outcome(flags, recover_all(flags));
+    const auto from = flags.empty ? admin::RecoverFrom::nothing : admin::RecoverFrom::copy;
+    return print_outcome(flags, recover(flags.options(), flags.log, flags.broker, from));
   });
 });
 

@@ -102,6 +102,9 @@ Option Command::add_option(const std::string& name, Target target, const std::st
   // CLI11 would read a number with a leading zero as octal.
   if (std::visit([](auto* value) { return std::is_arithmetic_v<std::remove_pointer_t<decltype(value)>>; }, target))
     option->transform(without_leading_zeros);
+  // And it would wrap a negative one round to the largest.
+  if (std::holds_alternative<std::uint64_t*>(target))
+    option->check([](const std::string& text) { return text.find('-') == text.npos ? "" : "must not be negative"; });
   if (!std::holds_alternative<std::vector<std::string>*>(target)) {
     option->capture_default_str();
   } else if (!option->get_positional()) {
@@ -142,7 +145,7 @@ Registration::Registration(const char* name, const char* summary, void (*declare
 }
 
 int fail(const Error& error) {
-  std::fprintf(stderr, "weir: %s: %s\n", std::string(name_of(error.code)).c_str(), error.message.c_str());
+  print_aside("weir: {}: {}\n", name_of(error.code), Message{error.message});
   return 1;
 }
 
@@ -150,6 +153,9 @@ int run_program(int argc, char** argv) {
   Command::Program program;
   CLI::App app("Weir, a content-based publish/subscribe broker network", "weir");
   app.set_version_flag("--version", "weir " WEIR_VERSION);
+  app.failure_message([](const CLI::App* failed, const CLI::Error& error) {
+    return CLI::FailureMessage::simple(failed, CLI::Error(error.get_name(), printable(error.what())));
+  });
   Command root(app, program);
   for (const auto& [name, registered] : registry()) {
     Command command = root.subcommand(name, registered.summary);

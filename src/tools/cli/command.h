@@ -7,7 +7,7 @@
 //       command.option("--who", who, "Whom to greet").required();
 //       command.examples("weir greet --who world");
 //       command.run([&] {
-//         std::printf("Hello, %s\n", who.c_str());
+//         print("Hello, {}\n", who);
 //         return 0;
 //       });
 //     });
@@ -21,6 +21,7 @@
 #include <variant>
 #include <vector>
 
+#include "tools/cli/print.h"
 #include "weir/error.h"
 
 namespace CLI {

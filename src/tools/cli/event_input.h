@@ -1,7 +1,7 @@
 #pragma once
 
 #include "admin/csv/event_reader.h"
-#include "admin/jsonl/read.h"
+#include "jsonl/read.h"
 #include "tools/cli/terminal.h"
 
 namespace weir::cli {
@@ -14,8 +14,10 @@ class EventInput {
     std::uint64_t line;       ///< Where it begins.
   };
 
-  /// Without `table`, the lines are JSON.
-  explicit EventInput(std::optional<csv::EventReader> table) : table_(std::move(table)) {}
+  /// Without `table`, the lines are JSON. So many lines at the start of a table are passed over.
+  /// A line that is a JSON array is the attribute `array_name`, unless that is empty.
+  EventInput(std::optional<csv::EventReader> table, std::uint64_t skipped, std::string array_name)
+      : table_(std::move(table)), skipped_(skipped), array_name_(std::move(array_name)) {}
 
   /// Returns nothing if the line ends no event. `number` is the line's own.
   std::optional<Item> read(const Terminal::Line& line, std::uint64_t number);
@@ -29,8 +31,10 @@ class EventInput {
 
   std::optional<csv::EventReader> table_;
   jsonl::EventReader json_;
+  const std::uint64_t skipped_;
+  const std::string array_name_;
   std::uint64_t began_at_ = 0;
-  bool has_begun_ = false, is_array_ = false;
+  bool has_begun_ = false, is_array_ = false, has_noted_labels_ = false;
   std::optional<Error> failure_;
 };
 

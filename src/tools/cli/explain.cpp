@@ -4,10 +4,9 @@
 
 #include <boost/json/serialize.hpp>
 
-#include "admin/jsonl/read.h"
 #include "admin/status/fields.h"
-#include "base/text.h"
 #include "gateway/stomp/attributes.h"
+#include "jsonl/read.h"
 #include "tools/cli/client_flags.h"
 
 namespace weir::cli {
@@ -22,7 +21,7 @@ struct ExplainFlags : ClientFlags {
 
 void print_reasons(const boost::json::value& hop) {
   for (const boost::json::value& reason : list(hop, "reasons"))
-    fmt::print("        {}\n", printable(reason.as_string()));
+    print("        {}\n", std::string_view(reason.as_string()));
 }
 
 /// The session's own filters come first. The summaries on the way also have other sessions' bounds, so their entries
@@ -30,19 +29,19 @@ void print_reasons(const boost::json::value& hop) {
 void print_for_people(const boost::json::value& explanation) {
   const std::string outcome = text(explanation, "outcome");
   if (outcome == "refused")
-    return fmt::print("Published now, the event would be refused: {}.\n", text(explanation, "refusal"));
-  fmt::print("Published now, the event would {}.\n", outcome == "delivered" ? "be delivered"
-                                                     : outcome == "kept"
-                                                         ? "be kept in the stream's log until the session catches up"
-                                                         : "not be delivered");
+    return print("Published now, the event would be refused: {}.\n", text(explanation, "refusal"));
+  print("Published now, the event would {}.\n", outcome == "delivered" ? "be delivered"
+                                                : outcome == "kept"
+                                                    ? "be kept in the stream's log until the session catches up"
+                                                    : "not be delivered");
   const auto& hops = list(explanation, "hops");
   print_reasons(hops.back());
-  fmt::print("\n");
+  print("\n");
   for (const boost::json::value& hop : hops) {
     const std::string role = text(hop, "role") == "stream" ? text(explanation, "stream") : text(hop, "role");
     const char* mark = !flag(hop, "reached") ? "    " : flag(hop, "passes") ? "pass" : "STOP";
-    fmt::print("{}  {} on {} (site {}){} {}\n", mark, role, text(hop, "broker"), text(hop, "site_name"),
-               flag(hop, "reached") ? "" : ", which it does not reach,", printable(text(hop, "verdict")));
+    print("{}  {} on {} (site {}){} {}\n", mark, role, text(hop, "broker"), text(hop, "site_name"),
+          flag(hop, "reached") ? "" : ", which it does not reach,", text(hop, "verdict"));
     if (flag(hops.back(), "passes") && &hop != &hops.back()) print_reasons(hop);
   }
 }

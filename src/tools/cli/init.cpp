@@ -41,8 +41,8 @@ int run(const Arguments& arguments) {
         founder.has_written() ? "the outcome is unknown, so run this again: " : "no cluster was founded: ";
     return fail({Code::unavailable, outcome + founder.reason()});
   }
-  fmt::print("{}\n", founder.has_written() ? "The cluster is founded. weir status will tell when it is healthy."
-                                           : "The cluster exists already, so nothing was changed.");
+  print("{}\n", founder.has_written() ? "The cluster is founded. weir status will tell when it is healthy."
+                                      : "The cluster exists already, so nothing was changed.");
   return 0;
 }
 

@@ -18,7 +18,7 @@ inline int print_outcome(const ClientFlags& flags, const Result<std::string>& ou
     return outcome ? 0 : 1;
   }
   if (!outcome) return fail(outcome.error());
-  fmt::print("{}\n", *outcome);
+  print("{}\n", Message{*outcome});
   return 0;
 }
 

@@ -38,19 +38,19 @@ int run(const Arguments& arguments) {
   for (const auto& [machine, contents] : plan.hosts()) {
     std::vector<std::string> processes = contents.brokers;
     processes.insert(processes.end(), contents.etcd.begin(), contents.etcd.end());
-    fmt::print("{:<24} {}\n", machine, fmt::join(processes, " "));
+    print("{:<24} {}\n", machine, fmt::join(processes, " "));
   }
-  fmt::print("\n{}\n", admin::describe_copies(inventory->asks_for_two_sites(), inventory->sites.size()));
-  if (earlier && !earlier->etcd_tls) fmt::print(stderr, "warning: {}\n", deploy::kEtcdGainsTls);
-  for (const std::string& warning : deploy::warnings_about(*inventory)) fmt::print(stderr, "warning: {}\n", warning);
-  fmt::print(
+  print("\n{}\n", admin::describe_copies(inventory->asks_for_two_sites(), inventory->sites.size()));
+  if (earlier && !earlier->etcd_tls) print_aside("warning: {}\n", deploy::kEtcdGainsTls);
+  for (const std::string& warning : deploy::warnings_about(*inventory)) print_aside("warning: {}\n", warning);
+  print(
       "\nCopy {0}/hosts/HOST to /etc/weir on each host, and there run, in any order:\n"
       "  weir node --plan /etc/weir --host HOST\n"
       "If the cluster is new, then found it, once. Until then its brokers wait:\n"
       "  weir init --plan {0}\n",
       arguments.folder);
   if (!plan.is_secure()) return 0;
-  fmt::print(
+  print(
       "\nGive no host more than its own folder, and keep {0} safe: it holds every key. To be the cluster's operator:\n"
       "  export WEIR_CA={1} WEIR_CREDENTIAL=@{2}\n",
       arguments.folder, plan.secrets().authority().string(), plan.secrets().operator_credential().string());

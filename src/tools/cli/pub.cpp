@@ -2,28 +2,36 @@
 
 #include <charconv>
 
-#include "admin/jsonl/write.h"
 #include "base/text.h"
+#include "jsonl/write.h"
 #include "tools/cli/client_flags.h"
+#include "tools/cli/event_edits.h"
 #include "tools/cli/event_input.h"
+#include "tools/deploy/tuning.h"
 
 namespace weir::cli {
 namespace {
 
 struct PubFlags : ClientFlags {
-  std::string name, advertisement, types, sequence, key;
+  std::string name, advertisement, types, columns, sequence, key, exploded, wrap;
+  std::uint64_t skip = 0, sequence_epoch = 0;
   bool is_csv = false, has_decimal_comma = false, is_padded = false, is_standby = false;
-  std::vector<std::string> events;
-  std::string resume_after_text;
+  bool has_short_rows = false, has_comments = false;
+  std::vector<std::string> events, settings;
+  std::string resume_after_text, key_ttl_text;
+  std::chrono::milliseconds key_ttl{};
   std::optional<std::int64_t> resume_after;
 };
 
-/// Runs `weir pub`. Every line or row that is not blank gets one answer, in order, so a malformed one is refused
-/// through the publisher too.
+/// Runs `weir pub`. Every line or row that is not blank gets one answer, or one for each element that it is exploded
+/// into. They come in order, so a malformed line is refused through the publisher too.
 class Pub {
  public:
-  Pub(const PubFlags& flags, std::optional<csv::EventReader> table)
-      : flags_(flags), input_(std::move(table)), client_(loop_, flags.options()) {
+  Pub(const PubFlags& flags, std::optional<csv::EventReader> table, EventEdits edits)
+      : flags_(flags),
+        input_(std::move(table), flags.skip, flags.wrap),
+        edits_(std::move(edits)),
+        client_(loop_, flags.options()) {
     publisher_ = client_.publisher({
         .name = flags.name,
         .advertisement = flags.advertisement,
@@ -34,6 +42,8 @@ class Pub {
         .is_standby = flags.is_standby,
         .resume_after = flags.resume_after,
         .key = flags.key,
+        .sequence_epoch = flags.sequence_epoch,
+        .key_ttl = flags.key_ttl,
     });
   }
 
@@ -64,6 +74,10 @@ class Pub {
 
   void feed() {
     while (publisher_.ready()) {
+      if (edits_.has_next()) {
+        publish(edits_.next());
+        continue;
+      }
       const auto line = input_.failure() ? std::nullopt : next_line();
       if (!line) {
         if (!input_.failure() && flags_.events.empty() && !terminal_.input_finished()) return;
@@ -74,11 +88,18 @@ class Pub {
       }
       lines_ = std::max<std::uint64_t>(lines_ + 1, terminal_.line_number());
       const auto item = input_.read(*line, lines_);
-      if (item && item->event)
-        publisher_.publish(*item->event, item->line);
-      else if (item)
-        publisher_.refuse(item->event.error(), item->line);
+      if (!item) continue;
+      began_at_ = item->line;
+      if (item->event) edits_.take(*item->event);
+      if (!item->event || edits_.has_next()) publish(item->event ? edits_.next() : item->event);
     }
+  }
+
+  void publish(const Result<EventView>& event) {
+    if (event)
+      publisher_.publish(*event, began_at_);
+    else
+      publisher_.refuse(event.error(), began_at_);
   }
 
   /// A script that asks for no standby gets nothing but answers on standard output.
@@ -88,7 +109,9 @@ class Pub {
       return jsonl::write_line(terminal_.output(), status, /*is_of_a_session=*/false);
     if (status.is_standing_by) return print_note("standing by, since another process has the name");
     print_note(status, was_lost_);
-    if (is_first && status.last_sequence)
+    if (is_first && status.last_sequence == INT64_MAX)
+      print_note("this name has gone on to a higher --sequence-epoch, so every event is a duplicate");
+    else if (is_first && status.last_sequence)
       print_note(fmt::format("this name's last sequence number is {}", *status.last_sequence));
   }
 
@@ -104,9 +127,9 @@ class Pub {
       terminal_.output() += fmt::format("duplicate line {}\n", answer.tag);
       return;
     }
-    terminal_.output() += answer.code == Code::ok ? fmt::format("saved {}:{}\n", answer.publisher, answer.number)
-                                                  : fmt::format("refused line {}: {}: {}\n", answer.tag,
-                                                                name_of(answer.code), answer.message);
+    terminal_.output() += answer.code == Code::ok ? format_for_people("saved {}:{}\n", answer.publisher, answer.number)
+                                                  : format_for_people("refused line {}: {}: {}\n", answer.tag,
+                                                                      name_of(answer.code), answer.message);
   }
 
   void on_ended(Ending ending) {
@@ -128,10 +151,11 @@ class Pub {
   const PubFlags& flags_;
   Terminal terminal_;
   EventInput input_;
+  EventEdits edits_;
   Loop loop_;
   Client client_;
   Publisher publisher_;
-  std::size_t lines_ = 0;
+  std::size_t lines_ = 0, began_at_ = 0;
   bool was_connected_ = false, was_lost_ = false, is_closing_ = false, ended_ = false, all_saved_ = true;
 };
 
@@ -141,16 +165,40 @@ int run_pub(PubFlags& flags) {
     if (error != std::errc() || end != text.data() + text.size() || flags.sequence.empty())
       return fail({Code::invalid_request, "--resume-after takes an integer, and needs --sequence"});
   }
+  if (!flags.key_ttl_text.empty()) {
+    const auto ttl = deploy::read_duration(flags.key_ttl_text, 1ms, 3650 * 24h);
+    if (!ttl || flags.key.empty())
+      return fail({Code::invalid_request, "--key-ttl takes a time such as 18h, and needs --key"});
+    flags.key_ttl = std::chrono::ceil<std::chrono::milliseconds>(*ttl);
+  }
+  if (flags.sequence_epoch != 0 && flags.sequence.empty())
+    return fail({Code::invalid_request, "--sequence-epoch needs --sequence"});
   if (flags.name.empty() && (flags.is_standby || !flags.sequence.empty()))
     return fail({Code::invalid_request, "--sequence and --standby need --name, which a later process must share"});
   if (flags.name.empty() && !flags.key.empty())
     return fail({Code::invalid_request, "--key needs --name, since only that name can replace or delete its values"});
   const auto types = csv::read_column_types(flags.types);
   if (!types) return fail(types.error());
-  if (flags.is_csv) return Pub(flags, csv::EventReader(*types, flags.has_decimal_comma, flags.is_padded)).run();
-  if (!types->empty() || flags.has_decimal_comma || flags.is_padded)
-    return fail({Code::invalid_request, "--types, --decimal-comma and --trim need --csv"});
-  return Pub(flags, std::nullopt).run();
+  const auto names = csv::read_column_names(flags.columns);
+  if (!names) return fail(names.error());
+  const bool is_in_element = flags.sequence == flags.exploded || flags.sequence.starts_with(flags.exploded + '.');
+  if (!flags.exploded.empty() && !flags.sequence.empty() && !is_in_element)
+    return fail({Code::invalid_request,
+                 fmt::format("with --explode, --sequence must be a field of each element, such as {}.id. A number that "
+                             "a line's elements share would make all but the first duplicates",
+                             flags.exploded)});
+  auto edits = EventEdits::of(flags.settings, flags.exploded);
+  if (!edits) return fail(edits.error());
+  if (flags.is_csv && !(flags.exploded.empty() && flags.wrap.empty()))
+    return fail({Code::invalid_request, "--explode and --wrap are for JSON, since a table has no arrays"});
+  const csv::EventReader::Options table{
+      *types, *names, flags.has_decimal_comma, flags.is_padded, flags.has_short_rows, flags.has_comments};
+  if (flags.is_csv) return Pub(flags, csv::EventReader(table), std::move(*edits)).run();
+  if (!types->empty() || !names->empty() || flags.skip > 0 || flags.has_decimal_comma || flags.is_padded ||
+      flags.has_short_rows || flags.has_comments)
+    return fail({Code::invalid_request,
+                 "--short-rows, --comments, --columns, --skip, --types, --decimal-comma and --trim need --csv"});
+  return Pub(flags, std::nullopt, std::move(*edits)).run();
 }
 
 const Registration pub(
@@ -165,6 +213,11 @@ const Registration pub(
           .option("--sequence", flags.sequence,
                   "An integer that rises with each event; one that the name has got beyond is not published again")
           .value_name("ATTRIBUTE");
+      command
+          .option("--sequence-epoch", flags.sequence_epoch,
+                  "A higher one, such as the next day, begins the name's sequence numbers afresh")
+          .range(0, 9e18)
+          .value_name("NUMBER");
       command.flag("--standby", flags.is_standby,
                    "Wait until no living process has the name, instead of fencing it out");
       command
@@ -175,17 +228,38 @@ const Registration pub(
           .option("--key", flags.key,
                   "Keep the last event for each value of these, for snapshots, leaves and conflation")
           .value_name("ATTRIBUTE,...");
+      command
+          .option("--key-ttl", flags.key_ttl_text,
+                  "Delete the value of a key that has had no event for this long, such as 18h")
+          .value_name("TIME");
+      command.option("--set", flags.settings, "Add this attribute to each event. Give it again for another")
+          .value_name("NAME=VALUE");
+      command
+          .option("--explode", flags.exploded,
+                  "Publish an event for each element of this array, with the element in its place")
+          .value_name("NAME");
+      command.option("--wrap", flags.wrap, "Publish a line that is a JSON array as this attribute").value_name("NAME");
       command.flag("--csv", flags.is_csv, "The input is a table, whose first row names the attributes");
+      command
+          .option("--columns", flags.columns,
+                  "The names for a table that has no header; an empty one leaves its column out")
+          .value_name("NAME,...");
+      command.option("--skip", flags.skip, "Pass over this many lines above the table, such as a title")
+          .value_name("LINES");
       command
           .option("--types", flags.types,
                   "Columns' types: string, integer, float, boolean or time (default: as each cell reads)")
           .value_name("COLUMN:TYPE,...");
       command.flag("--decimal-comma", flags.has_decimal_comma, "The table writes one and a half as 1,5");
       command.flag("--trim", flags.is_padded, "The spaces around an unquoted cell are not part of it");
+      command.flag("--short-rows", flags.has_short_rows, "A row may lack its last cells, which are then absent");
+      command.flag("--comments", flags.has_comments, "Pass over the table's lines that begin with #");
       command.option("EVENT", flags.events, "Events to publish instead of standard input");
       command.examples(R"x(weir pub '{"room": "lab", "celsius": 21.5, "$payload": "hello"}'
 weir pub --server 10.0.0.1:7400,10.0.0.2:7400 --name sensors --json < readings.jsonl
 weir pub --csv --types room:string,at:time < readings.csv
+weir pub --csv --columns room,celsius --set building=north < bare.csv
+weir pub --explode data < trades.jsonl
 tail -f ticks.jsonl | weir pub --name exchange --sequence tick --standby
 tail -f lab.jsonl | weir pub --name lab --advertise "room = 'lab'")x");
       command.run([&] { return run_pub(flags); });

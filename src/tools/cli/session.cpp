@@ -7,8 +7,8 @@
 
 #include "admin/status/fields.h"
 #include "admin/status/order.h"
+#include "admin/status/restored_logs.h"
 #include "admin/status/sessions.h"
-#include "base/text.h"
 #include "base/time.h"
 #include "tools/cli/client_flags.h"
 #include "tools/cli/doubt.h"
@@ -31,12 +31,12 @@ int list(const SessionFlags& flags) {
   const auto found = admin::list_sessions(cluster, flags.tenant);
   if (!found) return fail(found.error());
   std::size_t width = 7;
-  for (const auto& [name, session] : found->sessions) width = std::max(width, name.size());
+  for (const auto& [name, session] : found->rows) width = std::max(width, name.size());
   const auto print_row = [&](const auto&... cells) {
-    fmt::print("{1:<{0}}  {2:<19}  {3:>13}  {4:>10}  {5}\n", width, cells...);
+    print("{1:<{0}}  {2:<19}  {3:>13}  {4:>10}  {5}\n", width, cells...);
   };
-  if (!flags.json && !found->sessions.empty()) print_row("session", "state", "subscriptions", "behind, s", "broker");
-  for (const auto& [name, fields] : found->sessions) {
+  if (!flags.json && !found->rows.empty()) print_row("session", "state", "subscriptions", "behind, s", "broker");
+  for (const auto& [name, fields] : found->rows) {
     const json::value session = fields;
     if (flags.json) {
       fmt::print("{}\n", json::serialize(session));
@@ -56,7 +56,7 @@ Error explain_absence(const SessionFlags& flags, Error error) {
   if (error.code != Code::no_such_session || slash == flags.name.npos || slash == 0) return error;
   admin::Observer cluster(flags.options(), admin::kCheckTimeout);
   const auto found = admin::list_sessions(cluster, flags.name.substr(0, slash));
-  if (!found || !found->sessions.contains(flags.name.substr(slash + 1))) return error;
+  if (!found || !found->rows.contains(flags.name.substr(slash + 1))) return error;
   return {Code::forbidden, "TENANT/NAME takes the right to administer; give a session of your own as NAME alone"};
 }
 
@@ -69,10 +69,10 @@ int show(const SessionFlags& flags) {
     return 0;
   }
   const json::array& subscriptions = admin::list(*session, "subscriptions");
-  fmt::print("{}: {}, at {}. Subscriptions: {}\n", flags.name, text(*session, "state"), text(*session, "broker"),
-             subscriptions.size());
+  print("{}: {}, at {}. Subscriptions: {}\n", flags.name, text(*session, "state"), text(*session, "broker"),
+        subscriptions.size());
   for (const json::value& one : subscriptions)
-    fmt::print("{:>8}  {}\n", json::serialize(admin::field(one, "id")), printable(text(one, "filter")));
+    print("{:>8}  {}\n", json::serialize(admin::field(one, "id")), text(one, "filter"));
   return 0;
 }
 
@@ -104,10 +104,12 @@ Result<std::string> clear_names_lost(const ClientFlags& flags) {
   const auto make_order = [](const json::value&) -> Result<json::object> {
     return json::object{{"op", "clear_names_lost"}};
   };
+  const bool has_every_log = admin::await_restored_logs(flags.options());
   explain_interruption();
   const auto reply =
       admin::give_order(flags.options(), json::object{{"op", "membership"}}, make_order, kCommandTimeout, print_doubt);
   if (!reply) return reply.error();
+  if (!has_every_log) print_note("some log has not started. If it starts from a backup, clear the names again.");
   for (const Instant deadline = Instant::clock::now() + kCommandTimeout; Instant::clock::now() < deadline;) {
     const admin::Health health = admin::check_cluster(flags.options(), kCheckTimeout);
     const auto is_behind = [&](const admin::BrokerHealth& broker) {
@@ -143,7 +145,8 @@ const Registration registration("session", "List, show and delete durable sessio
   deleting.examples("weir session delete alarms");
   deleting.run([&] { return print_outcome(deleted, delete_session(deleted)); });
 
-  Command clear = group.subcommand("clear-names-lost", "Stop telling unknown sessions that they may have been lost");
+  Command clear =
+      group.subcommand("clear-names-lost", "Stop telling unknown sessions and publishers that they may be lost");
   SessionFlags& cluster = declare(clear, false);
   clear.examples("weir session clear-names-lost");
   clear.run([&] { return print_outcome(cluster, clear_names_lost(cluster)); });

@@ -26,11 +26,11 @@ std::string versions_of(const admin::Health& health) {
   std::map<std::string, std::vector<std::string>> brokers_by_version;
   for (const auto& broker : health.brokers)
     if (broker.up) brokers_by_version[admin::text(broker.report, "version")].push_back(broker.name);
-  if (brokers_by_version.size() == 1) return "Version " + brokers_by_version.begin()->first;
+  if (brokers_by_version.size() == 1) return format_for_people("Version {}", brokers_by_version.begin()->first);
   std::vector<std::string> lines;
   lines.reserve(brokers_by_version.size());
   for (const auto& [version, brokers] : brokers_by_version)
-    lines.push_back(fmt::format("Version {} on {}", version, fmt::join(brokers, ", ")));
+    lines.push_back(format_for_people("Version {} on {}", version, fmt::join(brokers, ", ")));
   return fmt::to_string(fmt::join(lines, "\n"));
 }
 
@@ -42,26 +42,26 @@ void print_for_people(const admin::Health& health) {
     if (!broker.retired) ++serving;
   }
   const auto print_row = [&](const auto&... cells) {
-    fmt::print("{2:<{0}}  {3:<{1}}  {4:<9}  {5:>7}  {6:>6}  {7}\n", width, site_width, cells...);
+    print("{2:<{0}}  {3:<{1}}  {4:<9}  {5:>7}  {6:>6}  {7}\n", width, site_width, cells...);
   };
   if (!health.brokers.empty()) print_row("broker", "site", "state", "primary", "backup", "address");
   for (const auto& broker : health.brokers) {
     print_row(broker.name, broker.site_name, state_of(broker), broker.count("primary"), broker.count("backup"),
               broker.client);
   }
-  if (!health.brokers.empty()) fmt::print("\n{}\n\n", versions_of(health));
+  if (!health.brokers.empty()) print("\n{}\n\n", Lines{versions_of(health)});
   const admin::Overview overview = admin::Overview::between({}, health);
   for (const std::string& table :
        {stream_table(overview, overview.streams.size()), slow_session_table(overview, overview.slowest.size())})
-    if (!table.empty()) fmt::print("{}\n", table);
-  for (const std::string& warning : health.warnings) fmt::print("Warning: {}\n", warning);
+    if (!table.empty()) print("{}\n", Lines{table});
+  for (const std::string& warning : health.warnings) print("Warning: {}\n", warning);
   if (health.healthy()) {
-    fmt::print("{}\n", admin::describe_copies(health));
-    return fmt::print("Healthy: {} brokers are up and making progress, and all {} logs have two complete copies.\n",
-                      serving, health.logs);
+    print("{}\n", admin::describe_copies(health));
+    return print("Healthy: {} brokers are up and making progress, and all {} logs have two complete copies.\n", serving,
+                 health.logs);
   }
-  fmt::print("Not healthy:\n");
-  for (const admin::Problem& problem : health.problems) fmt::print("  {}\n", problem.text);
+  print("Not healthy:\n");
+  for (const admin::Problem& problem : health.problems) print("  {}\n", Message{problem.text});
 }
 
 const Registration status("status", "Exit 0 if work is flowing and one more failure is safe", [](Command& command) {

@@ -4,9 +4,10 @@
 #include <charconv>
 #include <deque>
 
-#include "admin/csv/cells.h"
-#include "admin/jsonl/write.h"
+#include "admin/csv/event_reader.h"
+#include "admin/csv/event_writer.h"
 #include "base/time.h"
+#include "jsonl/write.h"
 #include "tools/cli/client_flags.h"
 #include "tools/cli/terminal.h"
 #include "tools/deploy/tuning.h"
@@ -18,10 +19,12 @@ struct SubFlags : ClientFlags {
   std::string session;
   bool from_stdin = false;
   std::uint64_t count = 0;
+  std::uint32_t gap_lines = 0;
   std::vector<std::string> filters;
   bool create = false, resume = false, accept_gap = false, list = false, caught_up = false;
   ChangeOptions of_arguments;
-  std::string conflate_text, from_text;
+  std::string conflate_text, from_text, format, columns_text;
+  std::vector<std::string> columns;
   std::chrono::milliseconds conflate{};
   std::optional<ReplayStart> from;
 
@@ -43,21 +46,22 @@ void write_name(std::string& out, std::string_view name) {
     jsonl::write_name(out, name);
 }
 
-void write_for_people(std::string& out, const Delivery& delivery, std::string_view label = "") {
-  out += label;
+void write_for_people(std::string& output, const Delivery& delivery, std::string_view label = "") {
+  std::string out(label);
   fmt::format_to(std::back_inserter(out), "{}:{} [{}]", delivery.publisher, delivery.number,
                  fmt::join(delivery.subscriptions, ","));
-  for (const auto [name, value] : delivery.event) {
+  const ArrayIndexes arrays = delivery.event.arrays();
+  for (auto at = delivery.event.begin(); at != delivery.event.end(); ++at) {
     out += ' ';
-    write_name(out, name);
+    write_name(out, at.name());
     out += '=';
-    jsonl::write_value(out, value);
+    jsonl::write_value(out, (*at).value, arrays.has(at.index()));
   }
   if (const Bytes payload = delivery.event.payload(); !payload.empty()) {
     out += ' ';
     jsonl::write_payload(out, payload);
   }
-  out += '\n';
+  output += format_for_people("{}\n", out);
 }
 
 /// An ID is NAME:NUMBER, and a name has no spaces. A time that lacks its zone must not pass for one.
@@ -101,11 +105,12 @@ class Sub {
         .on_waiting = [this](std::string_view waiting_for) { on_waiting(waiting_for); },
         .on_snapshot = [this](const Delivery& row) { print_state(row, "snapshot ", jsonl::write_snapshot_line); },
         .on_snapshot_end = [this](SubscriptionId id, const Error& incomplete) { on_snapshot_end(id, incomplete); },
-        .on_left = [this](const Delivery& left) { print_state(left, "left ", jsonl::write_left_line); },
+        .on_left = [this](const Delivery& left) { on_left(left); },
         .wants_times = true,
         .conflate = flags.conflate,
         .from = flags.from,
         .on_caught_up = flags.caught_up ? std::function<void()>([this] { on_caught_up(); }) : nullptr,
+        .gap_filters = flags.accept_gap ? static_cast<std::uint32_t>(flags.filters.size() + flags.gap_lines) : 0,
     });
     if (flags.list) session_.subscriptions([this](const Result<HeldFilters>& held) { on_listed(held); });
   }
@@ -134,6 +139,7 @@ class Sub {
       if (!finished_ && now >= leave_by_) give_up_closing();
       if (finished_) return terminal_.flush() ? status_ : fail_to_write();
       feed();
+      if (finished_) continue;
       terminal_.wait(loop_, flags_.from_stdin && session_.ready(), leave_by_ - now);
     }
   }
@@ -161,7 +167,11 @@ class Sub {
     while (session_.ready()) {
       const auto line = terminal_.next_line();
       if (!line && terminal_.input_error().code != Code::ok) leave();
+      if (!line && terminal_.input_finished() && lines_read_ < flags_.gap_lines && !finished_)
+        on_ended({{Code::invalid_request, fmt::format("the input ended after {} of the {} lines of --gap-lines",
+                                                      lines_read_, flags_.gap_lines)}});
       if (!line) return;
+      ++lines_read_;
       jsonl::ChangeLine change = jsonl::read_change(line->text);
       if (line->too_long) change.error = {Code::filter_too_large, "the line is too long"};
       if (change.error.code == Code::ok) {
@@ -207,12 +217,29 @@ class Sub {
     if (discarding_ || has_reached_count()) return discard();
     if (flags_.json)
       jsonl::write_line(terminal_.output(), delivery);
-    else
+    else if (flags_.format.empty())
       write_for_people(terminal_.output(), delivery);
+    else if (!write_as_input(delivery.event))
+      return;
     has_progressed_ = true;
     if (++printed_ != flags_.count) return;
     last_printed_ = client_.checkpoint();
     leave();
+  }
+
+  /// In a form that `weir pub` reads. Returns false if the event does not fit the table, which ends the command.
+  bool write_as_input(const EventView& event) {
+    if (flags_.format == "events") {
+      jsonl::write_attributes(terminal_.output(), event);
+      terminal_.output() += '\n';
+    } else if (const Error error = table_.write(terminal_.output(), event); error.code != Code::ok) {
+      status_ = fail(error);
+      discard();
+      return false;
+    } else if (flags_.columns.empty()) {
+      last_printed_ = client_.checkpoint();
+    }
+    return true;
   }
 
   void print_state(const Delivery& state, std::string_view label, void (*write_json)(std::string&, const Delivery&)) {
@@ -220,7 +247,16 @@ class Sub {
     has_progressed_ = true;
     if (has_reached_count()) last_printed_ = client_.checkpoint();
     if (flags_.json) return write_json(terminal_.output(), state);
-    write_for_people(terminal_.output(), state, label);
+    if (flags_.format.empty()) return write_for_people(terminal_.output(), state, label);
+    write_as_input(state.event);
+  }
+
+  /// A resumed session may have subscriptions that ask for leaves, and --format prints only events.
+  void on_left(const Delivery& left) {
+    if (flags_.format.empty()) return print_state(left, "left ", jsonl::write_left_line);
+    std::string line;
+    write_for_people(line, left, "left ");
+    print_aside("{}", Lines{line});
   }
 
   void on_snapshot_end(SubscriptionId id, const Error& incomplete) {
@@ -253,9 +289,8 @@ class Sub {
     terminal_.flush();
     const std::string what =
         change.op && change.id ? fmt::format("{} {}", jsonl::name_of(*change.op), *change.id) : "change";
-    print_note(change.error.code == Code::ok
-                   ? what + " is in force"
-                   : fmt::format("{} was refused: {}: {}", what, name_of(change.error.code), change.error.message));
+    if (change.error.code == Code::ok) return print_note(what + " is in force");
+    print_aside("weir: {} was refused: {}: {}\n", what, name_of(change.error.code), Message{change.error.message});
   }
 
   void on_status(const ConnectionStatus& status) {
@@ -298,12 +333,13 @@ class Sub {
 
   const SubFlags& flags_;
   Terminal terminal_;
+  csv::EventWriter table_{flags_.columns};
   Loop loop_;
   Client client_;
   Session session_;
   std::deque<jsonl::ChangeLine> malformed_;  ///< Malformed lines that wait for their answers, in order.
-  std::uint64_t printed_ = 0;
-  Checkpoint last_printed_{};  ///< It is kept only once the count has been reached.
+  std::uint64_t printed_ = 0, lines_read_ = 0;
+  Checkpoint last_printed_{};  ///< It is kept only if the next event may not be printed.
   Instant leave_by_ = kNever;
   bool was_lost_ = false, discarding_ = false, finished_ = false, has_progressed_ = false;
   bool has_opened_ = false;
@@ -318,7 +354,11 @@ const Registration sub("sub", "Subscribe, and print the events that match", [](C
       .value_name("NAME");
   command.flag("--create", flags.create, "Fail if the session exists already");
   command.flag("--resume", flags.resume, "Fail unless the session exists already");
-  command.flag("--accept-gap", flags.accept_gap, "Let a session that was told data_lost go on after the lost events");
+  command.flag("--accept-gap", flags.accept_gap,
+               "Let a session that was told data_lost go on. Any FILTERs replace all its filters from the gap");
+  command
+      .option("--gap-lines", flags.gap_lines, "With --accept-gap and --stdin, so many first lines count as FILTERs do")
+      .value_name("N");
   command.flag("--list", flags.list, "Tell of the subscriptions that the session has when it is opened");
   command.flag("--caught-up", flags.caught_up, "Tell when the missed or replayed events have all been printed");
   command.flag("--snapshot", flags.of_arguments.snapshot, "Begin with the last values that each FILTER accepts");
@@ -330,11 +370,16 @@ const Registration sub("sub", "Subscribe, and print the events that match", [](C
       .value_name("TIME_OR_ID");
   command.flag("--stdin", flags.from_stdin, "Read changes from standard input, one JSON object to a line");
   command.option("-c,--count", flags.count, "Exit after this many events; the session's next run goes on from there");
+  command.option("--format", flags.format, "Print only the events, as weir pub or weir pub --csv reads them")
+      .one_of({"events", "csv"});
+  command.option("--columns", flags.columns_text, "The attributes for --format csv (default: those of the first event)")
+      .value_name("NAME,...");
   command.option("FILTER", flags.filters, "Filters to subscribe, as ids 1, 2, ...");
   command.examples(R"x(weir sub "room = 'lab' AND celsius > 30"
 weir sub --session alarms "celsius NOT BETWEEN 5 AND 30" "door IN ('open', 'forced')"
 weir sub --snapshot --leaves --conflate 200ms "price > 100"
 weir sub --from 2027-01-08T09:30:00Z "symbol = 'AAB'"
+weir sub --format events "'halt' IN tags" > halts.jsonl
 weir sub --session alarms    # resumes it, with all that it missed
 echo '{"op": "subscribe", "id": 7, "filter": "celsius > 40"}' | weir sub --session alarms --stdin --json)x");
   command.run([&] {
@@ -342,6 +387,17 @@ echo '{"op": "subscribe", "id": 7, "filter": "celsius > 40"}' | weir sub --sessi
       return fail({Code::invalid_request, "give a FILTER, --stdin or a --session to resume; see weir sub --help"});
     }
     if (flags.create && flags.resume) return fail({Code::invalid_request, "--create and --resume exclude each other"});
+    if (flags.gap_lines > UINT32_MAX - flags.filters.size())
+      return fail({Code::invalid_request, "--gap-lines is too large"});
+    if (flags.gap_lines > 0 && !(flags.accept_gap && flags.from_stdin))
+      return fail({Code::invalid_request, "--gap-lines needs --accept-gap and --stdin"});
+    const auto columns = csv::read_column_names(flags.columns_text);
+    if (!columns) return fail(columns.error());
+    flags.columns = *columns;
+    if (!columns->empty() && flags.format != "csv")
+      return fail({Code::invalid_request, "--columns needs --format csv"});
+    if (flags.json && !flags.format.empty())
+      return fail({Code::invalid_request, "--json and --format exclude each other"});
     if (const char* wrong = read_times(flags)) return fail({Code::invalid_request, wrong});
     if (flags.filters.empty() && (flags.from || flags.of_arguments.snapshot || flags.of_arguments.leaves))
       return fail(

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/text.h"
+
 namespace weir::cli {
 namespace {
 
@@ -13,6 +15,7 @@ using Row = std::vector<std::string>;
 std::string lay_out(std::string_view alignment, std::vector<Row> rows, std::size_t most) {
   const std::size_t hidden = rows.size() - 1 - std::min(most, rows.size() - 1);
   rows.resize(rows.size() - hidden);
+  for (Row& row : rows) std::ranges::transform(row, row.begin(), printable);
   std::vector<std::size_t> widths(alignment.size());
   for (const Row& row : rows)
     for (std::size_t n = 0; n < row.size(); ++n) widths[n] = std::max(widths[n], row[n].size());
@@ -110,6 +113,7 @@ std::string notice_lines(const admin::Overview& overview, std::size_t most) {
   for (const admin::RecentNotice& item : overview.notices)
     lines.push_back(fmt::format("{:>2} s ago  {}  {}  {}", item.age_ms / 1000, item.broker, item.what, item.detail));
   lines.resize(std::min(lines.size(), most));
+  std::ranges::transform(lines, lines.begin(), printable);
   return lines.empty() ? "" : fmt::format("{}\n", fmt::join(lines, "\n"));
 }
 

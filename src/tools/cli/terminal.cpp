@@ -60,7 +60,9 @@ std::optional<Terminal::Line> Terminal::take_line() {
   input_.consume(newline == Bytes::npos ? input.size() : newline + 1);
   searched_ = 0;
   ++line_number_;
-  return std::exchange(too_long_, false) ? Line{.too_long = true} : Line{input.substr(0, newline)};
+  if (std::exchange(too_long_, false)) return Line{.too_long = true};
+  const Bytes rest = newline == Bytes::npos ? Bytes() : input.substr(newline + 1);
+  return Line{.text = input.substr(0, newline), .ahead = rest};
 }
 
 void Terminal::read_input() {
@@ -128,11 +130,6 @@ void Terminal::wait(const Loop& loop, bool for_input, Timeout timeout) {
   if (::ppoll(sources, std::size(sources), &time, nullptr) <= 0) return;
   if (sources[0].revents) read_input();
   if (eventfd_t count; sources[1].revents) ::eventfd_read(signal_eventfd, &count);
-}
-
-void print_note(std::string_view text) {
-  const std::string line = fmt::format("weir: {}\n", text);
-  std::fwrite(line.data(), 1, line.size(), stderr);
 }
 
 void print_note(const ConnectionStatus& status, bool& was_lost) {

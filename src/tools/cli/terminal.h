@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/buffer.h"
+#include "tools/cli/print.h"
 #include "weir/client.h"
 
 namespace weir::cli {
@@ -13,8 +14,9 @@ namespace weir::cli {
 class Terminal {
  public:
   struct Line {
-    std::string_view text;  ///< Lasts until the next wait().
-    bool too_long = false;  ///< Its text was thrown away.
+    std::string_view text;        ///< Lasts until the next wait().
+    bool too_long = false;        ///< Its text was thrown away.
+    std::string_view ahead = {};  ///< What has been read behind it. It lasts as `text` does.
   };
 
   /// A line that has already been read, if there is one. It is made plain (base/text.h), and is not blank.
@@ -60,8 +62,6 @@ class Terminal {
   int output_errno_ = 0;
 };
 
-/// Prints a line for people on stderr.
-void print_note(std::string_view text);
 /// Reports a lost connection, and the one that replaces it.
 void print_note(const ConnectionStatus& status, bool& was_lost);
 

@@ -60,7 +60,7 @@ void show(const admin::Overview& overview, bool json) {
   else if (ioctl(STDOUT_FILENO, TIOCGWINSZ, &window) == 0 && window.ws_row > 1 && window.ws_col > 1)
     repaint(overview, window);
   else
-    fmt::print("{}\n", page(overview, kAll, kAll));
+    print("{}\n", Lines{page(overview, kAll, kAll)});
   std::fflush(stdout);
 }
 

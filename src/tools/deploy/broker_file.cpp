@@ -101,6 +101,21 @@ std::string read_name(Table& table, const std::string& key, std::string otherwis
   return name;
 }
 
+bool is_host(std::string_view text) {
+  const auto allowed = [](unsigned char letter) {
+    return std::isalnum(letter) || letter == '-' || letter == '_' || letter == '.';
+  };
+  if (text.empty() || text.size() > 253 || text.starts_with('.') || text == "0.0.0.0" || text == "::") return false;
+  return std::ranges::all_of(text, allowed) || os::Endpoint::numeric({std::string(text), 0});
+}
+
+std::optional<os::Address> read_advertised(Table& table, const std::string& text) {
+  auto address = os::Address::parse(text);
+  if (address && address->port != 0 && is_host(address->host)) return address;
+  table.complain("advertise", fmt::format("has '{}' for the HOST:PORT that clients outside dial", text));
+  return std::nullopt;
+}
+
 Shape read_shape(Table& parent, std::uint32_t brokers, std::uint32_t sites) {
   Table table = parent.table("shape");
   Shape shape = Shape::suggested(brokers, sites);
@@ -127,6 +142,7 @@ Result<server::Config> read_broker_file(const std::filesystem::path& file,
   Table table = Table::load(file);
   server::Config config{.broker = read_place(table)};
   config.listen_host = table.text("listen", config.broker.address.host);
+  if (table.has("advertise")) config.broker.advertised = read_advertised(table, table.text("advertise"));
   table.require("data");
   config.data = file.parent_path() / table.text("data");
   config.cluster = read_name(table, "cluster", config.cluster);
@@ -134,6 +150,17 @@ Result<server::Config> read_broker_file(const std::filesystem::path& file,
   config.insecure = table.boolean("insecure");
   if (table.has("security")) config.security = read_security(table.table("security"), file.parent_path());
   if (config.security) config.etcd_tls = config.security->files;
+  if (table.has("client_tls")) {
+    Table client_tls = table.table("client_tls");
+    for (const char* key : {"certificate", "key"}) client_tls.require(key);
+    const tls::Files files{
+        {}, file.parent_path() / client_tls.text("certificate"), file.parent_path() / client_tls.text("key")};
+    if (config.security)
+      config.security->client_files = files;
+    else
+      table.complain("client_tls", "needs [security]");
+    client_tls.refuse_unknown_keys();
+  }
   if (table.has("etcd_tls")) {
     Table etcd_tls = table.table("etcd_tls");
     config.etcd_tls = read_tls_files(etcd_tls, file.parent_path());

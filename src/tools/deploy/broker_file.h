@@ -1,6 +1,6 @@
 #pragma once
 
-// One broker's configuration file, and the founders' file that several may share. docs/deploying.md describes both.
+// One broker's configuration file, and the founders' file that several may share. docs/settings.md describes both.
 
 #include "tools/deploy/tuning.h"
 
@@ -21,6 +21,11 @@ std::string read_name(Table& table, const std::string& key, std::string otherwis
 
 /// Reads the table called "shape" in `parent`, with defaults that suit a cluster of this size. It records an error if
 /// the cluster is too large.
+/// Whether it can be a name or an IP address in a certificate.
+bool is_host(std::string_view text);
+/// Takes HOST:PORT, which is a value of the table's key "advertise".
+std::optional<os::Address> read_advertised(Table& table, const std::string& text);
+
 Shape read_shape(Table& parent, std::uint32_t brokers, std::uint32_t sites);
 std::string to_toml(const Shape& shape);
 

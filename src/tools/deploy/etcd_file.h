@@ -1,6 +1,6 @@
 #pragma once
 
-// One etcd member's configuration file, for `weir etcd`. docs/deploying.md describes it.
+// One etcd member's configuration file, for `weir etcd`. docs/settings.md describes it.
 
 #include "tools/etcd_launcher/config.h"
 

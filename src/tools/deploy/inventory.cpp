@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <span>
 
 #include "tools/deploy/broker_file.h"
 #include "tools/deploy/etcd_file.h"
@@ -17,12 +18,12 @@ constexpr std::size_t kEtcdMembers = 3;
 constexpr std::array<std::string_view, 3> kSecurityNames{"tls", "loopback", "none"};
 
 /// "rack{08..10}" is rack08, rack09 and rack10. Anything else is itself.
-std::vector<std::string> expand(const std::string& pattern) {
+std::vector<std::string> expand(const std::string& pattern, unsigned highest = 9999) {
   const std::size_t open = pattern.find('{');
   unsigned first = 0, last = 0;
   int first_end = 0, end = 0;
-  if (open != pattern.npos) std::sscanf(pattern.c_str() + open, "{%4u%n..%4u}%n", &first, &first_end, &last, &end);
-  if (end == 0 || first > last || last > 9999) return {pattern};
+  if (open != pattern.npos) std::sscanf(pattern.c_str() + open, "{%5u%n..%5u}%n", &first, &first_end, &last, &end);
+  if (end == 0 || first > last || last > highest) return {pattern};
   std::vector<std::string> hosts;
   for (unsigned n = first; n <= last; ++n) {
     hosts.push_back(fmt::format("{}{:0{}}{}", pattern.substr(0, open), n, first_end - 1, pattern.substr(open + end)));
@@ -40,8 +41,12 @@ std::vector<os::Address> read_hosts(Table& site, const std::string& key) {
     for (const std::string& text : expand(pattern)) {
       auto address = os::Address::parse(text);
       if (!address) address = os::Address::parse(text + ":0");
-      if (address && address->port <= kHighestBasePort && text.find_first_of("{}") == text.npos &&
-          is_fit_for_a_folder(address->host)) {
+      if (const auto endpoint = address ? os::Endpoint::numeric(*address) : std::nullopt;
+          endpoint && (endpoint->address().host == "0.0.0.0" || endpoint->address().host == "::")) {
+        site.complain(
+            key, fmt::format("has '{}', which is no one machine; give the address at which others reach it", pattern));
+      } else if (address && address->port <= kHighestBasePort && text.find_first_of("{}") == text.npos &&
+                 is_fit_for_a_folder(address->host)) {
         addresses.push_back(*address);
       } else {
         site.complain(key, fmt::format("has '{}' for HOST, HOST:PORT or a range such as host{{1..9}}", pattern));
@@ -49,6 +54,47 @@ std::vector<os::Address> read_hosts(Table& site, const std::string& key) {
     }
   }
   return addresses;
+}
+
+/// The key holds one address for all the brokers, or a list with one for each, which may have a range of ports.
+void read_advertise(Table& table, std::span<server::BrokerSpec> brokers) {
+  if (!table.has("advertise")) return;
+  if (table.has_text("advertise")) {
+    const std::optional<os::Address> shared = read_advertised(table, table.text("advertise"));
+    for (server::BrokerSpec& broker : brokers)
+      if (!broker.advertised) broker.advertised = shared;
+    return;
+  }
+  std::vector<std::string> texts;
+  for (const std::string& pattern : table.texts("advertise"))
+    std::ranges::move(expand(pattern, /*highest=*/UINT16_MAX), std::back_inserter(texts));
+  if (texts.size() != brokers.size())
+    return table.complain("advertise", fmt::format("lists {} addresses for {} brokers; give one for each, or one "
+                                                   "without brackets for them all",
+                                                   texts.size(), brokers.size()));
+  for (std::size_t index = 0; index < texts.size(); ++index)
+    if (!brokers[index].advertised) brokers[index].advertised = read_advertised(table, texts[index]);
+}
+
+void read_certificate_options(Table& file, Inventory& inventory) {
+  for (const char* key : {"extra_names", "client_tls"})
+    if (file.has(key) && inventory.security != Inventory::Security::tls)
+      file.complain(key, "is only for a secure cluster");
+  inventory.extra_names = file.texts("extra_names");
+  for (const std::string& name : inventory.extra_names)
+    if (!is_host(name))
+      file.complain("extra_names", fmt::format("has '{}' for a host's name or IP address, with no port", name));
+  if (!file.has("client_tls")) return;
+  Table table = file.table("client_tls");
+  for (const char* key : {"certificate", "key"}) {
+    table.require(key);
+    if (!table.text(key).starts_with('/')) table.complain(key, "must be the absolute path at which each host has it");
+  }
+  inventory.client_tls = tls::Files{{}, table.text("certificate"), table.text("key")};
+  table.refuse_unknown_keys();
+  for (const server::BrokerSpec& broker : inventory.brokers)
+    if (const std::optional<Error> error = broker.check_advertised_for_client_tls())
+      file.complain("client_tls", "cannot be used: " + error->message);
 }
 
 void read_site(Table& site, std::uint16_t port, Inventory& inventory) {
@@ -59,6 +105,7 @@ void read_site(Table& site, std::uint16_t port, Inventory& inventory) {
   if (name == "etcd") site.complain("name", "cannot be etcd, whose members are named after it");
   const std::uint32_t number = inventory.sites.size();
   inventory.sites.push_back(name);
+  const std::size_t earlier_brokers = inventory.brokers.size();
   for (os::Address address : read_hosts(site, "brokers")) {
     const std::string machine = inventory.machine_of(address);
     const auto on_that_host = [&](const server::BrokerSpec& broker) { return broker.machine == machine; };
@@ -66,6 +113,7 @@ void read_site(Table& site, std::uint16_t port, Inventory& inventory) {
       address.port = port + kPortsBetweenBrokers * std::ranges::count_if(inventory.brokers, on_that_host);
     inventory.add_broker(std::move(address));
   }
+  read_advertise(site, std::span(inventory.brokers).subspan(earlier_brokers));
   for (os::Address address : read_hosts(site, "etcd")) {
     if (!address.port) address.port = port + kBrokerPorts;
     inventory.etcd.push_back({number, std::move(address)});
@@ -158,6 +206,8 @@ Result<Inventory> read_inventory(Table file, std::uint16_t port) {
     file.complain("site", "must list at least two brokers in all, since nothing is acknowledged until two hold it");
     return *file.error();
   }
+  read_advertise(file, inventory.brokers);
+  read_certificate_options(file, inventory);
   if (inventory.etcd.empty()) place_etcd(inventory, port);
   check_ports(inventory, file);
   inventory.shape = read_shape(file, inventory.brokers.size(), inventory.sites.size());
@@ -196,6 +246,12 @@ std::optional<Error> apply(const Flags& flags, const std::optional<Inventory>& e
   return add_overrides(inventory.settings, flags.settings);
 }
 
+std::string client_tls_table(const Inventory& inventory) {
+  if (!inventory.client_tls) return {};
+  return fmt::format("\n[client_tls]\ncertificate = {}\nkey = {}\n", quote(inventory.client_tls->certificate.string()),
+                     quote(inventory.client_tls->key.string()));
+}
+
 std::string to_toml(const Inventory& inventory) {
   std::string text = fmt::format("cluster = {}\ndata = {}\netcd_program = {}\n", quote(inventory.cluster),
                                  quote(inventory.data.string()), quote(inventory.etcd_program));
@@ -204,17 +260,20 @@ std::string to_toml(const Inventory& inventory) {
   if (inventory.etcd_plain_peers) text += "etcd_plain_peers = true\n";
   if (inventory.etcd_moves != 0) text += fmt::format("etcd_moves = {}\n", inventory.etcd_moves);
   if (inventory.port_by_flag != 0) text += fmt::format("port_by_flag = {}\n", inventory.port_by_flag);
+  if (!inventory.extra_names.empty()) text += fmt::format("extra_names = {}\n", quote_all(inventory.extra_names));
   if (!inventory.set_by_flag.empty())
     text += fmt::format("set_by_flag = {}\n", quote_all({inventory.set_by_flag.begin(), inventory.set_by_flag.end()}));
   for (std::uint32_t site = 0; site < inventory.sites.size(); ++site) {
-    std::vector<std::string> brokers, etcd;
+    std::vector<std::string> brokers, advertised, etcd;
     for (const auto& broker : inventory.brokers) {
       if (broker.site == site) brokers.push_back(broker.address.text());
+      if (broker.site == site && broker.advertised) advertised.push_back(broker.advertised->text());
     }
     for (const auto& member : inventory.etcd) {
       if (member.site == site) etcd.push_back(member.client.text());
     }
     text += fmt::format("\n[[site]]\nname = {}\nbrokers = {}\n", quote(inventory.sites[site]), quote_all(brokers));
+    if (!advertised.empty()) text += fmt::format("advertise = {}\n", quote_all(advertised));
     if (!etcd.empty()) text += fmt::format("etcd = {}\n", quote_all(etcd));
   }
   std::map<std::string, std::vector<std::string>> addresses;
@@ -222,7 +281,7 @@ std::string to_toml(const Inventory& inventory) {
     addresses[machine].push_back(host.find(':') == host.npos ? host : '[' + host + ']');
   for (const auto& [machine, hosts] : addresses)
     text += fmt::format("\n[[machine]]\nname = {}\naddresses = {}\n", quote(machine), quote_all(hosts));
-  return text + to_toml(inventory.shape) + to_toml(inventory.settings);
+  return text + client_tls_table(inventory) + to_toml(inventory.shape) + to_toml(inventory.settings);
 }
 
 Inventory local_inventory(std::uint32_t brokers, std::uint32_t sites, std::uint16_t port) {

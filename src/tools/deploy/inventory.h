@@ -33,6 +33,8 @@ struct Inventory {
   std::vector<EtcdMember> etcd;
   std::uint32_t etcd_moves = 0;                 ///< How many plans of this cluster have moved a member of etcd.
   std::map<std::string, std::string> machines;  ///< Maps a host to its machine's name, from the [[machine]] tables.
+  std::vector<std::string> extra_names;         ///< Every broker's certificate has these too.
+  std::optional<tls::Files> client_tls;         ///< Where each host has it. The plan neither reads nor copies it.
   Shape shape;
   Overrides settings;
   std::set<std::string> set_by_flag;  ///< The names of the settings that came from `weir plan --set`.
@@ -51,6 +53,9 @@ struct Inventory {
 /// Reads the key called "security".
 Inventory::Security read_security(Table& file);
 std::string_view name_of(Inventory::Security security);
+
+/// The table [client_tls], for an inventory or a broker's file. It is empty if there is none.
+std::string client_tls_table(const Inventory& inventory);
 
 /// `port`, unless zero, overrides the file's.
 Result<Inventory> read_inventory(Table file, std::uint16_t port = 0);

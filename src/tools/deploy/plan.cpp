@@ -232,8 +232,9 @@ std::string Plan::broker_file(const server::BrokerSpec& broker, bool may_found,
                      quote(to_listen_on(broker.address).host)) +
          fmt::format("machine = {}\ndata = {}\ncluster = {}\netcd = {}\n", quote(broker.machine),
                      quote((inventory_.data / broker.name).string()), quote(inventory_.cluster), quote_all(etcd)) +
+         (broker.advertised ? fmt::format("advertise = {}\n", quote(broker.advertised->text())) : "") +
          (may_found ? fmt::format("founders = \"../{}\"\n", kFoundersFile) : "") +
-         security_lines(broker.name, operator_hash) + to_toml(settings);
+         security_lines(broker.name, operator_hash) + client_tls_table(inventory_) + to_toml(settings);
 }
 
 std::string Plan::founders_file() const {

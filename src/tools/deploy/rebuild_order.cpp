@@ -19,6 +19,10 @@ using directory::Root;
 constexpr Duration kPollInterval = 250ms, kListenTimeout = 3s;
 const Error kUnreachable{Code::unavailable, "etcd does not answer"};
 
+Error no_such_broker(const std::string& name) {
+  return {Code::invalid_name, fmt::format("the cluster has no broker \"{}\"", name)};
+}
+
 std::future<Store::Answer> get(Store& store, const std::string& key) {
   return future_of<Store::Answer>([&](auto done) { store.get(key, {}, std::move(done)); });
 }
@@ -26,44 +30,60 @@ std::future<Store::Answer> get(Store& store, const std::string& key) {
 /// What etcd holds of its newest generation.
 struct Cluster {
   Root root;
+  Store::Revision root_revision;
   Membership membership;
 };
 
-/// A few brokers that find etcd empty begin no rebuild until they have heard of all the others.
+/// Brokers that have just started begin no rebuild until they have heard of all the others.
+void excuse(Store& store, Store::Revision root, const std::set<std::string>& without) {
+  for (const std::string& name : without) {
+    const std::string key = directory::compared_key(root, name);
+    const auto swap = [&](auto done) { store.swap(key, 0, directory::kIsExcused, {}, done); };
+    if (get(store, key).get().value.revision == 0) future_of<Store::Answer>(swap).get();
+  }
+}
+
+std::string who_has_compared(Store& store, Store::Revision root) {
+  const std::string prefix = directory::compared_key(root, "");
+  const Store::Page page = future_of<Store::Page>([&](auto done) { store.list(prefix, prefix + '~', done); }).get();
+  if (!page.reached) return kUnreachable.message;
+  std::vector<std::string> names;
+  for (const auto& [key, value] : page.values)
+    if (value.bytes == directory::kHasCompared) names.push_back(key.substr(prefix.size()));
+  if (names.empty()) return "no broker has begun the rebuild";
+  return "of the brokers with data, only " + directory::listed(names) +
+         " reached etcd; start the others, or leave them out";
+}
+
 /// `has_excused` is set once etcd may have the names.
-Error excuse_from_rebuild(Store& store, const std::set<std::string>& without, bool& has_excused) {
+Error excuse_from_empty_etcd(Store& store, const std::set<std::string>& without, bool& has_excused) {
   const Store::Answer stored = get(store, LatestStarts::kKey).get();
   if (!stored.reached) return kUnreachable;
-  auto latest = decode_directory_value<LatestStarts>(stored.value.bytes);
+  const auto latest = decode_directory_value<LatestStarts>(stored.value.bytes);
   if (!latest) return {Code::unavailable, "no broker with data has reached etcd; a new cluster needs weir init"};
+  for (const std::string& name : without)
+    if (std::ranges::count(latest->members, name) == 0) return no_such_broker(name);
   has_excused = !without.empty();
-  bool has_changed = false;
-  for (const std::string& name : without) has_changed |= latest->excuse(name);
-  const auto swap = [&](auto done) {
-    store.swap(LatestStarts::kKey, stored.value.revision, encode_directory_value(*latest), {}, done);
-  };
-  if (has_changed) future_of<Store::Answer>(swap).get();
-  return {Code::unavailable, "of the brokers with data, only " + directory::listed(latest->compared_by) +
-                                 " reached etcd; start the others, or leave them out"};
+  excuse(store, 0, without);
+  return {Code::unavailable, who_has_compared(store, 0)};
 }
 
 Result<Cluster> read_cluster(Store& store, const std::set<std::string>& without, bool& has_excused) {
   const Store::Answer stored_root = get(store, Root::kKey).get();
   if (!stored_root.reached) return kUnreachable;
   const auto root = decode_directory_value<Root>(stored_root.value.bytes);
-  if (!root) return excuse_from_rebuild(store, without, has_excused);
+  if (!root) return excuse_from_empty_etcd(store, without, has_excused);
   const Store::Answer stored = get(store, directory::prefix_of(root->generation) + Membership::kKey).get();
   if (!stored.reached) return kUnreachable;
   auto membership = decode_directory_value<Membership>(directory::value_from(root->generation, stored.value).bytes);
   if (!membership) return Error{Code::unavailable, "no broker has written the membership"};
-  return Cluster{*root, std::move(*membership)};
+  return Cluster{*root, stored_root.value.revision, std::move(*membership)};
 }
 
 /// A rebuild stops failover until every broker has taken part, so none is begun while a broker is plainly down.
 Error check_brokers(const Cluster& cluster, const std::set<std::string>& without) {
   for (const std::string& name : without)
-    if (cluster.membership.find(name) == kNoBroker)
-      return {Code::invalid_name, fmt::format("the cluster has no broker \"{}\"", name)};
+    if (cluster.membership.find(name) == kNoBroker) return no_such_broker(name);
   if (!cluster.root.is_complete) return {};
 
   std::vector<std::string> names;
@@ -91,6 +111,10 @@ std::string leave_order(Store& store, const Cluster& cluster, const RebuildOrder
     answer = future_of<Store::Answer>(swap).get();
   }
   if (!answer.reached) return kUnreachable.message;
+  if (cluster.root.is_in_doubt) {
+    excuse(store, cluster.root_revision, {order.without.begin(), order.without.end()});
+    return who_has_compared(store, cluster.root_revision);
+  }
   if (cluster.root.is_complete) return "no broker has begun the rebuild";
 
   std::map<std::string, std::future<Store::Answer>> done_keys;
@@ -110,6 +134,7 @@ Result<std::uint64_t> rebuild_by_order(Store& store, const std::set<std::string>
   bool has_excused = false;
   for (std::optional<RebuildOrder> order;; std::this_thread::sleep_for(kPollInterval)) {
     const Result<Cluster> cluster = read_cluster(store, without, has_excused);
+    if (!cluster && cluster.error().code == Code::invalid_name) return cluster.error();
     if (cluster) {
       const Root& root = cluster->root;
       if (order && root.is_complete && root.generation > order->replaces) return root.generation;

@@ -32,6 +32,14 @@ std::optional<Error> issue(const tls::Identity& issuer, const std::string& name,
   return std::nullopt;
 }
 
+std::vector<std::string> names_of(const Inventory& inventory, const server::BrokerSpec& broker) {
+  std::vector<std::string> hosts{broker.address.host}, others = inventory.extra_names;
+  if (broker.advertised) others.push_back(broker.advertised->host);
+  for (const std::string& host : others)
+    if (!std::ranges::count(hosts, host)) hosts.push_back(host);
+  return hosts;
+}
+
 /// etcd checks that a peer calls from an address in its certificate. A machine may call from any address that it has,
 /// and calls a loopback address from 127.0.0.1. Debian gives a machine's own name such an address.
 std::vector<std::string> addresses_of_etcd(const Inventory& inventory, const os::Address& address) {
@@ -80,7 +88,7 @@ std::optional<Error> Secrets::issue_all(const Keys& keys, const Inventory& inven
   os::NewFiles to_write{{authority(), {keys.authority.certificate}}};
   for (const server::BrokerSpec& broker : inventory.brokers) {
     const tls::Files files = files_of(broker.name, broker.address);
-    if (auto error = issue(keys.authority, broker.name, {broker.address.host}, files, to_write)) return error;
+    if (auto error = issue(keys.authority, broker.name, names_of(inventory, broker), files, to_write)) return error;
   }
   for (std::size_t index = 0; index < inventory.etcd.size(); ++index) {
     const std::string name = inventory.name_of_etcd(index);

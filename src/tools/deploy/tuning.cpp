@@ -7,7 +7,7 @@
 #include <span>
 #include <variant>
 
-#include "base/linger.h"
+#include "base/waits.h"
 
 // Every area is included, so that its settings are known whatever else a program links.
 #include "core/broker/clients/settings.h"
@@ -42,7 +42,7 @@ Complaint check_together(const Settings& tuning) {
   if (tuning[setting::heartbeat_timeout] < 2 * tuning[setting::heartbeat])
     return "'heartbeat_timeout' must be at least twice 'heartbeat', or healthy brokers will seem dead";
   // Heartbeats linger too, and for longer when there are many connections.
-  if (tuning[setting::heartbeat_timeout] < 4 * std::min(50 * tuning[setting::linger], Linger::kLongest))
+  if (tuning[setting::heartbeat_timeout] < 4 * std::min(50 * tuning[setting::linger], waits::longest))
     return "'heartbeat_timeout' must be at least 200ms, or else 200 times 'linger', or busy brokers will seem dead";
   // A session that keeps up shows that only at each checkpoint.
   if (tuning[setting::session_limit] < 2 * tuning[setting::checkpoint])

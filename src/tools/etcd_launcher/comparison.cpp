@@ -34,8 +34,7 @@ struct Subject {
 
   std::uint64_t commit = 0, fingerprint = 0;
   std::string name;
-  std::uint64_t last_term = 0, last_index = 0;
-  std::uint64_t latest_term = std::numeric_limits<std::uint64_t>::max();  ///< Earlier releases do not give it.
+  std::uint64_t last_term = 0, last_index = 0, latest_term = 0;
 };
 
 /// Whether this log lacks an entry that the other member has committed, although Raft says that it must have it.

@@ -97,6 +97,9 @@ std::uint32_t moves_in(const std::string& body) {
 /// It lies outside the brokers' keys, which a rebuild replaces.
 std::string home_key(const Member& member) { return to_base64("/weir-etcd/homes/" + member.name); }
 
+/// It names the member whose turn it is to restart.
+constexpr std::string_view kTurnKey = "/weir-etcd/restarting";
+
 }  // namespace
 
 std::vector<EtcdApi::Reply> EtcdApi::ask_all(const std::vector<http::Client::Request>& requests) {
@@ -251,6 +254,23 @@ void EtcdApi::record_home(const Member& asked, const Member& member, const Home&
                                             "success": [{{"request_put": {{"key": "{0}", "value": "{2}"}}}}]}})",
                                        home_key(member), read.revision, to_base64(value));
   ask({asked.client, "/v3/kv/txn", swap, kMaxTimeout});
+}
+
+bool EtcdApi::take_turn_to_restart() {
+  const std::string swap = fmt::format(R"({{"compare": [{{"key": "{0}", "target": "MOD", "mod_revision": "0"}}],
+                                            "success": [{{"request_put": {{"key": "{0}", "value": "{1}"}}}}],
+                                            "failure": [{{"request_range": {{"key": "{0}"}}}}]}})",
+                                       to_base64(kTurnKey), to_base64(config_.self.name));
+  const json::value body = parse(ask({config_.self.client, "/v3/kv/txn", swap, kMaxTimeout}).body);
+  return at(body, "/succeeded") == true ||
+         from_base64(text(at(body, "/responses/0/response_range/kvs/0/value"))) == config_.self.name;
+}
+
+bool EtcdApi::end_turn_to_restart() {
+  const std::string erase = fmt::format(R"({{"compare": [{{"key": "{0}", "target": "VALUE", "value": "{1}"}}],
+                                             "success": [{{"request_delete_range": {{"key": "{0}"}}}}]}})",
+                                        to_base64(kTurnKey), to_base64(config_.self.name));
+  return ask({config_.self.client, "/v3/kv/txn", erase, timeout_}).status == 200;
 }
 
 std::optional<std::string> EtcdApi::change_members(const Leader& leader, const std::string& verb,

@@ -63,6 +63,11 @@ class EtcdApi {
   /// outcome.
   void record_home(const Member& asked, const Member& member, const Home& read);
 
+  /// Returns whether it is this member's turn, which it takes if no other has it.
+  bool take_turn_to_restart();
+  /// Returns whether this member is now known not to have the turn.
+  bool end_turn_to_restart();
+
   std::optional<Space> own_space();
   /// Gives back the space that this member does not use. It applies nothing meanwhile. Returns whether it succeeded.
   bool defragment();

@@ -1,6 +1,8 @@
 #include "tools/etcd_launcher/launcher.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <csignal>
@@ -75,6 +77,11 @@ Result<os::Descriptor> claim_member_once_free(const Config& config) {
   }
 }
 
+std::optional<Error> record_address(const Config& config) {
+  if (address_in_data(config.data) == config.self.peer().text()) return std::nullopt;
+  return os::replace_file(config.data / kAddressFile, config.self.peer().text());
+}
+
 /// Does all the checks and repairs that come before etcd is started for good. launcher.h lists the rules that it keeps.
 class Launcher {
  public:
@@ -91,18 +98,12 @@ class Launcher {
       config_.has_closed_peer_port = log && is_peer_port_marked_closed(config_);
       if (auto error = log ? check_data(*log) : start_empty()) return *error;
     }
-    if (former_address() != config_.self.peer().text())
-      if (auto error = os::replace_file(config_.data / kAddressFile, config_.self.peer().text())) return *error;
+    if (auto error = record_address(config_)) return *error;
     return *ready_;
   }
 
  private:
   using Outcome = TrialJudge::Outcome;
-
-  std::optional<std::string> former_address() const {
-    const auto text = os::read_file(config_.data / kAddressFile);
-    return text ? std::optional(*text) : std::nullopt;
-  }
 
   std::optional<Error> check_data(const LogEnd& log) {
     ShownLog shown(config_, log);
@@ -117,7 +118,7 @@ class Launcher {
       if (const auto flaw = flaw_in(log, *leader, own_url_)) return give_up_data(*leader, log, *flaw);
     }
     // etcd calls the members that its data names, as the member that wrote it. That one may still be running.
-    if (const auto address = former_address(); address && *address != config_.self.peer().text()) {
+    if (const auto address = address_in_data(config_.data); address && *address != config_.self.peer().text()) {
       const std::string why = "its data is that of the member at " + *address;
       if (leader) return give_up_data(*leader, log, why);
       return Error{Code::invalid_config, fmt::format("{} cannot start, since {}", config_.self.name, why)};
@@ -331,6 +332,8 @@ Result<Bootstrap> prepare(Config& config, Certificates& certificates) {
   if (config.others.empty()) {          // There is nobody to ask, or to copy from.
     config.election_timeout = needed_election_timeout(config);
     config.has_closed_peer_port = is_peer_port_marked_closed(config);
+    // It must start on a full disk too. weir restore takes data without an address for that of another machine.
+    std::ignore = record_address(config);
     return Bootstrap::found(config);
   }
   const std::jthread renewer([&certificates](const std::stop_token& stop) { certificates.keep_renewing(stop); });
@@ -338,6 +341,16 @@ Result<Bootstrap> prepare(Config& config, Certificates& certificates) {
 }
 
 }  // namespace
+
+std::optional<std::string> address_in_data(const fs::path& data) {
+  const auto text = os::read_file(data / kAddressFile);
+  return text ? std::optional(*text) : std::nullopt;
+}
+
+bool is_in_use(const fs::path& data) {
+  const os::Descriptor database(open((data / "member" / "snap" / "db").c_str(), O_RDONLY | O_CLOEXEC));
+  return database && flock(*database, LOCK_SH | LOCK_NB) != 0;
+}
 
 Error launch(Config config) {
   if (auto error = check_exposure(config)) return *error;

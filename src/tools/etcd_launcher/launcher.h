@@ -27,4 +27,9 @@ namespace weir::launcher {
 /// thread.
 Error launch(Config config);
 
+/// The peer address at which a member last ran on that data folder, if the folder says.
+std::optional<std::string> address_in_data(const std::filesystem::path& data);
+/// Whether etcd is running on that data folder.
+bool is_in_use(const std::filesystem::path& data);
+
 }  // namespace weir::launcher

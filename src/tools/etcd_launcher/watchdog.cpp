@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "runtime/os/process.h"
+#include "tools/etcd_launcher/authority_watch.h"
 #include "tools/etcd_launcher/election_timeout.h"
 #include "tools/etcd_launcher/etcd_api.h"
 #include "tools/etcd_launcher/peer_port.h"
@@ -171,6 +172,7 @@ void start_watchdog(const Config& config, Certificates& certificates, bool is_fo
   if (child != 0) return;
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   const tls::Context& tls = certificates.as_client();
+  AuthorityWatch authority_watch(config);
   std::thread([&certificates] { certificates.keep_renewing({}); }).detach();
   EtcdApi api(config, tls);
   std::thread(answer_starting_members, std::cref(config), std::cref(tls)).detach();
@@ -190,6 +192,8 @@ void start_watchdog(const Config& config, Certificates& certificates, bool is_fo
       os::log("etcd_far_apart", config.self.name + " starts again, with more time for elections");
     else if (!is_defragmenting && peer_port_closer.needs_restart(api, config))
       os::log("etcd_closing", config.self.name + " starts again, to ask its peers for certificates too");
+    else if (!is_defragmenting && authority_watch.needs_restart(api))
+      os::log("etcd_authority_changed", config.self.name + " starts again, to read the authority's certificate");
     else
       continue;
     relaunch(member, config);

@@ -13,7 +13,7 @@ namespace weir::launcher {
 ///
 /// The child also speaks for this member when another one starts and wants to compare logs (comparison.h). And once any
 /// member has been moved, it writes where they all run into an etcd that lacks those records. It also gives back
-/// the space of deleted keys if etcd has run out, and renews the certificates.
+/// the space of deleted keys if etcd has run out, and renews the certificates, with a restart for a new authority.
 ///
 /// Call it just before become_etcd(), with no other thread running. The child ends with this process.
 void start_watchdog(const Config& config, Certificates& certificates, bool is_founding);

@@ -86,6 +86,16 @@ public class Driver {
             switch (words[0]) {
                 case "raise" -> client.publisher(name).sequence("n").resumeAfter(number).open().close();
                 case "resume" -> client.session(name).mode(Session.Mode.RESUME).open(delivery -> {}).flush();
+                case "accept" -> {
+                    CountDownLatch taken = new CountDownLatch(number);
+                    try (Session session = client.session(name).acceptGap(1).open(delivery -> {
+                        System.out.println(delivery.event().get("n"));
+                        taken.countDown();
+                    })) {
+                        session.subscribe(7, "n < 0");
+                        taken.await();
+                    }
+                }
                 case "take" -> take(client, name, number, event -> System.out.println(event.get("n")));
                 case "send" -> {
                     try (Publisher publisher = client.publisher("from-java").open()) {
@@ -101,6 +111,16 @@ public class Driver {
                 case "relay" -> {
                     Publisher publisher = client.publisher(name).open();
                     take(client, name, number, event -> publisher.publish(copyOf(event)));
+                }
+                case "enrich" -> {
+                    Publisher publisher = client.publisher(name).open();
+                    byte[] payload = new byte[16_000];
+                    take(client, name, number,
+                         event -> publisher.publish(Event.builder().set("copy", (Long) event.get("n")).payload(payload).build()));
+                }
+                case "exit" -> {
+                    Runtime.getRuntime().addShutdownHook(new Thread(client::close));
+                    take(client, name, 1, event -> System.exit(0));
                 }
                 default -> {
                     Session session = client.session(name).open(delivery -> {});

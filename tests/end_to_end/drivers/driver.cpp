@@ -5,6 +5,7 @@
 #include <iostream>
 #include <latch>
 #include <sstream>
+#include <thread>
 
 namespace {
 
@@ -12,7 +13,8 @@ void report(const weir::Error& outcome) {
   if (outcome.code != weir::Code::ok) std::cout << weir::name_of(outcome.code) << '\n';
 }
 
-void take(const std::string& name, std::int64_t count, const std::function<void(weir::EventView)>& handle) {
+void take(const std::string& name, std::int64_t count, const std::function<void(weir::EventView)>& handle,
+          bool accepts = false) {
   weir::Client client({.servers = {std::getenv("WEIR_SERVER")}, .on_checkpoint = [](weir::Checkpoint) {}});
   std::latch taken(count);
   const auto on_event = [&](const weir::Delivery& delivery) {
@@ -21,7 +23,9 @@ void take(const std::string& name, std::int64_t count, const std::function<void(
     client.confirm(client.checkpoint());
     taken.count_down();
   };
-  weir::Session session = client.session({.name = name, .on_event = on_event});
+  weir::Session session =
+      client.session({.name = name, .on_event = on_event, .accept_gap = accepts, .gap_filters = accepts});
+  if (accepts) session.subscribe(7, "n < 0");
   taken.wait();
   report(session.stop());
 }
@@ -83,8 +87,10 @@ int main(int, char** words) {
     report(client.publisher({.name = name, .sequence = "n", .resume_after = number}).close());
   } else if (step == "resume") {
     report(client.session({.name = name, .mode = weir::OpenMode::resume}).flush());
-  } else if (step == "take") {
-    take(name, number, [](weir::EventView event) { std::cout << std::get<std::int64_t>(*event.find("n")) << '\n'; });
+  } else if (step == "take" || step == "accept") {
+    take(
+        name, number, [](weir::EventView event) { std::cout << std::get<std::int64_t>(*event.find("n")) << '\n'; },
+        step == "accept");
   } else if (step == "send") {
     weir::Publisher publisher = client.publisher({});
     for (std::string line; std::getline(std::cin, line);) publisher.publish(event_of(line));
@@ -99,6 +105,27 @@ int main(int, char** words) {
       publisher.publish(copy.set_payload(event.payload()));
     });
     report(publisher.close());
+  } else if (step == "enrich") {
+    weir::Publisher publisher = client.publisher({.name = name});
+    std::latch taken(number);
+    const auto on_event = [&, payload = std::string(16'000, 'x')](const weir::Delivery& delivery) {
+      publisher.publish(weir::Event().set("copy", *delivery.event.find("n")).set_payload(payload));
+      taken.count_down();
+    };
+    weir::Session session = client.session({.name = name, .on_event = on_event});
+    taken.wait();
+    report(session.close());
+    report(publisher.close());
+  } else if (step == "exit") {
+    static std::latch is_exiting(1);
+    static std::jthread worker;
+    std::atexit([] { is_exiting.count_down(); });
+    worker = std::jthread([&] {
+      weir::Session session = client.session({.name = name, .on_event = [](const weir::Delivery&) { std::exit(0); }});
+      is_exiting.wait();
+      report(session.close());
+    });
+    std::latch(1).wait();
   } else if (step == "abandon") {
     weir::Session session = client.session({.name = name});
     session.subscriptions([](const auto&) {});

@@ -1,6 +1,7 @@
 """The steps of client_rules.py, through the blocking or the asyncio classes, as its first argument says."""
 
 import asyncio
+import atexit
 import inspect
 import sys
 from contextlib import suppress
@@ -31,7 +32,7 @@ def as_bytes(value):
 
 
 async def take():
-    session = kind.Session(name=name)
+    session = kind.Session(name=name, accept_gap=step == "accept" and weir.GapFilters({7: "n < 0"}))
     events = [await done(session.next_event()) for _ in range(number)]
     session.confirm()
     await done(session.close())
@@ -43,7 +44,7 @@ async def main():
         await done(kind.Publisher(name=name, sequence="n", resume_after=number).close())
     elif step == "resume":
         await done(kind.Session(name=name, mode="resume").flush(print))
-    elif step == "take":
+    elif step in ("take", "accept"):
         print(*[event["n"] for event in await take()])
     elif step == "send":
         publisher = kind.Publisher()
@@ -59,6 +60,17 @@ async def main():
         for event in await take():
             await done(publisher.publish(event.attributes, event.payload))
         await done(publisher.close())
+    elif step == "enrich":
+        publisher, session = kind.Publisher(name=name), kind.Session(name=name)
+        for _ in range(number):
+            await done(publisher.publish({"copy": (await done(session.next_event()))["n"]}, bytes(16_000)))
+        await done(session.close())
+        await done(publisher.close())
+    elif step == "exit":
+        session = kind.Session(name=name)
+        atexit.register(lambda: asyncio.run(done(session.close())))
+        await done(session.next_event())
+        sys.exit(0)
     else:
         session = kind.Session(name=name)
         with suppress(TimeoutError):

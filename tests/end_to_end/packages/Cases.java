@@ -1,5 +1,6 @@
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -69,6 +70,11 @@ public class Cases {
         same(delivery.event().get("absent"), null);
         publisher.publish(delivery.event());
         same(got.take().event(), sent);
+        List<?> list = Arrays.asList(text + "\"\\\n", -1L, 1e30, Double.NEGATIVE_INFINITY, false, null, List.of(), Map.of("k", List.of(2.0)));
+        session.subscribe(2, "-1 IN list AND list[7].k[0] = 2").join();
+        publisher.publish(Event.builder().setList("list", list).build());
+        same(got.take().event().get("list"), list);
+        same(thrownBy(() -> Event.builder().setList("list", List.of(Duration.ZERO))).getClass(), IllegalArgumentException.class);
         same(Event.builder().set("side", 'B').set("price", 101.1f).set("whole", 0x1p40f).set("size", 5).build().attributes(),
              Map.of("side", "B", "price", 101.1, "whole", 0x1p40, "size", 5L));
         same(thrownBy(() -> Event.builder().set("half", "\ud83d")).getClass(), IllegalArgumentException.class);
@@ -176,6 +182,52 @@ public class Cases {
         same(List.of(next(), next()), List.of(1L, 6L));
     }
 
+    static void handlersHaveTheLoaderOfTheClientsMaker(Client other) throws Exception {
+        ClassLoader own = new ClassLoader() {};
+        Thread.currentThread().setContextClassLoader(own);
+        try (Client client = Client.connect()) {
+            CompletableFuture<ClassLoader> found = new CompletableFuture<>();
+            client.publisher("").onStatus(status -> found.complete(Thread.currentThread().getContextClassLoader())).open();
+            same(found.join(), own);
+        }
+    }
+
+    static void futuresPublishBeyondTheWindow(Client client) throws Exception {
+        Event large = Event.builder().payload(new byte[500_000]).build();
+        Publisher publisher = client.publisher("").open();
+        List<CompletableFuture<EventId>> saved = new ArrayList<>();
+        CompletableFuture<Void> queued = new CompletableFuture<>();
+        Session session = client.session("").open(delivery -> publisher.publish(numbered(0)).thenRun(() -> {
+            while (saved.size() < 100) saved.add(publisher.publish(large));
+        }).whenComplete((nothing, failure) -> queued.complete(null)));
+        session.subscribe(1, "n = 1").join();
+        publisher.publish(numbered(1));
+        queued.join();
+        same(saved.size(), 100);
+        saved.forEach(CompletableFuture::join);
+    }
+
+    static void closingHasATimeLimit(Client client) throws Exception {
+        CompletableFuture<Void> entered = new CompletableFuture<>();
+        Session session = client.session("stuck").open(delivery -> {
+            entered.complete(null);
+            new CompletableFuture<>().join();
+        });
+        session.subscribe(1, "n = 1").join();
+        client.publisher("").open().publish(numbered(1));
+        entered.join();
+        same(codeOf(() -> client.close(Duration.ofMillis(100))), "Ended unavailable");
+        same(codeOf(session.ended()::join), "Ended unavailable");
+    }
+
+    /** It passes if the JVM ends. */
+    static void aFutureMayExitWhileAHookWaits(Client client) throws Exception {
+        Publisher publisher = client.publisher("").open();
+        Runtime.getRuntime().addShutdownHook(new Thread(publisher::close));
+        publisher.ended().thenRun(() -> System.exit(0));
+        publisher.close();
+    }
+
     static void standby(Client client) throws Exception {
         Publisher live = client.publisher("exchange").sequence("n").open();
         live.publish(numbered(7)).join();
@@ -202,6 +254,14 @@ public class Cases {
         Delivery row = got.take(), left = got.take();
         same(List.of(row.kind(), row.id()), List.of(Delivery.Kind.SNAPSHOT, first));
         same(List.of(left.kind(), left.event().get("symbol")), List.of(Delivery.Kind.LEFT, "AAB"));
+        BlockingQueue<Delivery> days = new LinkedBlockingQueue<>();
+        client.session("").leaves().open(days::add).subscribe(1, "day > 0", Session.Option.LEAVES).join();
+        for (long day = 7; day <= 8; day++) {
+            try (Publisher tape = client.publisher("days").sequence("tick").sequenceEpoch(day).key("day").keyTtl(Duration.ofMillis(200)).open()) {
+                same(tape.publish(Event.builder().set("day", day).set("tick", 1).build()).join(), days.take().id());
+            }
+            same(days.take().kind(), Delivery.Kind.LEFT);
+        }
         client.session("").replayFrom(left.time(), 1).open(got::add).subscribe(1, "symbol = 'AAB'");
         same(next(), 6L);
     }

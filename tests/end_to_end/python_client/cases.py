@@ -25,7 +25,7 @@ from secure_harness import SecureTest
 
 PACKAGE = Path(__file__).resolve().parents[3] / "clients" / "python"
 # The bodies of frames, for tests that play a broker. It may be silent for half an hour.
-WELCOME, OPENED, CLOSE = bytes([32, 1, 97, 0, 255, 255, 127, 0, 1]), bytes([33, 1, 0, 0, 0, 0]), bytes([6, 1, 0])
+WELCOME, OPENED, CLOSE = bytes([32, 1, 97, 0, 255, 255, 127, 0, 2]), bytes([33, 1, 0, 0, 0, 0]), bytes([6, 1, 0])
 
 
 def framed(body):
@@ -83,7 +83,7 @@ class OneCluster(WeirTest):
                 publisher.publish({"topic": topic, "n": n})
 
     def check_that_every_type_arrives_as_it_was_sent(self):
-        attributes = {"kind": "é" * 9, "least": -2**63, "ratio": 2.0, "flag": True}
+        attributes = {"kind": "é" * 9, "least": -2**63, "ratio": 2.0, "flag": True, "list": [1, 2.0, "é\n", None, [True], {"k": []}]}
         with weir.Session(self.server) as session, weir.Publisher(self.server, "types") as publisher:
             session.subscribe(7, "flag = TRUE")
             session.subscribe(9, "ratio = 2")
@@ -93,13 +93,28 @@ class OneCluster(WeirTest):
             self.assertEqual((event.id, event.payload, sorted(event.subscriptions)), (saved, b"\0\xff", [7, 9]))
             self.assertEqual(repr(event.attributes), repr(attributes))
             self.assertRaises(TimeoutError, session.receive, timeout=0)
-            self.assertRaisesRegex(TypeError, "'x.y' is a list", publisher.publish, {"x": {"y": []}})
+            self.assertRaisesRegex(TypeError, r"'x.y\[0\]' is a set", publisher.publish, {"x": {"y": [set()]}})
+            ring = []
+            ring.append(ring)
+            self.assertRaisesRegex(ValueError, "nested too deeply", publisher.publish, {"x": ring})
+            publisher.publish({"flag": True, "legs": (Decimal("1.5"), {"at": (1,)})})
+            self.assertEqual(session.receive(timeout=60)["legs"], [1.5, {"at": [1]}])
             for inexact in Decimal("123456789012.123456789"), Decimal("NaN"), datetime(2027, 1, 8):
                 self.assertRaisesRegex(ValueError, "'x' is", publisher.publish, {"x": inexact})
             at = datetime(1970, 1, 1, 1, 0, 1, 5, timezone(timedelta(hours=1)))
             publisher.publish(attributes | {"none": None, "leg": {"price": Decimal("101.10"), "at": at}})
             self.assertEqual(session.receive(timeout=60).attributes, attributes | {"leg.price": 101.1, "leg.at": 1_000_005_000})
             self.assertRaises(OverflowError, publisher.publish, {"x": 2**63})
+
+    def check_that_epochs_begin_afresh_and_keys_expire(self):
+        with weir.Session(self.server) as session:
+            session.subscribe(1, "topic = 'days'", leaves=True)
+            session.flush(self.fail)
+            for day in 7, 8:
+                with weir.Publisher(self.server, "days", sequence="n", sequence_epoch=day, key="topic", key_ttl=0.2) as publisher:
+                    saved = publisher.wait(publisher.publish({"topic": "days", "n": 1}))
+                self.assertEqual(session.next_event(timeout=PATIENCE).id, saved)
+                self.assertIsInstance(session.receive(timeout=PATIENCE), weir.Left)
 
     def check_that_other_kinds_of_number_arrive_unaltered_or_are_refused(self):
         with weir.Session(self.server) as session, weir.Publisher(self.server) as publisher:
@@ -157,7 +172,7 @@ class OneCluster(WeirTest):
 
     def check_that_an_incomplete_snapshot_is_no_refusal(self):
         with weir.Publisher(self.server, "news", key="ticker") as news, weir.Session(self.server) as session:
-            news.wait(news.publish({"ticker": "AAB", "story": "word " * 100_000}))
+            news.wait(news.publish({"ticker": "AAB", "story": "word " * 100_000 + "profit warning 0"}))
             session.subscribe(1, " OR ".join(f"story LIKE '%profit_warning%{n}%'" for n in range(8)), snapshot=True)
             self.assertRaises(weir.Incomplete, session.next_event, timeout=PATIENCE)
             self.assertEqual(list(session.subscriptions(timeout=PATIENCE)), [1])
@@ -872,6 +887,8 @@ class AcceptingAGap(GapTest):
         self.assertEqual(ended.exception.code, "data_lost")
         with weir.Session(server, "desk", accept_gap=True) as session:
             self.assertEqual(numbers(session, 1), [2])
+        with self.assertRaises(TypeError):
+            weir.Session(server, "desk", accept_gap={1: "n < 0"})
 
 
 if __name__ == "__main__":

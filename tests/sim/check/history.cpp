@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 namespace weir::sim {
 namespace {
 
@@ -17,9 +19,16 @@ std::string Publication::describe() const {
 }
 
 std::string Change::describe() const {
-  constexpr std::string_view kNames[] = {"subscribe", "modify", "unsubscribe"};
+  constexpr std::string_view kNames[] = {"subscribe", "modify", "unsubscribe", "ensure"};
   return fmt::format("{} {} [{}] ({})", kNames[static_cast<int>(op)], id, malformed ? "malformed" : filter.selector(),
                      fate(*this));
+}
+
+bool History::may_have_deleted(const std::string& publisher, LogicalTime after, LogicalTime before) const {
+  const auto found = deletions.find(publisher);
+  return found != deletions.end() && std::ranges::any_of(found->second, [&](const Request& order) {
+           return !order.refused() && order.sent < before && order.answered > after;
+         });
 }
 
 }  // namespace weir::sim

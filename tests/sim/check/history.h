@@ -43,6 +43,9 @@ struct Publication : Request {
   Code deserves = Code::ok;  ///< The refusal that it must get, if any.
   std::uint64_t number = 0;  ///< From its acknowledgement.
   bool is_keyed = false;     ///< By its topic.
+  std::uint64_t sequence_epoch = 0;
+  bool expires = false;
+  LogicalTime old_enough = kNotYet;  ///< When its time to live had passed, counted from when it was sent.
 
   /// A restarted publisher's events follow all of its predecessor's.
   auto order() const { return std::pair(incarnation, serial); }
@@ -115,12 +118,14 @@ struct SessionLife {
 struct History {
   std::deque<Publication> events;
   std::map<std::string, std::deque<Incarnation>> publishers;
+  std::map<std::string, std::deque<Request>> deletions;  ///< The orders to delete each publisher's name.
   std::deque<SessionLife> sessions;
   bool disk_was_full = false;
   bool clock_was_wrong = false;
   LogicalTime kept_since = 0;             ///< Disks were filled until then, so `keep` does not hold for earlier events.
   std::set<std::string> lost_publishers;  ///< The test has destroyed their stream, so they may end with `data_lost`.
-  /// For each time that another program filled a disk: when that began and ended.
+  /// For each time that another program filled a disk: when that began and ended. If the disk turns out to have had
+  /// no stream, it excuses nothing, and its beginning becomes kNotYet.
   std::vector<std::pair<LogicalTime, LogicalTime>> full_disks;
   /// For each time that a broker was short of memory: when that began, and when the broker had seen it end.
   std::vector<std::pair<LogicalTime, LogicalTime>> memory_shortages;
@@ -130,6 +135,8 @@ struct History {
   LogicalTime latest = 0;
 
   LogicalTime now() { return ++latest; }
+  /// Whether a deletion of the publisher's name may have acted between those times.
+  bool may_have_deleted(const std::string& publisher, LogicalTime after, LogicalTime before) const;
 };
 
 }  // namespace weir::sim

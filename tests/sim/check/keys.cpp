@@ -63,7 +63,8 @@ class KeyFollower {
       const Publication* row = last_.contains(key) ? last_[key] : nullptr;
       bool is_possible = row == nullptr;
       for (const Publication* event : events) {
-        const bool explains = event->sent < change_.answered && (row ? event == row : !is_in(*event));
+        const bool explains =
+            event->sent < change_.answered && (row ? event == row : may_be_out(*event, change_.answered));
         is_possible = explains || (is_possible && event->answered > change_.sent);
       }
       if (!is_possible) complain("snapshot", fmt::format("lacks the last value of {} {}", key.first, key.second));
@@ -92,13 +93,39 @@ class KeyFollower {
       const Publication* known = last_.contains(key) && is_in(*last_[key]) ? last_[key] : nullptr;
       bool is_possible = known == nullptr;
       for (const Publication* event : events)
-        is_possible = (known ? event == known : !is_in(*event)) || (is_possible && !published_.certain.contains(event));
+        is_possible = (known ? event == known : may_be_out(*event, kNotYet)) ||
+                      (is_possible && !published_.certain.contains(event));
       if (!is_possible) complain("last_value", fmt::format("ends without that of {} {}", key.first, key.second));
+      if (known && must_go(*known)) complain("expiry", "still has " + known->describe());
     }
   }
 
  private:
   bool is_in(const Publication& event) const { return !event.content.deletes && change_.filter.accepts(event.content); }
+
+  /// Whether its value may have expired, or been deleted with its name, by then.
+  bool may_have_gone(const Publication& event, LogicalTime by) const {
+    return event.old_enough < by || (event.expires && history_.clock_was_wrong) ||
+           history_.may_have_deleted(event.publisher, event.sent, by);
+  }
+  bool may_be_out(const Publication& event, LogicalTime by) const { return !is_in(event) || may_have_gone(event, by); }
+  bool must_go(const Publication& event) const {
+    if (history_.disk_was_full) return false;
+    const auto orders = history_.deletions.find(event.publisher);
+    const auto is_later = [&](const Request& order) { return order.acknowledged() && order.sent > event.answered; };
+    return (event.expires && !history_.clock_was_wrong) ||
+           (orders != history_.deletions.end() && std::ranges::any_of(orders->second, is_later));
+  }
+
+  /// For a leave whose ID is that of no known event.
+  bool has_a_cause(const EventKey& key, LogicalTime at) const {
+    const auto events = published_.by_key.find(key);
+    const auto last = last_.find(key);
+    return events != published_.by_key.end() && std::ranges::any_of(events->second, [&](const Publication* event) {
+             return (last == last_.end() || event->order() >= last->second->order()) && event->sent < at &&
+                    (!published_.certain.contains(event) || (is_in(*event) && may_have_gone(*event, at)));
+           });
+  }
 
   void take(const Leave& leave) {
     const std::string what = fmt::format("{}:{} @{}", leave.publisher, leave.number, leave.at);
@@ -106,6 +133,7 @@ class KeyFollower {
     const EventKey key{leave.publisher, leave.topic};
     const auto found = published_.by_id.find({leave.publisher, leave.number});
     if (found == published_.by_id.end()) {
+      if (!has_a_cause(key, leave.at)) complain("expiry", "was told too soon of " + what);
       last_.erase(key);
       return;
     }

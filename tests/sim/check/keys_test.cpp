@@ -57,6 +57,24 @@ TEST_F(KeyChecker, CatchesAFalseLeaveAndAMissingOne) {
   EXPECT_THAT(broken(), testing::ElementsAre("leaves"));
 }
 
+TEST_F(KeyChecker, CatchesAValueThatExpiresTooSoonOrNever) {
+  history.events[4].expires = true;
+  EXPECT_THAT(broken(), testing::ElementsAre("expiry"));
+  process.leaves.push_back({history.now(), "feed", 6, "oak", {1}});
+  history.events[4].old_enough = history.now();
+  EXPECT_THAT(broken(), testing::ElementsAre("expiry"));
+  process.leaves.back().at = history.now();
+  EXPECT_THAT(broken(), testing::IsEmpty());
+}
+
+TEST_F(KeyChecker, CatchesAValueThatOutlivesItsName) {
+  const LogicalTime sent = history.now();
+  history.deletions["feed"].push_back({sent, history.now()});
+  EXPECT_THAT(broken(), testing::ElementsAre("expiry"));
+  process.leaves.push_back({history.now(), "feed", 6, "oak", {1}});
+  EXPECT_THAT(broken(), testing::IsEmpty());
+}
+
 TEST_F(KeyChecker, CatchesAMissingLastValue) {
   process.receipts.pop_back();
   EXPECT_THAT(broken(), testing::ElementsAre("last_value"));

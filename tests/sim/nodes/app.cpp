@@ -35,6 +35,14 @@ void App::pause_reading(bool paused) {
   }
 }
 
+void App::hold_deliveries(bool holds) {
+  overflow_ = holds ? std::make_shared<bool>() : nullptr;
+  if (alive()) {
+    core_->hold_deliveries_during(overflow_);
+    wake();
+  }
+}
+
 void App::set_confirming(bool confirms) {
   confirms_ = confirms;
   if (confirms && withheld_) post([this, checkpoint = *std::exchange(withheld_, {})] { on_checkpoint(checkpoint); });
@@ -132,7 +140,9 @@ Publisher::Publisher(App& app, std::string name, std::optional<Predicate> advert
     : Actor(app, name, app.history().publishers[name].emplace_back()),
       advertisement_(std::move(advertisement)),
       incarnation_index_(app.history().publishers[name].size() - 1),
-      is_keyed_(!options.key.empty()) {
+      is_keyed_(!options.key.empty()),
+      sequence_epoch_(options.sequence_epoch),
+      key_ttl_(options.key_ttl) {
   options.advertisement = advertisement_ ? advertisement_->selector() : "";
   options.sequence = sequencing == Sequencing::none ? "" : "sequence";
   options.is_standby = sequencing == Sequencing::standby;
@@ -152,6 +162,10 @@ const Publication& Publisher::publish(EventContent content, Then then) {
   if (advertisement_ && !advertisement_->accepts(event.content)) event.deserves = Code::outside_advertisement;
   if (std::isnan(event.content.level)) event.deserves = Code::invalid_event;
   event.is_keyed = is_keyed_;
+  event.sequence_epoch = sequence_epoch_;
+  event.expires = key_ttl_ > 0s;
+  if (event.expires)
+    app_.world().after(key_ttl_, [&event, &history = app_.history()] { event.old_enough = history.now(); });
   sent_.push_back(&event);
   const Tag tag = expect(event, std::move(then));
   app_.world().note(name_, "@{} publishes e{} {}", event.sent, event.serial, event.content.describe());

@@ -84,6 +84,8 @@ class Publisher final : public Actor {
   std::optional<Predicate> advertisement_;
   std::size_t incarnation_index_;
   bool is_keyed_;
+  std::uint64_t sequence_epoch_;
+  Duration key_ttl_;
   std::vector<Publication*> sent_;
 };
 
@@ -136,10 +138,12 @@ class App final : public Process {
   /// Makes the application take up to this long to process what it was given, and so to confirm a checkpoint.
   void set_confirm_delay(Duration delay) { confirm_delay_ = delay; }
   void pause_reading(bool paused);
+  /// Does what a callback's publish() does while the window is full.
+  void hold_deliveries(bool holds);
   /// While this is false, the application goes on reading but confirms no checkpoint.
   void set_confirming(bool confirms);
   /// Whether it is running, and reads and confirms as fast as it can.
-  bool is_attentive() const { return running() && is_reading_ && !reads_slowly() && confirms_; }
+  bool is_attentive() const { return running() && is_reading_ && !overflow_ && !reads_slowly() && confirms_; }
   /// Whether it was started with that broker's address, or any broker has sent it that.
   bool was_told_of(const std::string& address) const { return addresses_told_.contains(address); }
 
@@ -157,6 +161,7 @@ class App final : public Process {
   Checkpoint confirmed_{};
   std::optional<Checkpoint> withheld_;
   bool is_reading_ = true, confirms_ = true;
+  std::shared_ptr<void> overflow_;
   std::deque<Publisher> publishers_;
   std::deque<Subscriber> subscribers_;
   std::unique_ptr<client::Core> core_;

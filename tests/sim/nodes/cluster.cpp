@@ -42,7 +42,6 @@ Machine& Cluster::add_machine(const Member& member) {
   };
   Machine& machine = machines_.emplace_back(network_, etcd_, std::move(options), plan_.flush_time);
   machine.workers = plan_.workers;
-  machine.runtime_lingers = plan_.runtime_lingers;
   if (plan_.disk_bytes) machine.drive().set_capacity(*plan_.disk_bytes);
   return machine;
 }

@@ -18,8 +18,6 @@ struct ClusterPlan {
   /// The brokers of a site that is not listed have a host each.
   std::vector<std::vector<std::uint32_t>> brokers_on_host;
   SimWorkers::Conditions workers;
-  /// Whether brokers' turns and writes linger, as in the server. A story's script decides when things happen instead.
-  bool runtime_lingers = false;
   std::optional<std::uint64_t> disk_bytes;  ///< The size of every broker's disk, if that is small enough to matter.
 };
 

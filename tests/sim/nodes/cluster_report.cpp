@@ -9,7 +9,10 @@ namespace weir::sim {
 namespace json = boost::json;
 
 void ClusterReport::add(const std::string& broker, std::string_view json_report) {
-  const json::object said = json::parse(json_report).as_object();
+  json::monotonic_resource memory(4 *
+                                  json_report.size());  // Tests poll for reports, and allocating is their main cost.
+  const json::value parsed = json::parse(json_report, &memory);
+  const json::object& said = parsed.as_object();
   if (!said.at("ready").as_bool()) unready.push_back(broker);
   if (said.contains("draining") && said.at("draining").as_bool()) draining.insert(broker);
   if (const json::value* revision = said.if_contains("membership_revision"))
@@ -34,6 +37,7 @@ void ClusterReport::add(const std::string& broker, std::string_view json_report)
     rebuilding[broker] = gauges.at("etcd_generation").to_number<std::uint64_t>();
   if (json_report.find("weir rebuild-etcd --without") != json_report.npos)
     short_of_witnesses[broker] = gauges.at("etcd_generation").to_number<std::uint64_t>();
+  has_unsealed_witness |= json_report.find("vouch for nothing") != json_report.npos;
 }
 
 const ClusterReport::Copy* ClusterReport::find(const std::string& log, std::string_view role) const {

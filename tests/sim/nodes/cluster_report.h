@@ -34,6 +34,7 @@ struct ClusterReport {
   std::map<std::string, std::uint64_t> rebuilding;
   /// The same, for those that ask an operator to order a rebuild because too few witnesses answer.
   std::map<std::string, std::uint64_t> short_of_witnesses;
+  bool has_unsealed_witness = false;  ///< Enough would answer, if one of them had not lost its disk.
 
   void add(const std::string& broker, std::string_view json_report);
 

@@ -7,16 +7,23 @@
 namespace weir::sim {
 
 BrokerProcess::BrokerProcess(SimNetwork& network, Host& host, Drive& drive, Etcd& etcd, BrokerOptions options,
-                             SimWorkers::Conditions workers, Duration linger, bool has_address)
-    : Process(network, host, linger), peer_address_(options.self.peer_address), workers_(*this, workers) {
+                             SimWorkers::Conditions workers, bool has_address)
+    : Process(network, host),
+      peer_address_(options.self.peer_address),
+      longest_wake_(workers.longest_delay),
+      random_(world().random("threads").fork()),
+      workers_(*this, workers) {
   if (has_address) {
     network.listen(options.self.peer_address, host, this);
     network.listen(options.self.client_address, host, this);
   }
   options.workers = &workers_;
+  options.lock = this;
   options.read_boot_clock = [this] { return boot_clock(); };
-  drive.mount(
-      [this](std::uint64_t token) { post([this, token] { call_broker([&] { broker_->on_flushed(token); }); }); });
+  drive.mount([this](std::uint64_t token) {
+    flushed_ = token;
+    wake_for_input();
+  });
   call_broker(
       [&] { broker_ = std::make_unique<Broker>(std::move(options), *this, drive, etcd.connect(*this), clock()); });
   wake();
@@ -30,7 +37,90 @@ void BrokerProcess::call_broker(const std::function<void()>& call) {
   }
 }
 
+Instant BrokerProcess::work(const std::function<void()>& task, bool was_woken) {
+  if (has_stopped_ || workers_.count() == 1 || !broker_->is_serving()) return Process::work(task, was_woken);
+  if (is_shard_stuck) {
+    has_news_for_transit_ |= was_woken;
+    take_transit_turn();
+    return transit_due_;
+  }
+  if (has_one_thread || random_.percent(kPercentOfWholeTurns)) {
+    const Instant due = Process::work(task, /*was_woken=*/true);
+    transit_due_ = shard_due_ = due;
+    is_shard_waking_ = false;
+    return due;
+  }
+  has_news_for_transit_ |= was_woken;
+  if (was_woken || has_input([this](ConnectionId id) { return shards_.contains(id); })) wake_shard();
+  const auto is_shard_due = [&] { return task || has_tasks() || shard_due_ <= clock(); };
+  // A starved process runs both its threads whenever it runs at all, so transit does not wait for the next time.
+  if (is_starved() && !broker_->may_take_transit_turn(clock())) take_shard_turn({});
+  if (!is_shard_due() || is_starved() || random_.percent(50)) take_transit_turn();
+  if (is_shard_due()) {
+    take_shard_turn(task);
+    take_transit_turn();
+  }
+  return has_stopped_ ? kNever : std::min(transit_due_, shard_due_);
+}
+
+void BrokerProcess::wake_shard() {
+  if (is_starved()) shard_due_ = {};
+  if (!std::exchange(is_shard_waking_, true))
+    shard_due_ = std::min(shard_due_, clock() + random_.between(Duration{}, longest_wake_));
+}
+
+void BrokerProcess::take_transit_turn() {
+  if (has_stopped_) return;
+  const Choice is_transits = [this](ConnectionId id) { return !shards_.contains(id); };
+  if (!has_news_for_transit_ && !flushed_ && transit_due_ > clock() && !has_input(is_transits)) return;
+  if (!broker_->may_take_transit_turn(clock())) {
+    has_news_for_transit_ = true;
+    transit_due_ = kNever;
+    return wake_shard();
+  }
+  const Turn interrupted = turn_;
+  begin_turn(Turn::transit, clock());
+  if (!std::exchange(has_news_for_transit_, false)) note_only_input();
+  read_sockets(is_transits);
+  transit_due_ = end_turn();
+  turn_ = interrupted;
+  if (!has_stopped_ && broker_->take_news_for_shard()) wake_shard();
+}
+
+void BrokerProcess::take_shard_turn(const std::function<void()>& task) {
+  shard_due_ = kNever;
+  is_shard_waking_ = false;
+  begin_turn(Turn::shard, clock());
+  if (task) task();
+  run_tasks();
+  read_sockets([this](ConnectionId id) { return shards_.contains(id); });
+  const Instant due = end_turn();
+  shard_due_ = std::min(shard_due_, due);
+  has_news_for_transit_ = true;
+}
+
+void BrokerProcess::unlock() {
+  if (!random_.percent(50)) return;
+  advance_clock(1us);
+  has_news_for_transit_ = true;
+  take_transit_turn();
+}
+
+bool BrokerProcess::leaves_unread(ConnectionId connection, Bytes frame) {
+  if (turn_ != Turn::transit || !clients_.contains(connection) || has_stopped_) return false;
+  if (!frame.empty() && broker_->is_for_transit(connection, frame)) return false;
+  shards_.insert(connection);
+  wake_shard();
+  return true;
+}
+
+void BrokerProcess::begin_turn(Turn turn, Instant now) {
+  turn_ = turn;
+  if (!has_stopped_) broker_->begin_turn(turn, now, slowdown(), time_at_work());
+}
+
 Instant BrokerProcess::end_turn() {
+  if (flushed_ && turn_ != Turn::shard) call_broker([this] { broker_->on_flushed(*std::exchange(flushed_, {})); });
   Instant due = kNever;
   call_broker([&] { due = broker_->end_turn(); });
   if (has_stopped_) on_disk_error();
@@ -74,7 +164,10 @@ void BrokerProcess::ask_verbatim(std::string json, std::function<void(std::strin
 }
 
 void BrokerProcess::on_accepted(ConnectionId connection, std::string_view address) {
-  if (address != peer_address_) clients_.insert(connection);
+  if (address != peer_address_) {
+    clients_.insert(connection);
+    shards_.insert(connection);
+  }
   call_broker([&] { broker_->on_accepted(connection, address == peer_address_ ? Port::peer : Port::client); });
 }
 
@@ -120,9 +213,7 @@ void Machine::start() {
     });
   };
   options_.runtime.on_left_behind = [exit = options_.runtime.on_replaced] { exit({}); };
-  const Duration linger = runtime_lingers ? options_.settings[setting::linger] : Duration{};
-  processes_.push_back(
-      std::make_unique<BrokerProcess>(network_, host_, drive_, etcd_, options_, workers, linger, has_address));
+  processes_.push_back(std::make_unique<BrokerProcess>(network_, host_, drive_, etcd_, options_, workers, has_address));
   // As the server does, it exits and tries again a little later.
   process().on_disk_error = [this, life = processes_.size()] {
     network_.world().after({}, [this, life] {

@@ -10,16 +10,22 @@
 namespace weir::sim {
 
 /// One run of the production broker. Its Machine owns it.
-class BrokerProcess final : public Process {
+///
+/// With workers it has two threads, as the server does. The shard then hears of its work only after a random delay, and
+/// transit's turns come before the shard's, after them, or wherever those let go of the lock.
+class BrokerProcess final : public Process, private StateLock {
  public:
   BrokerProcess(SimNetwork& network, Host& host, Drive& drive, Etcd& etcd, BrokerOptions options,
-                SimWorkers::Conditions workers, Duration linger, bool has_address);
+                SimWorkers::Conditions workers, bool has_address);
 
   /// Is called with each frame from a client, just before the broker gets it.
   std::function<void(Bytes frame)> on_client_frame;
 
   /// Is called in the turn in which the broker stops because of a DiskError.
   std::function<void()> on_disk_error;
+
+  /// While the first is set the shard takes no turns. While the second is, all turns are whole.
+  bool is_shard_stuck = false, has_one_thread = false;
 
   SimWorkers& workers() { return workers_; }
 
@@ -37,17 +43,33 @@ class BrokerProcess final : public Process {
   void ask(std::string request, std::function<void(std::string)> done);
 
  private:
-  void begin_turn(Instant now) override {
-    if (!has_stopped_) broker_->begin_turn(now);
-  }
+  /// The server changes between one thread and two as its load does.
+  static constexpr int kPercentOfWholeTurns = 5;
+
+  Instant work(const std::function<void()>& task, bool was_woken) override;
+  void take_transit_turn();
+  void take_shard_turn(const std::function<void()>& task);
+  void wake_shard();
+  void unlock() override;
+  void lock() override {}
+  bool leaves_unread(ConnectionId connection, Bytes frame) override;
+  ConnectionId dial_for_client(std::string_view address) override { return *shards_.insert(dial(address)).first; }
+  void move_to_transit(ConnectionId connection) override { shards_.erase(connection); }
+
+  void begin_turn(Instant now) override { begin_turn(Turn::whole, now); }
+  void begin_turn(Turn turn, Instant now);
   void note_only_input() override {
     if (!has_stopped_) broker_->note_only_input();
   }
   Instant end_turn() override;
+  Duration time_between_turns() const override { return broker_ ? broker_->wait(waits::turn) : Duration{}; }
   void on_accepted(ConnectionId connection, std::string_view address) override;
   void on_frame(ConnectionId connection, Bytes frame) override;
   void on_closed(ConnectionId connection) override;
   void on_killed() override { broker_.reset(); }
+  Port port_of(ConnectionId connection) const override {
+    return clients_.contains(connection) ? Port::client : Port::peer;
+  }
 
   /// Does nothing if the broker has stopped.
   void call_broker(const std::function<void()>& call);
@@ -55,6 +77,13 @@ class BrokerProcess final : public Process {
   std::string peer_address_;
   bool has_stopped_ = false;
   std::set<ConnectionId> clients_;
+  std::set<ConnectionId> shards_;  ///< Those that transit does not read.
+  std::optional<std::uint64_t> flushed_;
+  Turn turn_ = Turn::whole;
+  Instant transit_due_, shard_due_;
+  bool has_news_for_transit_ = false, is_shard_waking_ = false;
+  const Duration longest_wake_;
+  Random random_;
   SimWorkers workers_;
   std::unique_ptr<Broker> broker_;
 };
@@ -75,6 +104,7 @@ class Machine {
   /// A change takes effect at the next start.
   Settings& settings() { return options_.settings; }
   std::uint64_t& folder_identity() { return options_.runtime.folder_identity; }
+  std::uint64_t& drill() { return options_.drill; }
   Host& host() { return host_; }
   Drive& drive() { return drive_; }
   /// The latest process, which may be dead.
@@ -90,7 +120,6 @@ class Machine {
   std::function<void(Bytes frame)> on_client_frame;
   std::vector<std::function<void()>> on_next_memory_reading;
   SimWorkers::Conditions workers;   ///< A change takes effect at the next start.
-  bool runtime_lingers = false;     ///< Likewise.
   std::uint64_t memory_in_use = 0;  ///< The memory use that its processes are told of.
   Duration time_of_day_error{};     ///< How far its time of day is ahead.
   bool gone = false;                ///< Dead for good, or retired: nobody should wait for it.

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "protocol/client_messages.h"
+#include "protocol/client/opening.h"
 
 namespace weir::sim {
 

@@ -47,7 +47,8 @@ std::string take(int file) {
                                .has_small_disks = options.has_small_disks,
                                .forks_etcd = options.forks_etcd,
                                .loses_sites = options.loses_sites,
-                               .uses_keys = options.uses_keys};
+                               .uses_keys = options.uses_keys,
+                               .has_days = options.has_days};
   const Outcome outcome = run(run_options);
   Report report{outcome.violations};
   if (options.twice && run(run_options).digest != outcome.digest)

@@ -12,7 +12,7 @@ struct BatchOptions {
   PlantedBugs planted;
   bool has_small_disks = false;
   bool forks_etcd = false;
-  bool loses_sites = false, uses_keys = false;
+  bool loses_sites = false, uses_keys = false, has_days = false;
 };
 
 struct BatchResult {

@@ -19,6 +19,8 @@ void expect_no_false_alarm(Run& run) {
     const bool is_slow = std::ranges::any_of(run.cluster.machines(), is_crawling);
     return is_slow || run.cluster.report().totals["disk_slow"] ? "a disk is still slow after its fault ended" : "";
   });
+  // So is one about a broker that lags, until it has seen for a moment that it no longer does.
+  if (run.cluster.report().totals["broker_slow"]) run.world.run_for(2 * run.heartbeat_timeout);
   // An alarm about witnesses is true too, until a broker that was left out for its disk is a witness again and the
   // others have heard.
   if (!run.cluster.why_witnesses_are_unsettled().empty() &&
@@ -116,6 +118,11 @@ void finish(Run& run, bool has_broken_link) {
   if (const Duration keep = run.cluster.plan().settings[setting::keep]; keep > 0s) {
     constexpr Duration kMostThatAClockWasAhead = 24h;
     for (Machine* machine : run.cluster.machines()) machine->time_of_day_error = kMostThatAClockWasAhead + keep;
+    // Values from a clock that was ahead expire only now, and `keep` covers their leaves too.
+    if (std::ranges::any_of(run.cluster.history().events, &Publication::expires)) {
+      run.world.run_for(10s);
+      for (Machine* machine : run.cluster.machines()) machine->time_of_day_error += 2 * keep;
+    }
     // Streams look that often for what `keep` no longer covers. A late failback makes a new primary, which looks at
     // once, then writes entries of its own, and looks again only after as long.
     const std::uint64_t takeovers = takeovers_in(run);

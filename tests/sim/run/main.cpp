@@ -63,6 +63,8 @@ int main(int argc, char** argv) {
   app.add_flag("--sites", batch.loses_sites,
                "Use three sites, mostly with copies in two, and lose one in half the rounds");
   app.add_flag("--keys", batch.uses_keys, "Use keys, sequence numbers, snapshots, leaves, conflation and replay too");
+  app.add_flag("--days", batch.has_days,
+               "As --keys, with epochs of sequence numbers, keys that expire and deleted names");
   app.add_flag("--counts", counts, "Print how often each fault and rare path was reached");
   app.add_option("--plant", planted, "Turn on a known bug")->check(CLI::IsMember(kPlantable));
   CLI11_PARSE(app, argc, argv);
@@ -73,7 +75,8 @@ int main(int argc, char** argv) {
                     frames  ? Trace::frames
                     : trace ? Trace::story
                             : Trace::nothing,
-                    batch.planted, batch.has_small_disks, batch.forks_etcd, batch.loses_sites, batch.uses_keys});
+                    batch.planted, batch.has_small_disks, batch.forks_etcd, batch.loses_sites, batch.uses_keys,
+                    batch.has_days});
   if (std::sscanf(seeds.c_str(), "%lu..%lu", &batch.first_seed, &batch.last_seed) != 2)
     return app.exit(CLI::ValidationError("--seeds", "expected FIRST..LAST"));
   return run_many(batch, counts);

@@ -3,6 +3,7 @@
 #include <boost/json.hpp>
 
 #include "core/cluster/settings.h"
+#include "tests/sim/nodes/journal_contents.h"
 #include "tests/sim/nodes/stranding.h"
 
 namespace weir::sim {
@@ -23,7 +24,8 @@ Nemesis::Nemesis(Cluster& cluster, Workload& workload)
       KIND(drain_briefly, 1),      KIND(cut_anyhow, 4),        KIND(stall_links, 4),
       KIND(back_up_disk, 1),       KIND(hung_disk, 3),         KIND(crawling_disk, 2),
       KIND(all_disks_stall, 1),    KIND(stop_confirming, 2),   KIND(rebuild_etcd, 1),
-      KIND(short_of_memory, 2),    KIND(strand_opens, 4),
+      KIND(short_of_memory, 2),    KIND(strand_opens, 4),      KIND(starve_broker, 3),
+      KIND(slow_writes, 3),
   };
 #undef KIND
   const unsigned share = random("share_of_kinds").one_of({20, 50, 100});
@@ -256,6 +258,18 @@ Nemesis::Undo Nemesis::pause_broker() {
   return [&process] { process.resume(); };
 }
 
+Nemesis::Undo Nemesis::starve_broker() {
+  Process& process = victim().process();
+  process.starve(random("starve_broker").between(50ms, cluster_.plan().settings[setting::heartbeat_timeout]));
+  return [&process] { process.starve({}); };
+}
+
+Nemesis::Undo Nemesis::slow_writes() {
+  Process& process = victim().process();
+  process.set_writing_time(random("slow_writes").scaled(1us, 1ms));
+  return [&process] { process.set_writing_time({}); };
+}
+
 Nemesis::Undo Nemesis::jump_clock() {
   (random("jump_clock").percent(80) ? static_cast<Process&>(victim().process()) : *client_host().app)
       .jump_clock(random("jump_clock").scaled(100ms, 1h));
@@ -433,6 +447,11 @@ Nemesis::Undo Nemesis::all_disks_stall() {
   };
 }
 
+bool Nemesis::has_a_stream(const Drive& drive) const {
+  return std::ranges::any_of(
+      records_on(drive), [&](const StoredRecord& record) { return raw(record.log) < cluster_.plan().shape.streams; });
+}
+
 Nemesis::Undo Nemesis::full_disk() {
   Drive& drive = victim().drive();
   History& history = cluster_.history();
@@ -441,9 +460,10 @@ Nemesis::Undo Nemesis::full_disk() {
   drive.set_full(true);
   // Half of the time no byte is left, and flushes wait.
   if (random("full_disk").percent(50)) drive.set_free(0);
-  return [&drive, &history, index = history.full_disks.size() - 1] {
+  return [this, &drive, &history, index = history.full_disks.size() - 1, had_a_stream = has_a_stream(drive)] {
     drive.set_full(false);
     history.full_disks[index].second = history.latest;
+    if (!had_a_stream && !has_a_stream(drive)) history.full_disks[index].first = kNotYet;
   };
 }
 
@@ -525,6 +545,10 @@ Nemesis::Undo Nemesis::pause_app() {
 
 Nemesis::Undo Nemesis::stop_reading() {
   App& app = *client_host().app;
+  if (random("hold_deliveries").percent(50)) {
+    app.hold_deliveries(true);
+    return [&app] { app.hold_deliveries(false); };
+  }
   app.pause_reading(true);
   return [&app] { app.pause_reading(false); };
 }

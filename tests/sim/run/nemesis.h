@@ -47,6 +47,7 @@ class Nemesis {
   Undo crash_broker();
   Undo power_cut();
   Undo pause_broker();
+  Undo starve_broker();
   Undo isolate_broker();
   Undo cut_pair();
   Undo cut_site();
@@ -58,6 +59,7 @@ class Nemesis {
   Undo delay_host();
   Undo jump_clock();
   Undo skew_clock();
+  Undo slow_writes();
   Undo slow_disk();
   Undo hung_disk();
   Undo crawling_disk();
@@ -79,6 +81,8 @@ class Nemesis {
   Undo usurp_name();
   Undo erase_session();
   Undo drain_briefly();
+
+  bool has_a_stream(const Drive& drive) const;
 
   Cluster& cluster_;
   Workload& workload_;

@@ -2,8 +2,8 @@
 
 #include "core/broker/clients/settings.h"
 #include "core/cluster/settings.h"
-#include "core/edge/backup/settings.h"
 #include "core/edge/sessions/settings.h"
+#include "core/edge/warm_index/settings.h"
 #include "core/flow/settings.h"
 #include "core/log/journal/space_budget.h"
 #include "core/log/settings.h"
@@ -47,14 +47,16 @@ Settings draw_settings(World& world) {
   settings[setting::failback_delay] = random("failback_delay").scaled(200ms, 1500ms);
   settings[setting::slow_disk] = random("slow_disk").scaled(20ms, 200ms);
   settings[setting::linger] = random("linger").scaled(25us, 2500us);
+  // The simulated loads are light, so brokers would otherwise always be idle.
+  settings[setting::idle_work] = random("always_busy").percent(50) ? 0 : random("idle_work").scaled(20, 20'000);
   settings[setting::checkpoint] = random("checkpoint").scaled(10ms, 300ms);
   settings[setting::watermark_interval] = random("watermark_interval").scaled(100ms, 1s);
   settings[setting::session_limit] =
       random("session_limit").percent(10) ? random("session_limit").scaled(300ms, 3s) : kNoTimeLimit;
 
   settings[setting::flood_sample_events] = random("flood_sample_events").one_of({1u, 1u, 10u, 4000u});
-  if (random("relay_work").percent(70)) settings[setting::relay_work] = random("relay_work").scaled(10ns, 30us);
   settings[setting::relay_fanout] = random("relay_fanout").one_of({0, 2, 2, 3, 3, 40, 40});
+  settings[setting::relay_percent] = random("relay_percent").one_of({67, 1000});
 
   const auto shrink = [&](std::string_view name, std::uint64_t& bytes, std::int64_t least) {
     if (random(name).percent(70)) bytes = random(name).scaled(least, 64 * least);
@@ -94,7 +96,6 @@ ClusterPlan draw_plan(World& world, bool has_three_sites) {
   plan.network.jitter = random("jitter").scaled(10us, 5ms);
   plan.network.window_bytes = random("window_bytes").scaled(2 << 10, 256 << 10);
   plan.flush_time = random("flush_time").scaled(200us, 10ms);
-  plan.runtime_lingers = random("runtime_lingers").percent(75);
   plan.workers = {random("workers").one_of({1u, 2u, 3u, 4u, 8u}), random("workers").scaled(20us, 10ms),
                   random("workers").one_of<Duration>({1ns, 1ns, 1us, 100us})};
   plan.network.handshakes = random("handshakes").one_of({0, 1});

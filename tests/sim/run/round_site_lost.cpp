@@ -26,6 +26,7 @@ std::function<void()> take_away(Run& run, const std::vector<Machine*>& lost, boo
   for (Machine* machine : lost) {
     machine->crash(Crash::power_cut);
     if (how == 3) machine->drive().damage(random.one_of({Damage::emptied, Damage::rolled_back}));
+    if (how == 3 && run.world.random("round.site_lost.copied").percent(50)) machine->drive().copy_files();
   }
   return [lost] {
     for (Machine* machine : lost) machine->start();

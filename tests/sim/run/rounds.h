@@ -7,6 +7,7 @@ namespace weir::sim {
 // Each round has a file, round_NAME.cpp, which says what it does. run.cpp chooses among them.
 
 bool overload(Run& run);
+bool overload_edges(Run& run);
 bool test_status(Run& run);
 void damage_disk(Run& run);
 void damage_both_holders(Run& run);

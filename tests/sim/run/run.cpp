@@ -92,6 +92,7 @@ Violations play(Run& run, const RunOptions& options) {
     if (!run.recover()) break;
     run.has_lost_one_of_two_hosts = false;  // The witnesses have been replaced, so the operator has no more to do.
     if (run.world.random("run.overload").percent(12) && !overload(run)) break;
+    if (run.world.random("run.overload_edges").percent(8) && !overload_edges(run)) break;
     if (run.world.random("run.status").percent(15) && !test_status(run)) break;
     if (run.world.random("run.silent_client")
             .percent(run.cluster.plan().settings[setting::session_limit] != kNoTimeLimit ? 25 : 1) &&
@@ -127,12 +128,12 @@ Outcome run(const RunOptions& options) {
   ClusterPlan plan = draw_plan(world, /*has_three_sites=*/options.loses_sites);
   plan.settings.planted = options.planted;
   if (options.has_small_disks) shrink_disks(world, plan);
-  if (options.uses_keys && world.random("run.keep").percent(40) && !has_little_room(plan))
-    plan.settings[setting::keep] = 1h;
+  const bool uses_keys = options.uses_keys || options.has_days;
+  if (uses_keys && world.random("run.keep").percent(40) && !has_little_room(plan)) plan.settings[setting::keep] = 1h;
   world.note("plan", "{}", describe(plan));
   for (const auto& sizes : plan.brokers_on_host)
     world.note("plan", "a site's hosts have {} brokers in turn", fmt::join(sizes, ", "));
-  Run state(world, std::move(plan), options.uses_keys);
+  Run state(world, std::move(plan), uses_keys, options.has_days);
   Violations violations = play(state, options);
   return {std::move(violations), world.counts(), world.digest()};
 }

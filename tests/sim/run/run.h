@@ -14,6 +14,7 @@ struct RunOptions {
   bool forks_etcd = false;   ///< In every round.
   bool loses_sites = false;  ///< In half of the rounds.
   bool uses_keys = false;    ///< Clients also use keys, sequence numbers, snapshots, leaves, conflation and replay.
+  bool has_days = false;     ///< All that, and epochs of sequence numbers, keys that expire and deleted names.
 };
 
 struct Outcome {

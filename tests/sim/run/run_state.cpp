@@ -113,12 +113,14 @@ bool Run::waiting_publishers_were_told_to_await_room(LogicalTime sent_by) {
 
 void Run::give_up_dead_brokers(const ClusterReport& report) {
   const std::vector<std::string> dead = cluster.dead_for_good();
-  const auto& waiting =
-      report.rebuilding.empty() && has_lost_one_of_two_hosts ? report.short_of_witnesses : report.rebuilding;
+  const bool needs_the_dead = has_lost_one_of_two_hosts || report.has_unsealed_witness;
+  const auto& waiting = report.rebuilding.empty() && needs_the_dead ? report.short_of_witnesses : report.rebuilding;
   if (waiting.empty() || dead.empty()) return;
-  const auto& [broker, generation] = *waiting.begin();
-  cluster.ask(cluster.machine(broker), fmt::format(R"({{"op":"rebuild","replace":{},"without":["{}"]}})", generation,
-                                                   fmt::join(dead, R"(",")")));
+  for (const auto& [broker, generation] : waiting) {
+    const std::string order =
+        fmt::format(R"({{"op":"rebuild","replace":{},"without":["{}"]}})", generation, fmt::join(dead, R"(",")"));
+    if (cluster.ask(cluster.machine(broker), order).find("ask another") == std::string::npos) return;
+  }
 }
 
 bool Run::filters_keep_copies_together(const ClusterReport& report) {

@@ -14,8 +14,8 @@ constexpr Duration kPatience = 30s;
 /// faults that it adds loses saved data.
 class Run {
  public:
-  Run(World& its_world, ClusterPlan plan, bool uses_keys = false)
-      : world(its_world), cluster(world, std::move(plan)), workload(cluster, uses_keys) {}
+  Run(World& its_world, ClusterPlan plan, bool uses_keys = false, bool has_days = false)
+      : world(its_world), cluster(world, std::move(plan)), workload(cluster, uses_keys, has_days) {}
 
   Machine& any_machine() { return *world.random("run.machine").pick(cluster.machines()); }
   Crash any_crash() { return world.random("run.crash").one_of({Crash::killed, Crash::power_cut}); }
@@ -55,7 +55,7 @@ class Run {
  private:
   /// A rebuild of etcd waits for every broker, until an operator names those that are dead for good. Status also asks
   /// for that if half of the witnesses have gone and contact with etcd was interrupted before they were replaced. That
-  /// is allowed only if one of two hosts was lost.
+  /// is allowed only if one of two hosts was lost, or a further witness has lost its disk.
   void give_up_dead_brokers(const ClusterReport& report);
   /// Whether each log with both copies on one host fits on no other, because of its own filters or those stored there.
   bool filters_keep_copies_together(const ClusterReport& report);

@@ -52,6 +52,12 @@ TEST(Simulation, RepeatsItselfToTheByte) {
   run_batch(options, fail);
 }
 
+class PlantedBug : public testing::Test {
+#ifdef WEIR_SANITIZED
+  void SetUp() override { GTEST_SKIP() << "the search passes over every crash, a sanitizer's report included"; }
+#endif
+};
+
 /// A planted bug may break other promises first, so this looks on until it finds a loss.
 bool loses_an_event(PlantedBugs planted) {
   BatchOptions options = seeds(1, 5000);
@@ -63,21 +69,21 @@ bool loses_an_event(PlantedBugs planted) {
   return lost;
 }
 
-TEST(PlantedBug, AcknowledgingACoveredChangeLocallyLosesAnEvent) {
+TEST_F(PlantedBug, AcknowledgingACoveredChangeLocallyLosesAnEvent) {
   EXPECT_TRUE(loses_an_event({.acknowledge_covered_change_locally = true}));
 }
 
-TEST(PlantedBug, NarrowingBeforeTheSwapLosesAnEvent) { EXPECT_TRUE(loses_an_event({.narrow_before_swap = true})); }
+TEST_F(PlantedBug, NarrowingBeforeTheSwapLosesAnEvent) { EXPECT_TRUE(loses_an_event({.narrow_before_swap = true})); }
 
-TEST(PlantedBug, AnsweringAFenceWithoutTheBackupLosesAnEvent) {
+TEST_F(PlantedBug, AnsweringAFenceWithoutTheBackupLosesAnEvent) {
   EXPECT_TRUE(loses_an_event({.answer_fence_without_backup = true}));
 }
 
-TEST(PlantedBug, AcknowledgingWithOneCopyLosesAnEvent) {
+TEST_F(PlantedBug, AcknowledgingWithOneCopyLosesAnEvent) {
   EXPECT_TRUE(loses_an_event({.acknowledge_with_one_copy = true}));
 }
 
-TEST(PlantedBug, ConfirmingAWriteToEtcdWithoutTheWitnessesLosesAnEvent) {
+TEST_F(PlantedBug, ConfirmingAWriteToEtcdWithoutTheWitnessesLosesAnEvent) {
   EXPECT_TRUE(loses_an_event({.confirm_writes_alone = true}));
 }
 

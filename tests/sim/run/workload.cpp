@@ -1,5 +1,6 @@
 #include "tests/sim/run/workload.h"
 
+#include "tests/sim/nodes/publisher_deletion.h"
 #include "tests/sim/run/content.h"
 #include "tests/sim/run/plan.h"
 
@@ -18,8 +19,11 @@ constexpr SubscriptionId kStandingIds = 5, kFloodId = kStandingIds + 1;
 
 }  // namespace
 
-Workload::Workload(Cluster& cluster, bool uses_keys)
-    : cluster_(cluster), uses_keys_(uses_keys), advertising_percent_(random("advertising").one_of({0, 50, 100})) {
+Workload::Workload(Cluster& cluster, bool uses_keys, bool has_days)
+    : cluster_(cluster),
+      uses_keys_(uses_keys),
+      has_days_(has_days),
+      advertising_percent_(random("advertising").one_of({0, 50, 100})) {
   for (auto client_hosts = random("hosts").between(2, 4); client_hosts > 0; --client_hosts)
     client_hosts_.push_back({&cluster.network().add_host(fmt::format("host{}", client_hosts),
                                                          random("sites").below(cluster.plan().shape.sites))});
@@ -35,6 +39,10 @@ Workload::Workload(Cluster& cluster, bool uses_keys)
   repeat(random("change_some.pace").scaled(30ms, 500ms), &Workload::change_some);
   repeat(random("race.pace").scaled(100ms, 1s), &Workload::race);
   if (cluster.plan().settings[setting::keep] > 0s) repeat(200ms, &Workload::mark_a_start);
+  if (has_days) {
+    repeat(random("days").scaled(200ms, 2s), &Workload::end_a_day);
+    repeat(random("days").scaled(5ms, 100ms), &Workload::begin_days);
+  }
   if (random("bulk").percent(4))
     cluster.world().after(random("bulk").scaled(10ms, 2s),
                           [this] { subscribe_in_bulk(random("bulk").pick(sessions_)); });
@@ -87,14 +95,56 @@ void Workload::add_names() {
   revive();
 }
 
+bool Workload::is_established(const PublisherSlot& slot) {
+  const auto& earlier = cluster_.history().publishers[slot.name];
+  const auto has_opened = [](const Incarnation& process) { return process.opened != kNotYet; };
+  const auto is_opening = [](const Incarnation& process) {
+    return process.opened == kNotYet && process.left == kNotYet;
+  };
+  return std::ranges::any_of(earlier, has_opened) && std::ranges::none_of(earlier, is_opening);
+}
+
+/// Now and then a process of the day before starts late.
+std::uint64_t Workload::choose_epoch(PublisherSlot& slot) {
+  const bool was_deleted = slot.publisher && slot.publisher->ending() == Code::data_lost;
+  if (!was_deleted && !is_established(slot)) return slot.sequence_epoch;
+  if (!was_deleted && slot.sequence_epoch > 0 && random("days").percent(15)) return slot.sequence_epoch - 1;
+  if (was_deleted || random("days").percent(40)) {
+    cluster_.world().count("workload.new_epochs");
+    ++slot.sequence_epoch;
+    slot.last_sequence = 0;
+  }
+  return slot.sequence_epoch;
+}
+
+void Workload::begin_days() {
+  for (PublisherSlot& slot : publishers_)
+    if (slot.publisher->ending() && slot.client_host->app->alive()) open(slot);
+}
+
+void Workload::end_a_day() {
+  PublisherSlot& slot = random("days").pick(publishers_);
+  if (days_to_end_ == 0 || !is_established(slot)) return;
+  --days_to_end_;
+  // A name whose values cannot expire for want of room could not be opened again.
+  if (random("days").percent(40) && !cluster_.history().disk_was_full && !has_little_room(cluster_.plan())) {
+    if (slot.last_sequence) cluster_.history().lost_publishers.insert(slot.name);
+    return delete_publisher(cluster_, slot.name);
+  }
+  if (slot.publisher->active()) slot.publisher->close();
+}
+
 void Workload::open(PublisherSlot& slot) {
   const bool advertises = random("open").percent(advertising_percent_);
   if (uses_keys_ && !slot.publisher) {
     slot.is_keyed = random("keys").percent(80);
     if (random("keys").percent(40)) slot.last_sequence = 0;
+    if (has_days_ && slot.is_keyed && random("days").percent(60)) slot.key_ttl = 1ms * random("days").scaled(5, 3000);
   }
   Sequencing sequencing = Sequencing::none;
   PublisherOptions options{.key = slot.is_keyed ? "topic" : ""};
+  options.key_ttl = slot.key_ttl;
+  if (has_days_ && slot.last_sequence) options.sequence_epoch = choose_epoch(slot);
   if (slot.last_sequence) {
     const auto& earlier = cluster_.history().publishers[slot.name];
     const bool stands_by = std::ranges::count(earlier, kNotYet, &Incarnation::left) == 0 && random("keys").percent(50);
@@ -113,6 +163,7 @@ void Workload::open(Session& session) {
 }
 
 void Workload::note_idle_applications() {
+  days_to_end_ = kDaysInARound;
   const std::vector<Socket*> sockets = cluster_.network().open_sockets();
   for (ClientHost& client_host : client_hosts_)
     client_host.was_idle = std::ranges::count(sockets, client_host.app, &Socket::owner) == 0;
@@ -346,6 +397,13 @@ void Workload::overload_one() {
     world.after(random("overload_one").between(lasts / 2, lasts), [this] {
       if (running_) reopen_one();
     });
+}
+
+void Workload::flood_all(std::int64_t events, std::size_t payload_bytes, Duration lasts) {
+  for (Session& session : sessions_) change(session, ChangeOp::subscribe, kFloodId, topic_is("flood"));
+  for (std::int64_t event = 0; event < events; ++event)
+    cluster_.world().after(lasts * event / events,
+                           [=, this] { publish({.topic = "flood", .payload_bytes = payload_bytes}, [] {}); });
 }
 
 void Workload::change_some() {

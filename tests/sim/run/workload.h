@@ -17,7 +17,7 @@ class Workload {
     bool was_idle = false;  ///< The application had no connection when this round began.
   };
 
-  explicit Workload(Cluster& cluster, bool uses_keys = false);
+  explicit Workload(Cluster& cluster, bool uses_keys = false, bool has_days = false);
 
   void set_running(bool running) { running_ = running; }
   std::deque<ClientHost>& client_hosts() { return client_hosts_; }
@@ -48,6 +48,8 @@ class Workload {
   void erase_one();
   /// For a while, one application is sent more than it can read, so that its sessions fall behind.
   void overload_one();
+  /// Every session takes a flood of so many events, which are published evenly over that time if there is room.
+  void flood_all(std::int64_t events, std::size_t payload_bytes, Duration lasts);
   /// Asks to remove every subscription that may exist. Returns false once none can.
   bool unsubscribe_all();
 
@@ -61,6 +63,8 @@ class Workload {
     Publisher* publisher = nullptr;
     bool is_keyed = false;
     std::optional<std::int64_t> last_sequence;  ///< If it numbers its events.
+    std::uint64_t sequence_epoch = 0;
+    std::chrono::milliseconds key_ttl{};
   };
   /// A session, and its current subscriber.
   struct Session {
@@ -78,6 +82,13 @@ class Workload {
   void open(PublisherSlot& slot);
   void open(Session& session);
   void mark_a_start();
+  /// Whether no process could still be opening the name with the `resume_after` of its first day.
+  bool is_established(const PublisherSlot& slot);
+  std::uint64_t choose_epoch(PublisherSlot& slot);
+  /// A feed closes for the night, or an operator deletes a name.
+  void end_a_day();
+  /// Each publisher that has ended gets a successor.
+  void begin_days();
   EventContent content_for(PublisherSlot& slot, EventContent content);
   Session* free_session();
   /// Keeps each session's `time_at_fault` up to date from now on.
@@ -96,8 +107,11 @@ class Workload {
   std::pair<Predicate, EventContent> private_pair();
 
   Cluster& cluster_;
-  const bool uses_keys_;
+  const bool uses_keys_, has_days_;
   bool running_ = false;
+  /// With no end to them, there might never be a moment at which every publisher is present.
+  static constexpr int kDaysInARound = 6;
+  int days_to_end_ = kDaysInARound;
   std::int64_t bulk_filters_ = 0;
   unsigned advertising_percent_;
   std::int64_t next_private_ = 100;

@@ -40,7 +40,7 @@ TEST(BriefProcesses, ThatConflateAreSentCheckpointsBeyondWhatTheirBookmarkCovers
   const auto open = [&](std::uint64_t instance, std::uint32_t conflate_ms) {
     wire::Open request{.role = wire::Role::subscriber, .name = "desk", .instance = instance};
     request.conflate_ms = conflate_ms;
-    request.wants_sources = request.takes_receipts = true;
+    request.wants_sources = true;
     RawConnection& connection = secure.connect("acme");
     connection.withhold_confirmations();
     const RawChannel channel = secure.open("acme", connection, request);
@@ -76,7 +76,7 @@ TEST(BriefProcesses, ThatConflateAreSentCheckpointsBeyondWhatTheirBookmarkCovers
   EXPECT_EQ(std::ranges::count_if(third.connection->frames(), is_delivery), 1);
 }
 
-TEST(BriefProcesses, OfAReleasedClientAreSentNothingThatALongBookmarkCovers) {
+TEST(BriefProcesses, ThatConflateAreSentNothingThatALongBookmarkCovers) {
   SecureCluster secure;
   secure.add_tenant("acme");
   RawChannel feed = secure.open("acme", secure.connect("acme"), wire::Role::publisher, "feed");
@@ -95,8 +95,9 @@ TEST(BriefProcesses, OfAReleasedClientAreSentNothingThatALongBookmarkCovers) {
   }
   secure.world().run_for(1s);
 
-  const RawChannel next =
-      secure.open("acme", secure.connect("acme"), {.role = wire::Role::subscriber, .name = "desk", .instance = 2});
+  const wire::Open conflating{
+      .role = wire::Role::subscriber, .name = "desk", .instance = 2, .wants_sources = true, .conflate_ms = 10};
+  const RawChannel next = secure.open("acme", secure.connect("acme"), conflating);
   secure.world().run_for(2s);
   std::string sent;
   for (const std::string& frame : next.connection->frames()) sent += frame;

@@ -71,13 +71,13 @@ TEST_F(ABurstToManySessions, OfLargeEventsStillMakesAReaderWaitForThoseThatStall
   secure.world().run_for(2s);
   std::size_t bytes = 0;
   for (const std::string& frame : desks.back().connection->frames()) bytes += frame.size();
-  EXPECTED_TO_FAIL(EXPECT_GT(bytes, 2'000'000u));
+  EXPECTED_TO_FAIL(EXPECT_GT(bytes, 2'000'000u), "actual: [0-9]{1,4} vs");
 }
 
 TEST_F(ABurstToManySessions, OfLargeEventsStillDisconnectsReadersThatStall) {
   publish_two_megabytes(2);
   secure.world().run_for(30s);
-  EXPECTED_TO_FAIL(EXPECT_EQ(notices["client_refused"], 0));
+  EXPECTED_TO_FAIL(EXPECT_EQ(notices["client_refused"], 0), "Which is: [1-9]");
 }
 
 }  // namespace

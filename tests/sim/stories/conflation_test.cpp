@@ -2,7 +2,6 @@
 
 #include "core/edge/sessions/settings.h"
 #include "tests/sim/stories/keyed_story.h"
-#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -125,7 +124,7 @@ TEST_F(Conflating, ACloseAfterAQueueHasOverflowedLeavesNoRepeats) {
   EXPECT_EQ(received, serials);
 }
 
-TEST_F(Conflating, ACloseStillWaitsForAWholeBacklogOfDifferentKeys) {
+TEST_F(Conflating, ACloseDoesNotWaitForAWholeBacklogOfDifferentKeys) {
   plan.settings[setting::client_backlog_bytes] = 64 << 10;
   begin();
   Subscriber& first = screen(200ms);
@@ -138,12 +137,13 @@ TEST_F(Conflating, ACloseStillWaitsForAWholeBacklogOfDifferentKeys) {
   ASSERT_LT(second.received().size(), owed / 4);
   second.close();
   EXPECT_EQ(ending_of(second), Code::closed);
-  EXPECTED_TO_FAIL(EXPECT_LT(second.received().size(), owed / 2));
-  successor(second);
+  EXPECT_LT(second.received().size(), owed / 2);
+  Subscriber& third = successor(second);
   pass(20s);
+  EXPECT_EQ(second.received().size() + third.received().size(), owed);
 }
 
-TEST_F(Conflating, ACloseAfterAnOverflowStillWaitsForTheReplayOfAFewKeys) {
+TEST_F(Conflating, ACloseAfterAnOverflowDoesNotWaitForTheReplayOfAFewKeys) {
   plan.settings[setting::client_backlog_bytes] = 64 << 10;
   begin();
   Subscriber& first = screen(200ms);
@@ -165,7 +165,7 @@ TEST_F(Conflating, ACloseAfterAnOverflowStillWaitsForTheReplayOfAFewKeys) {
   ASSERT_THAT(last.received(), testing::Not(testing::IsEmpty()));
   last.close();
   EXPECT_EQ(ending_of(last), Code::closed);
-  EXPECTED_TO_FAIL(EXPECT_LT(replayed(), updates));
+  EXPECT_LT(replayed(), updates);
   successor(last);
   pass(20s);
 }

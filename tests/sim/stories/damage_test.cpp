@@ -314,7 +314,7 @@ TEST_F(TheLastEntry, PassesForATornWriteIfItsEndIsErasedOnBothHoldersButThatIsLo
   cluster->on_notice = {};
   EXPECT_EQ(notices, 1);
   // This is a known issue.
-  EXPECTED_TO_FAIL(EXPECT_FALSE(status_of(*cluster, 1s).healthy()));
+  EXPECTED_TO_FAIL(EXPECT_FALSE(status_of(*cluster, 1s).healthy()), "Actual: true");
 }
 
 TEST_F(DamagedDisk, AFormerHolderWhoseCopyLeadsToNoHeadStillSuppliesItsEntries) {
@@ -351,7 +351,7 @@ TEST_F(DamagedDisk, StatusLearnsOfAFlippedBitOnlyWhenItIsNextRead) {
   store_events();
   primary().drive().hang_reads(true);  // So there is no repair.
   spoil_event(backup(), 10);
-  EXPECTED_TO_FAIL(EXPECT_FALSE(cluster->report().find(kStream, "backup")->complete));
+  EXPECTED_TO_FAIL(EXPECT_FALSE(cluster->report().find(kStream, "backup")->complete), "Actual: true");
   pass(11s);
   EXPECT_FALSE(cluster->report().find(kStream, "backup")->complete);
   primary().drive().hang_reads(false);
@@ -710,7 +710,7 @@ TEST_F(OpenPublishers, AreStillAllToldIfNoEventFollowsTheLostEntry) {
   pass(2s);
   cluster->history().lost_publishers.insert("other");
   give_up_sixth_event();
-  EXPECTED_TO_FAIL(EXPECT_FALSE(other.ending()));
+  EXPECTED_TO_FAIL(EXPECT_FALSE(other.ending()) << name_of(*other.ending()), "data_lost");
   excuse_data_lost_of_publishers();
 }
 
@@ -721,7 +721,7 @@ TEST_F(OpenPublishers, AreStillToldIfTheyHaveSentNothingSinceTheLostEntry) {
   publish_bulk(*feed, "red", 10);
   cluster->history().lost_publishers.insert("idle");
   give_up_sixth_event();
-  EXPECTED_TO_FAIL(EXPECT_FALSE(idle.ending()));
+  EXPECTED_TO_FAIL(EXPECT_FALSE(idle.ending()) << name_of(*idle.ending()), "data_lost");
   excuse_data_lost_of_publishers();
 }
 

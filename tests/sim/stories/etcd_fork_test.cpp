@@ -247,33 +247,56 @@ TEST_P(FiveStoppedBrokers, DoNotYetStartWithoutASiteOfTwo) {
   for (const char* name : {"b1", "b2", "c1"}) broker(name).start();
   pass(5s);
   const std::string membership = cluster->ask(broker("b1"), R"({"op":"membership"})");
-  EXPECTED_TO_FAIL(EXPECT_THAT(membership, testing::HasSubstr(R"("members")")));
+  EXPECTED_TO_FAIL(EXPECT_THAT(membership, testing::HasSubstr(R"("members")")), "too few brokers answer");
   for (Machine* machine : cluster->machines()) machine->start();
 }
 
 INSTANTIATE_TEST_SUITE_P(Clusters, FiveStoppedBrokers, testing::Values(Sites{2, 2, 1}));
 
-using EtcdAndOneOfThreeWitnessesGoBack = ForkedEtcd;
+using TwoStoppedBrokersOfThree = ForkedEtcd;
 
-/// This shows a known issue. To the two that are left, it looks like a restart beside a dead broker.
-TEST_P(EtcdAndOneOfThreeWitnessesGoBack, IsNotYetNoticedWhileTheOneThatKnowsBetterIsDown) {
-  const auto is_a3_draining = [&] {
-    return cluster->ask(broker("a1"), R"({"op":"membership"})").find(R"("draining":true)") != std::string::npos;
-  };
-  broker("a1").crash();
-  pass(1s);
-  etcd().back_up();
-  broker("a2").drive().back_up();
-  command(broker("a2"), R"({"op":"drain","broker":"a3","state":"draining"})");
-  for (const char* name : {"a2", "a3"}) broker(name).crash();
-  broker("a2").drive().damage(Damage::rolled_back);
-  etcd().restore();
+/// This shows a known issue. The two see just what they would in the next tests, where etcd has gone back.
+TEST_P(TwoStoppedBrokersOfThree, DoNotYetStartIfOneHasBeenCopied) {
+  for (Machine* machine : cluster->machines()) machine->crash();
+  broker("a2").drive().copy_files();
   for (const char* name : {"a1", "a2"}) broker(name).start();
-  pass(10s);
-  const bool waits = cluster->ask(broker("a1"), R"({"op":"membership"})").find("error") != std::string::npos;
-  const bool is_right = waits || is_a3_draining();
-  EXPECTED_TO_FAIL(EXPECT_TRUE(is_right));
+  pass(5s);
+  const std::string membership = cluster->ask(broker("a1"), R"({"op":"membership"})");
+  EXPECTED_TO_FAIL(EXPECT_THAT(membership, testing::HasSubstr(R"("members")")), "vouch for nothing");
+  broker("a3").start();
 }
+
+INSTANTIATE_TEST_SUITE_P(Clusters, TwoStoppedBrokersOfThree, testing::Values(Sites{3}));
+
+class EtcdAndOneOfThreeWitnessesGoBack : public ForkedEtcd {
+ protected:
+  void expect_a_wait_for_the_one_that_knows_better(Damage damage) {
+    const auto membership = [this] { return cluster->ask(broker("a1"), R"({"op":"membership"})"); };
+    broker("a1").crash();
+    pass(1s);
+    etcd().back_up();
+    broker("a2").drive().back_up();
+    command(broker("a2"), R"({"op":"drain","broker":"a3","state":"draining"})");
+    for (const char* name : {"a2", "a3"}) broker(name).crash();
+    broker("a2").drive().damage(damage);
+    etcd().restore();
+    for (const char* name : {"a1", "a2"}) broker(name).start();
+    pass(10s);
+    EXPECT_THAT(membership(), testing::HasSubstr("error"));
+    broker("a2").crash();  // It must not forget what it cannot vouch for.
+    broker("a2").start();
+    pass(10s);
+    EXPECT_THAT(membership(), testing::HasSubstr("error"));
+    EXPECT_THAT(cluster->ask(broker("a1"), R"({"op":"report"})"),
+                testing::HasSubstr("folders of a2 vouch for nothing"));
+    broker("a3").start();
+    pass(10s);
+    EXPECT_THAT(membership(), testing::HasSubstr(R"("draining":true)"));
+  }
+};
+
+TEST_P(EtcdAndOneOfThreeWitnessesGoBack, ToACopy) { expect_a_wait_for_the_one_that_knows_better(Damage::put_back); }
+TEST_P(EtcdAndOneOfThreeWitnessesGoBack, ToNothing) { expect_a_wait_for_the_one_that_knows_better(Damage::emptied); }
 
 INSTANTIATE_TEST_SUITE_P(Clusters, EtcdAndOneOfThreeWitnessesGoBack, testing::Values(Sites{3}));
 

@@ -1,8 +1,9 @@
 // Tests which brokers take over from one that is lost, and how soon links return. journal/failover.md has the reasons.
 
 #include "core/cluster/settings.h"
-#include "core/edge/backup/settings.h"
 #include "core/edge/sessions/settings.h"
+#include "core/edge/warm_index/settings.h"
+#include "core/log/settings.h"
 #include "tests/sim/stories/story.h"
 
 namespace weir::sim {
@@ -50,7 +51,9 @@ TEST_F(Failover, ALostRelaysLaneIsSharedBetweenTwoOthers) {
   kill_for_good(broker("a14"));
   pass(100ms);
   publish_on_every_stream();
-  for (const char* relay : {"a13", "a15"}) EXPECT_EQ(count_at(broker(relay), "events_forwarded"), 2 + 3) << relay;
+  constexpr int kTiers = 2;  // Each is the first relay of its lane, and that of the subscriber's block.
+  for (const char* relay : {"a13", "a15"})
+    EXPECT_EQ(count_at(broker(relay), "events_forwarded"), kTiers * (2 + 3)) << relay;
 }
 
 TEST_F(Failover, AFailoverTargetHasItsSessionsReplayedByThePrimaryAndSparesTheRelay) {
@@ -116,6 +119,33 @@ TEST_F(Failover, AWarmBackupTakesOverAndSoDoesTheBrokerThatGetsTheGroupBack) {
   until([&] { return count_at(edge(), "took_over") > 0; }, "the group to go back");
   EXPECT_EQ(count_at(edge(), "backup_was_warm"), 1);
   until_received(sub, pub.publish({"topic78"}));
+}
+
+TEST_F(Failover, AChangeWaitsOnlyForTheFilterThatItConcerns) {
+  plan.settings[setting::warm_backup_bytes] = 100 << 10;
+  begin();
+  Publisher& pub = publisher();
+  Subscriber& sub = large_subscriber("b5");
+  constexpr int kLast = 1999;
+  acknowledged(sub.unsubscribe(100));  // keep_busy() uses that id.
+  keep_busy(pub, sub);
+  pass(3s);
+
+  kill_for_good(edge());
+  sub.modify(kLast, topic_is("green"));
+  sub.unsubscribe(kLast - 1);
+  acknowledged(sub.subscribe(kLast + 1, topic_is("mauve")));
+  ASSERT_EQ(count("backup_was_warm"), 1);
+  EXPECT_EQ(count("borrowing_ended"), 0);
+  const auto publish_for_old_and_new_filters = [&] {
+    for (int id = kLast - 2; id <= kLast; ++id) pub.publish({fmt::format("topic{}", id)});
+    pub.publish({"green"});
+    until_received(sub, pub.publish({"mauve"}));
+  };
+  publish_for_old_and_new_filters();
+  pass(3s);
+  EXPECT_EQ(count("borrowing_ended"), 1);
+  publish_for_old_and_new_filters();
 }
 
 struct AGroupWithAThirdCopy : Failover {

@@ -326,7 +326,7 @@ TEST_F(GivenUpSite, OfThreeBrokersTwoDoNotYetGoOnWithoutEtcd) {
   pass(1min);
   const Publication& late = pub.publish({"red"});
   pass(10s);
-  EXPECTED_TO_FAIL(EXPECT_TRUE(late.acknowledged()));
+  EXPECTED_TO_FAIL(EXPECT_TRUE(late.acknowledged()), "Actual: false");
   broker("a3").start();
   cluster->etcd().set_down(false);
   acknowledged(late);
@@ -351,12 +351,17 @@ TEST_F(GivenUpSite, IsKeptIfItsOnlyTwoBrokersAreBothReplaced) {
   EXPECT_FALSE(is_given_up && late.acknowledged());
 }
 
-/// This shows a known issue. No lease can be timed by such a clock.
-TEST_F(GivenUpSite, DoesNotYetStopIfItsClockIsFarTooSlow) {
+TEST_F(GivenUpSite, StopsIfItsClockIsATenthSlow) {
+  begin();
+  for (const char* name : {"a1", "a2", "a3", "a4"}) broker(name).process().set_clock_rate(90);
+  EXPECT_FALSE(acknowledges_afterwards({}));
+}
+
+/// This is outside the fault model, since no lease can be timed by such a clock.
+TEST_F(GivenUpSite, OutlastsItsLeaseIfItsClockIsFarTooSlow) {
   begin();
   for (const char* name : {"a1", "a2", "a3", "a4"}) broker(name).process().set_clock_rate(35);
-  const bool goes_on = acknowledges_afterwards({});
-  EXPECTED_TO_FAIL(EXPECT_FALSE(goes_on));
+  EXPECT_TRUE(acknowledges_afterwards({}));
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-// Tests which tenant a broker sheds when it is short of time or memory, and that it leaves the others alone.
+// Tests which tenant waits, or is shed, when a broker is short of time or memory, and that it leaves the others alone.
 
 #include <gmock/gmock.h>
 
@@ -6,7 +6,6 @@
 
 #include "core/cluster/settings.h"
 #include "tests/sim/stories/secure_cluster.h"
-#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -30,9 +29,20 @@ class AHeavyTenant : public testing::Test {
   /// Each filter looks selective, yet must be run for every event. It searches `s`, and accepts none of the events.
   void subscribe_to_patterns(int count, const std::string& tenant = "acme") {
     RawChannel sub = open(tenant, Role::subscriber, "desk");
-    for (int n = 0; n < count; ++n) sub.subscribe(fmt::format("n > -{} AND s NOT LIKE '%a%'", n));
+    for (int n = 0; n < count; ++n) sub.subscribe(fmt::format("n > -{} AND s NOT LIKE '%_%'", n));
     secure.until([&] { return sub.is_answered(); }, "the answers");
     desks.push_back(sub);
+  }
+
+  /// One event takes these longer than a turn, and cannot be put down half way.
+  void subscribe_to_endless_patterns() {
+    std::string patterns;
+    for (int n = 1; n <= 40; ++n) patterns += fmt::format("s NOT LIKE '%a{}a%' OR ", std::string(n, '_'));
+    secure.set_terms("acme", R"(,"filter_work":1000000000)");
+    RawChannel sub = open("acme", Role::subscriber, "desk");
+    for (int n = 0; n < 2000; ++n) sub.subscribe(fmt::format("n > -{} AND ({}s NOT LIKE '%a%')", n, patterns));
+    secure.until([&] { return sub.is_answered(); }, "the answers");
+    open("rival", Role::subscriber, "desk").subscribe("n > 0");
   }
 
   /// Their sessions are away while 4,000 events come, and then catch up beside a rival's. Returns the turns that took.
@@ -89,10 +99,20 @@ class AHeavyTenant : public testing::Test {
   std::vector<RawChannel> desks;
 };
 
-TEST_F(AHeavyTenant, IsUnloadedIfItsFiltersHoldAnotherUp) {
+TEST_F(AHeavyTenant, FallsBehindAloneIfItsFiltersHoldAnotherUp) {
   subscribe_to_patterns(2000);
+  open("rival", Role::subscriber, "desk").subscribe("n > 0");
   publish_many("rival");
-  EXPECT_GT(notices["tenant_unloaded"], 0);
+  EXPECT_EQ(notices["tenant_separated"], 1);
+  EXPECT_EQ(notices["output_overflowed"], notices["caught_up"]);
+  EXPECT_EQ(notices["matching_budget_exceeded"] + notices["tenant_unloaded"], 0);
+}
+
+TEST_F(AHeavyTenant, IsUnloadedIfOneEventTakesItsFiltersTooLong) {
+  subscribe_to_endless_patterns();
+  publish("rival", "s", kAssumedStringBytes, 1);
+  EXPECT_EQ(notices["matching_budget_exceeded"], 0);
+  EXPECT_EQ(notices["tenant_unloaded"], 1);
 }
 
 /// Other tenants' events move between turns, so the number of turns shows how long they would have waited.
@@ -113,15 +133,14 @@ TEST_F(AHeavyTenant, DoesNotShortenTheReplayOfOneWithCheapFilters) {
   EXPECT_EQ(notices["replay_shortened"], 0);
 }
 
-/// The first burst leaves the tenant behind but is within its share, so nobody is blamed. The second begins to arrive
-/// while its session is being replayed to. The tenant must be unloaded then, and not only if it catches up.
+/// The first burst leaves the tenant behind. The second begins to arrive while its session is being replayed to.
 /// The parameter is how many threads match live events. Each has the whole time for matching.
 struct AHeavyTenantOnThreads : AHeavyTenant, testing::WithParamInterface<std::size_t> {
   AHeavyTenantOnThreads() : AHeavyTenant({.count = GetParam() == 1 ? 1 : GetParam() + 1}) {}
 };
 INSTANTIATE_TEST_SUITE_P(, AHeavyTenantOnThreads, testing::Values(1, 2));
 
-TEST_P(AHeavyTenantOnThreads, IsUnloadedIfItsFiltersHoldUpTheReplayThatTheyCaused) {
+TEST_P(AHeavyTenantOnThreads, GivesWayInTheReplayThatItsFiltersCaused) {
   subscribe_to_patterns(500);
   RawChannel sub = open("rival", Role::subscriber, "desk"), pub = open("rival", Role::publisher, "feed");
   sub.subscribe("n > 0");
@@ -134,7 +153,9 @@ TEST_P(AHeavyTenantOnThreads, IsUnloadedIfItsFiltersHoldUpTheReplayThatTheyCause
   pub.publish(std::vector(4000, event));
   secure.world().run_for(2s);
   EXPECT_EQ(notices["matching_budget_exceeded"], 0) << "everyone fell behind";
-  EXPECT_EQ(notices["tenant_unloaded"], 1);
+  EXPECT_GT(notices["replay_shortened"], 0);
+  EXPECT_EQ(notices["output_overflowed"], notices["caught_up"]);
+  EXPECT_EQ(notices["tenant_unloaded"], 0);
 }
 
 TEST_F(AHeavyTenant, FallsBehindAloneAndCatchesUpIfABurstIsWithinItsShare) {
@@ -154,12 +175,12 @@ TEST_F(AHeavyTenant, FallsBehindAloneEvenIfItsWorkIsAllInMatches) {
   open("rival", Role::subscriber, "desk").subscribe("n > 0");
   publish("rival", "s", 1, 2000);
   ASSERT_GT(notices["catch_up_started"], 0);
-  EXPECTED_TO_FAIL(EXPECT_EQ(notices["matching_budget_exceeded"], 0));
+  EXPECT_EQ(notices["matching_budget_exceeded"], 0);
 }
 
 TEST_F(AHeavyTenant, IsToldToTryAgainIfItAsksForANewSessionWhileItIsUnloaded) {
-  subscribe_to_patterns(2000);
-  publish_many("rival");
+  subscribe_to_endless_patterns();
+  publish("rival", "s", kAssumedStringBytes, 1);
   RawConnection& connection = secure.connect("acme");
   connection.send(
       wire::Open{.channel = 1, .role = Role::subscriber, .name = "new", .instance = 1, .claim = wire::kUnclaimed});

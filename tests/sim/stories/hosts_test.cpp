@@ -90,7 +90,7 @@ TEST_F(SharedHosts, OneOfTwoStillWaitsForTheOtherAfterABreakInItsContactWithEtcd
   pass(2s);
   cluster->etcd().set_down(false);
   pass(20s);
-  EXPECTED_TO_FAIL(EXPECT_EQ(cluster->report().why_not_replicated(), ""));
+  EXPECTED_TO_FAIL(EXPECT_EQ(cluster->report().why_not_replicated(), ""), "a1 is not ready");
   for (Machine* machine : lost) {
     machine->gone = false;
     machine->start();
@@ -102,7 +102,7 @@ TEST_F(SharedHosts, OneOfTwoStillWaitsForTheOtherAfterABreakInItsContactWithEtcd
 TEST_F(SharedHosts, ALogStillHasNoCopyOutsideItsSite) {
   begin();
   const auto site_of = [&](std::string_view role) { return holder(kStream, role).member().site; };
-  EXPECTED_TO_FAIL(EXPECT_NE(site_of("primary"), site_of("backup")));
+  EXPECTED_TO_FAIL(EXPECT_NE(site_of("primary"), site_of("backup")), "actual: 0 vs 0");
 }
 
 /// Found by the simulator. The witnesses all moved to the other two hosts, one of which then had most of them.

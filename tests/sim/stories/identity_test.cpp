@@ -103,16 +103,14 @@ TEST_F(Identity, AMachineWhoseFolderIsCopiedToItsReplacementIsListed) {
   until([&] { return !old.up(); }, "the old one to exit");
 }
 
-/// This shows a known issue. The replacement looks just like the old machine after a power cut.
-TEST_F(Identity, AMachineWhoseWholeDeviceIsClonedIsNotYetListed) {
+/// The replacement looks just like the old machine after a power cut. tenant_lease_test.cpp has the revocations.
+TEST_F(Identity, AMachineWhoseWholeDeviceIsClonedExitsWhenItWakes) {
   begin();
   Machine& old = primary();
   Machine& successor = copy_primary_to_its_replacement();
   successor.folder_identity() = old.folder_identity();
   successor.start();
   pass(10s);
-  const bool is_listed = lists_a_former_machine(successor);
-  EXPECTED_TO_FAIL(EXPECT_TRUE(is_listed));
   old.process().resume();
   until([&] { return !old.up(); }, "the old one to exit");
 }
@@ -564,7 +562,7 @@ TEST_F(Identity, ExpectedToFailAMachineWhoseAddressHasPassedOnExitsThoughItHasTh
   Machine& successor = cluster->replace(old, /*keeps_address=*/true);
   cluster->cut(unaware, {&successor.host()});
   pass(10s);
-  EXPECTED_TO_FAIL(EXPECT_FALSE(old.up()));
+  EXPECTED_TO_FAIL(EXPECT_FALSE(old.up()), "Actual: true");
   release_all();
   until([&] { return !old.up(); }, "the old one to exit");
   until_replicated();
@@ -573,7 +571,7 @@ TEST_F(Identity, ExpectedToFailAMachineWhoseAddressHasPassedOnExitsThoughItHasTh
 
 class PassedOnAddress : public Identity {
  protected:
-  bool exits_while_cut_off_with_the_backup_and(Machine& third) {
+  bool exits_while_cut_off_with_the_backup_and(Machine& third, bool keeps_the_witnesses = false) {
     Machine& old = primary();
     const std::vector<Host*> unaware{&old.host(), &backup().host(), &third.host()};
     std::vector<Host*> aware;
@@ -581,8 +579,10 @@ class PassedOnAddress : public Identity {
     for (Machine* machine : cluster->machines())
       if (!std::ranges::count(unaware, &machine->host())) aware.push_back(&machine->host());
     cluster->cut(unaware, aware);
+    if (keeps_the_witnesses) cluster->etcd().hold_swaps(old.host());
     pass(10s);
     const bool has_exited = !old.up();
+    cluster->etcd().let_swaps_through();
     release_all();
     until_replicated();
     EXPECT_TRUE(successor.up());
@@ -596,12 +596,13 @@ TEST_F(PassedOnAddress, EndsAMachineThatIsCutOffWithTwoOthers) {
   EXPECT_TRUE(exits_while_cut_off_with_the_backup_and(broker("a4")));
 }
 
-/// This shows the known issue above, with about one seed in five: the replacement cannot use etcd.
+/// This shows the known issue above. Unless the old machine happens to replace a witness just as it is cut off, its
+/// replacement cannot use etcd.
 TEST_F(PassedOnAddress, DoesNotYetEndAMachineThatIsCutOffWithTwoWitnesses) {
   begin();
   keep_busy(publisher(), subscriber());
-  const bool has_exited = exits_while_cut_off_with_the_backup_and(replacement());
-  EXPECTED_TO_FAIL(EXPECT_TRUE(has_exited));
+  const bool has_exited = exits_while_cut_off_with_the_backup_and(replacement(), /*keeps_the_witnesses=*/true);
+  EXPECTED_TO_FAIL(EXPECT_TRUE(has_exited), "Actual: false");
 }
 
 TEST_F(Identity, AReplacedBrokerThatBootsExitsAlthoughEtcdHasGoneBackToItsTenure) {
@@ -760,7 +761,7 @@ TEST_F(Identity, BrokersThatJoinedLaterKeepTheirDataFromAClusterFoundedByMistake
   for (Machine* founder : founders) founder->crash();
   cluster->etcd().lose_data();
   for (Machine* joiner : joiners) joiner->start();
-  until([&] { return cluster->etcd().keys().contains("root"); }, "a rebuild to begin");
+  until([&] { return cluster->etcd().keys().contains(directory::LatestStarts::kKey); }, "the wait for the founders");
   start_empty(founders);
   until_received(app_near("a2").subscriber(sub.life()), owed);
 }
@@ -847,7 +848,7 @@ TEST_F(Identity, AClientThatSleptThroughBothReplacementsStillFindsNoBroker) {
   }
   Publisher& pub = idle.publisher("feed");
   pass(5s);
-  EXPECTED_TO_FAIL(EXPECT_TRUE(pub.opened()));
+  EXPECTED_TO_FAIL(EXPECT_TRUE(pub.opened()), "Actual: false");
   pub.drop();
 }
 
@@ -869,7 +870,7 @@ TEST_F(Identity, AClientThatWasCutOffThroughBothReplacementsStillFindsNoBroker) 
   release_all();
   const Publication& event = pub.publish({"red"});
   pass(30s);
-  EXPECTED_TO_FAIL(EXPECT_TRUE(event.acknowledged()));
+  EXPECTED_TO_FAIL(EXPECT_TRUE(event.acknowledged()), "Actual: false");
   pub.drop();
 }
 
@@ -881,11 +882,9 @@ TEST_F(Identity, AReplacedBrokerCannotEndARebuildInItsSuccessorsPlace) {
   successor.process().pause();
   for (Machine* machine : cluster->machines()) cluster->cut({&machine->host()}, {&old.host(), &cluster->etcd().host()});
   // It would not begin a rebuild alone, unless an operator had said that the others are gone.
-  directory::LatestStarts latest{
-      decode_directory_value<directory::Root>(cluster->etcd().keys().at(directory::Root::kKey).bytes)->cluster};
-  for (const Machine* machine : cluster->machines()) latest.excuse(machine->name());
   cluster->etcd().lose_data();
-  cluster->etcd().plant(directory::LatestStarts::kKey, encode_directory_value(latest));
+  for (const Machine* machine : cluster->machines())
+    cluster->etcd().plant(directory::compared_key(0, machine->name()), directory::kIsExcused);
   old.start();
   until([&] { return cluster->etcd().keys().contains("generation-1/done/a1"); }, "the old one to do its part");
   release_all();

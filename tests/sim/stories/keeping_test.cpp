@@ -158,7 +158,7 @@ TEST_F(Keeping, ABrokerDoesNotYetTakeEventsWhileLastValuesFillHalfOfItsDisk) {
   pass(30s);
   const Publication& update = feed.publish({"k0"});
   pass(10s);
-  EXPECTED_TO_FAIL(EXPECT_TRUE(update.answered != kNotYet && update.code == Code::ok));
+  EXPECTED_TO_FAIL(EXPECT_TRUE(update.answered != kNotYet && update.code == Code::ok), "Actual: false");
   for (Machine* machine : cluster->machines()) machine->drive().set_capacity(1 << 30);
   answered(update);
 }

@@ -2,6 +2,8 @@
 
 #include "tests/sim/stories/keyed_story.h"
 
+#include "protocol/client/answers.h"
+
 namespace weir::sim {
 namespace {
 
@@ -42,6 +44,33 @@ TEST_P(KeyedWithAVictim, ASnapshotIsWholeThoughABrokerDiesHalfwayThrough) {
   }
   acknowledged(change);
   EXPECT_EQ(subscriber.record().snapshots.at(0).rows.size(), 600u);
+}
+
+TEST_F(Keyed, ReplacedValuesTravelOnlyWhileSomebodyWantsLeaves) {
+  begin();
+  Publisher& feed = keyed();
+  Subscriber& watcher = screen();
+  acknowledged(watch(watcher, level_at_least(5), {}));
+  double level = 5;
+  const auto pulled_for_a_new_value = [&] {
+    pass(5s);
+    const auto before = cluster->report().totals["events_pulled"];
+    until_received(watcher, feed.publish({"oak", ++level}));
+    pass(1s);
+    return cluster->report().totals["events_pulled"] - before;
+  };
+  const auto for_the_first = pulled_for_a_new_value();
+  ASSERT_GT(for_the_first, 0u);
+  EXPECT_EQ(pulled_for_a_new_value(), for_the_first);
+
+  acknowledged(watcher.send({{}, ChangeOp::subscribe, 2, level_at_least(5), false, {.leaves = true}}));
+  const Publication& fall = feed.publish({"oak", 1});
+  until_received(watcher, feed.publish({"oak", ++level}));
+  EXPECT_THAT(watcher.record().leaves, testing::ElementsAre(testing::Field(&Leave::number, fall.number)));
+  EXPECT_GT(pulled_for_a_new_value(), for_the_first);
+
+  acknowledged(watcher.send({{}, ChangeOp::unsubscribe, 2}));
+  EXPECT_EQ(pulled_for_a_new_value(), for_the_first);
 }
 
 TEST_F(Keyed, ALaterProcessIsToldOfTheLeavesThatItMissed) {

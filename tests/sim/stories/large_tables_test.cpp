@@ -49,6 +49,25 @@ TEST_F(LargeTable, ItsSnapshotStaysNearItsSizeInABurstOfUpdates) {
   acknowledged(feed.publish({"k1"}));
 }
 
+TEST_F(LargeTable, HasAThirdCopySoThatItsFailoverNeedsNoSnapshot) {
+  plan.settings[setting::third_copy_bytes] = 100 << 10;
+  begin();
+  Publisher& feed = keyed();
+  publish_keys(feed, 100, kValueBytes);
+  until([&] { return cluster->report().totals["third_copy_installed"] == 1; }, "the third copy");
+  acknowledged(feed.publish({.topic = "k1", .level = 1}));
+  kill_for_good(primary());
+  acknowledged(feed.publish({.topic = "k2", .level = 1}));
+  ASSERT_EQ(holder(kStream, "backup").name(), replacement().name());
+  const std::string report = cluster->ask(replacement(), R"({"op":"report"})");
+  EXPECT_EQ(report.find("stream-0 at epoch"), report.rfind("stream-0 at epoch")) << "only that copy was installed";
+
+  // The values that are read now are those of the third copy.
+  until_replicated();
+  kill_for_good(backup());
+  EXPECT_EQ(snapshot_of(everything()).size(), 100);
+}
+
 TEST_F(LargeTable, ItStopsGrowingWhileItsDisksCanStillRewriteIt) {
   plan.disk_bytes = 20 << 20;
   begin();

@@ -107,11 +107,13 @@ TEST_F(LateNotice, NorIfTheEvidenceComesWhileEtcdIsDown) {
   cluster->etcd().set_down(true);
   running.app().pause_reading(false);
   pass(10s);
-  const Publication& again = second.publish({.topic = "red", .sequence = 3});
+  EXPECT_EQ(second.ending(), Code::data_lost);
+  Publisher& third = feed(Sequencing::sequenced);
+  const Publication& again = third.publish({.topic = "red", .sequence = 3});
   pass(5s);
   EXPECT_FALSE(again.acknowledged());
   cluster->etcd().set_down(false);
-  EXPECT_EQ(ending_of(second), Code::data_lost);
+  EXPECT_EQ(ending_of(third), Code::data_lost);
 }
 
 TEST_F(LateNotice, ASessionIsToldIfItTookASnapshotBeforeTheEvidenceCame) {
@@ -355,7 +357,7 @@ TEST_F(LateNotice, SoDoesAStream) {
   EXPECT_EQ(ending_of(pub), Code::data_lost);
   pass(5s);
   const std::string stored = cluster->etcd().keys().at(Membership::kKey).bytes;
-  EXPECT_NE(decode_directory_value<Membership>(directory::value_from(0, {stored, 1}).bytes)->last_restore.start, 0u);
+  EXPECT_NE(decode_directory_value<Membership>(directory::value_from(0, {stored, 1}).bytes)->timeline, 0u);
   expect_to_be_told(sub);
 }
 

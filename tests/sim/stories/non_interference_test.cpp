@@ -25,6 +25,9 @@ Event rumour(std::int64_t about) {
   return event;
 }
 
+Bytes& token_of(auto& message) { return message.receipt; }
+Bytes& token_of(wire::Position& message) { return message.token; }
+
 /// Called before each of the spy's steps, with the number of that step.
 using Rival = std::function<void(SecureCluster& secure, int step)>;
 
@@ -72,12 +75,13 @@ std::string spy_on(const Rival& rival) {
 
   std::string text;
   int deliveries = 0;
-  std::map<std::string, std::string> receipts;
+  std::map<std::string, std::string> tokens;
   for (std::string frame : secure.transcript_of("spy")) {
-    wire::dispatch<wire::Opened, wire::Receipt>(std::string(frame), [&](auto message) {
-      // Receipts are encrypted, and so show only their sizes, and which of them are equal.
-      const std::string shown = fmt::format("{} of {} bytes", receipts.size(), message.receipt.size());
-      message.receipt = receipts.try_emplace(std::string(message.receipt), shown).first->second;
+    wire::dispatch<wire::Opened, wire::Receipt, wire::Position>(std::string(frame), [&](auto message) {
+      // Receipts and positions are encrypted, and so show only their sizes, and which of them are equal.
+      Bytes& token = token_of(message);
+      const std::string shown = fmt::format("{} of {} bytes", tokens.size(), token.size());
+      token = tokens.try_emplace(std::string(token), shown).first->second;
       Buffer rewritten;
       wire::write(rewritten, message);
       frame = rewritten.view().substr(sizeof(std::uint32_t));

@@ -87,7 +87,7 @@ TEST_F(InterruptedLoads, StillCountIfAFirewallRefusesCallsToTheBroker) {
   first->life().may_end_with = Code::quota_exceeded;
   const std::optional<Code> ending = successor(*first).ending();
   cluster->network().stop_refusing();
-  EXPECTED_TO_FAIL(EXPECT_EQ(ending, std::nullopt));
+  EXPECTED_TO_FAIL(EXPECT_EQ(ending, std::nullopt) << name_of(*ending), "quota_exceeded");
 }
 
 TEST_F(InterruptedLoads, CountNoLongerOnceTheFirewallHasGone) {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/client/answers.h"
 #include "tests/sim/stories/secure_cluster.h"
 
 namespace weir::sim {
@@ -25,7 +26,7 @@ class Renewals : public testing::Test {
 
   void open(std::uint64_t instance) {
     wire::Open request{.role = wire::Role::subscriber, .name = "desk", .instance = instance};
-    request.takes_leaves = request.wants_sources = request.takes_receipts = true;
+    request.takes_leaves = request.wants_sources = true;
     desk = secure.open("acme", secure.connect("acme"), request);
   }
   void send(wire::Op op, wire::SubscriptionId id, Bytes selector = "n > 0", bool wants_snapshot = true) {

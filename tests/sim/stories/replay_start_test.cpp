@@ -43,6 +43,25 @@ TEST_F(Replaying, ItsEventsAreKeptThoughItsSiteIsCutOffAtOnceAndTheStreamFailsOv
   expect_on_resuming(first, expected);
 }
 
+TEST_F(Replaying, AStartThatCanOnlyBeAMistakeIsNotCalledALoss) {
+  plan.settings[setting::keep] = 1h;
+  begin();
+  const auto ending_from = [&](const ReplayStart& start) {
+    App& app = app_near("b5");
+    client::SessionChannel& session = app.core().open_session({.from = start});
+    EXPECT_EQ(session.change(ChangeOp::subscribe, 1, "level > 0"), Queued::yes);
+    app.wake();
+    until([&] { return session.ended(); }, "the refusal");
+    return session.ending().code;
+  };
+  for (const char* time : {"09", "9", "09:30", "T09", "2027-01-08T09", "2027-01-08T09:30:00+01", "08/01/2027 09"})
+    EXPECT_EQ(ending_from({.publisher = time, .number = 30}), Code::invalid_request) << time;
+  EXPECT_EQ(ending_from({.publisher = "feed", .number = 0}), Code::invalid_request);
+  EXPECT_EQ(ending_from({.publisher = "", .number = 30}), Code::invalid_request);
+  EXPECT_EQ(ending_from({.publisher = "feed-09", .number = 30}), Code::data_lost);
+  EXPECT_EQ(ending_from({.publisher = "09", .number = 3000}), Code::data_lost);
+}
+
 TEST_F(Replaying, APrimaryThatIsCutOffTrimsNothingThatItsSuccessorMayReplay) {
   plan.settings[setting::keep] = 10s;
   begin();

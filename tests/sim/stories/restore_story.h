@@ -16,9 +16,18 @@ class Restore : public Story {
     pass(1s);
     for (Machine* machine : cluster->machines()) machine->crash();
     meanwhile();
+    restarted_at_ = cluster->history().now();
     for (Machine* machine : cluster->machines()) machine->start();
     pass(10s);
   }
+  /// Copies of the files have broken seals, so the brokers notice this restore by themselves.
+  void put_back_all() {
+    restart_all([this] {
+      for (Machine* machine : cluster->machines()) machine->drive().damage(Damage::put_back);
+      cluster->etcd().restore();
+    });
+  }
+  /// This rolls the disks' blocks back, which only some record of what was lost can show.
   void restore_all() {
     restart_all([this] {
       for (Machine* machine : cluster->machines()) machine->drive().damage(Damage::rolled_back);
@@ -46,6 +55,17 @@ class Restore : public Story {
   }
   Subscriber& accept_gap(Subscriber& earlier) {
     return app_near("b2").subscriber(earlier.life(), OpenMode::either, /*accept_gap=*/true);
+  }
+  /// The checkers must know the session to have exactly those subscriptions. They take each to have been asked for at
+  /// the last restart, where the gap is.
+  Subscriber& accept_gap(Subscriber& earlier, const std::map<SubscriptionId, Predicate>& filters) {
+    Subscriber& next = app_near("b2").subscriber(
+        earlier.life(), SessionOptions{.accept_gap = true, .gap_filters = static_cast<std::uint32_t>(filters.size())});
+    for (const auto& [id, filter] : filters) {
+      next.send({{}, ChangeOp::ensure, id, filter});
+      earlier.life().incarnations.back().changes.back().sent = restarted_at_;
+    }
+    return next;
   }
   Publisher& feed(Sequencing sequencing = Sequencing::none, PublisherOptions options = {}) {
     cluster->history().lost_publishers.insert("feed");
@@ -82,6 +102,9 @@ class Restore : public Story {
   }
   /// Has the checkers take the event for one that was never acknowledged, once the test has seen its loss told.
   void excuse(const Publication& lost) { cluster->history().events[lost.serial].answered = kNotYet; }
+
+ private:
+  LogicalTime restarted_at_ = 0;
 };
 
 }  // namespace weir::sim

@@ -457,9 +457,9 @@ TEST_F(Restore, ASessionThatHasLostAChangeKeepsItsEventsAndCanBeGivenItsFilterAg
   EXPECT_EQ(ending_of(sub), Code::data_lost);
   sub.life().incarnations.front().changes.pop_back();  // The restore has undone it.
   const Publication& owed = publish_once({"green"});
-  Subscriber& next = accept_gap(sub);
-  acknowledged(next.modify(1, topic_is("blue")));
   publish_once({"red"});
+  EXPECT_EQ(ending_of(accept_gap(sub)), Code::data_lost);
+  Subscriber& next = accept_gap(sub, {{1, topic_is("blue")}, {2, topic_is("green")}});
   const Publication& later = publish_once({"blue"});
   until_received(next, later);
   EXPECT_THAT(next.received(), testing::ElementsAre(owed.serial, later.serial));
@@ -560,7 +560,7 @@ TEST_P(RestoreAndALateProcess, DestroyNothingThatWasAcknowledgedSince) {
   cluster->history().sessions.front().incarnations.at(1).changes.clear();  // The restore has undone it.
   if (GetParam()) return until_received(successor(*next), owed);
   EXPECT_EQ(ending_of(successor(*next)), Code::data_lost);
-  until_received(accept_gap(*next), owed);
+  until_received(accept_gap(*next, {{1, everything()}, {2, topic_is("red")}}), owed);
 }
 
 TEST_F(Restore, SnapshotsBetweenWhichLogsMovedStartUnaidedWithTheirSessionsAndEvents) {

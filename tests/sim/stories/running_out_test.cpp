@@ -556,7 +556,7 @@ TEST_F(SmallDisksThatRunOut, StillDoIfEventsAreLargerThanTheReserve) {
   begin_filled(70);
   for (Publisher* pub : pubs) pub->publish({.topic = "red", .payload_bytes = 150'000});
   pass(5s);
-  EXPECTED_TO_FAIL(EXPECT_FALSE(world.counts().contains("disk.ran_out")));
+  EXPECTED_TO_FAIL(EXPECT_FALSE(world.counts().contains("disk.ran_out")), "Actual: true");
   for (Machine* machine : cluster->machines()) machine->drive().set_capacity(1 << 30);
   expect_recovery_once_the_subscriber_is_back();
 }

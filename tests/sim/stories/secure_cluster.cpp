@@ -2,6 +2,7 @@
 
 #include "core/broker/clients/settings.h"
 #include "core/tenant/credential.h"
+#include "protocol/client/answers.h"
 
 namespace weir::sim {
 namespace {
@@ -102,7 +103,7 @@ RawChannel SecureCluster::open(const std::string& tenant, RawConnection& connect
 }
 
 RawChannel SecureCluster::open(const std::string& tenant, RawConnection& connection, wire::Open request) {
-  const wire::Open as_given = request;
+  wire::Open as_given = request;
   request.claim = wire::kUnclaimed;
   const auto is_last = [&](const auto& messages) {
     return !messages.empty() && messages.back().channel == request.channel;
@@ -118,6 +119,7 @@ RawChannel SecureCluster::open(const std::string& tenant, RawConnection& connect
     request.claim = connection.received<wire::Redirect>().back().claim;
   }
   const Bytes address = connection.received<wire::Redirect>().back().address;
+  if (as_given.role == wire::Role::publisher) as_given.log = request.log;
   return open(tenant, connect(tenant, address.substr(0, address.find(':'))), as_given);
 }
 

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "tests/sim/stories/secure_cluster.h"
-#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -68,14 +67,14 @@ TEST(SignsOfLife, KeepARankedHoldersTurnWhileItsTenantIsOverItsRate) {
 }
 
 /// The holder loses its channel, and at once asks for it again on a connection that another publisher has filled.
-TEST(SignsOfLife, AreStillUnheardIfTheHolderMustReopenOnAPausedConnection) {
-  const auto is_displaced = [](bool is_paused) {
+TEST(SignsOfLife, AreHeardIfTheHolderMustReopenOnAThrottledConnection) {
+  const auto is_displaced = [](bool is_throttled) {
     SecureCluster secure(Settings().with(setting::pending_bytes, 400'000), /*streams=*/1);
     secure.add_tenant("acme", R"(,"event_bytes_per_second":1000)");
     wire::Open open{.role = Role::publisher, .name = "feed", .instance = 1};
     const RawChannel holder = secure.open("acme", secure.connect("acme"), open);
     RawChannel loader = secure.open("acme", connect_beside(secure, holder), Role::publisher, "loader");
-    for (int n = 0; n < 8 && is_paused; ++n) loader.publish({Event().set("s", std::string(50'000, 'x'))});
+    for (int n = 0; n < 8 && is_throttled; ++n) loader.publish({Event().set("s", std::string(50'000, 'x'))});
     const RawConnection& standby = stand_by(secure, holder);
     EXPECT_FALSE(standby.received<wire::StandingBy>().empty());
     const std::size_t earlier_redirects = standby.received<wire::Redirect>().size();
@@ -89,18 +88,7 @@ TEST(SignsOfLife, AreStillUnheardIfTheHolderMustReopenOnAPausedConnection) {
     return standby.received<wire::Redirect>().size() > earlier_redirects;
   };
   ASSERT_FALSE(is_displaced(false));
-  EXPECTED_TO_FAIL(EXPECT_FALSE(is_displaced(true)));
-}
-
-/// While a client of 0.2.0 has paused its reading, it sends nothing and answers no probe. Nor does this holder.
-TEST(SignsOfLife, AreStillMissingWhileAReleasedClientPauses) {
-  SecureCluster secure;
-  secure.add_tenant("acme");
-  const RawChannel holder = secure.open("acme", secure.connect("acme"), Role::publisher, "feed", {}, "n");
-  const std::size_t earlier_redirects = holder.connection->received<wire::Redirect>().size();
-  ASSERT_FALSE(stand_by(secure, holder).received<wire::StandingBy>().empty());
-  secure.world().run_for(5s);
-  EXPECTED_TO_FAIL(EXPECT_EQ(holder.connection->received<wire::Redirect>().size(), earlier_redirects));
+  EXPECT_FALSE(is_displaced(true));
 }
 
 }  // namespace

@@ -69,6 +69,7 @@ TEST_P(StarvedRelay, IsLeftByItsChildrenWhoTryItAgainEverMoreRarely) {
   const auto [lanes, filters, fanout] = GetParam();
   plan.shape.lanes = lanes;
   plan.settings[setting::relay_fanout] = fanout;
+  plan.settings[setting::relay_percent] = 100;  // So that its small blocks have every lane.
   begin();
   Publisher& pub = publisher();
   Subscriber& sub = subscriber_to("red", filters);

@@ -23,6 +23,21 @@ TEST_F(Keyed, AClientThatStopsReadingItsSnapshotReachesItsTimeLimit) {
   EXPECT_EQ(ending_of(subscriber), Code::session_expired);
 }
 
+/// Nothing but the snapshot uses the link from the edge to the stream's primary.
+TEST_F(Keyed, ASnapshotThatOutlastsAnIdleLinkIsNotStartedAgain) {
+  begin();
+  publish_keys(keyed(), 3000, 4000);
+  Subscriber& subscriber = screen();
+  const Change& change = watch(subscriber, everything());
+  until([&] { return cluster->report().totals["snapshot_rows"] > 0; });
+  subscriber.app().pause_reading(true);
+  pass(30s);
+  ASSERT_LT(cluster->report().totals["snapshot_rows"], 3000u);
+  subscriber.app().pause_reading(false);
+  acknowledged(change);
+  EXPECT_EQ(cluster->report().totals["snapshot_rows"], 3000u);
+}
+
 TEST_F(Keyed, ASnapshotWhoseStreamIsOutOfReachHoldsNoEventsBack) {
   begin();
   Publisher& feed = publisher("feed", "b5");

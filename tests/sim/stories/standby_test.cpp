@@ -4,9 +4,9 @@
 
 #include "core/cluster/placements.h"
 #include "core/directory/keys.h"
+#include "protocol/client/answers.h"
 #include "protocol/directory_value.h"
 #include "tests/sim/stories/story.h"
-#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -190,8 +190,9 @@ TEST_F(Standby, LeavesAHolderAloneWhoseProbesWaitBehindItsSession) {
   holder.app().kill();
 }
 
-/// As when its downlink is queued up with deliveries from another broker. It hangs up, and is slow to get back.
-TEST_F(Standby, StillDisplacesAHolderThatHearsNothingForAWhile) {
+/// As when its downlink is queued up with deliveries from another broker. It gives its broker up, and is slow to get
+/// back.
+TEST_F(Standby, LeavesAHolderAloneThatHearsNothingForAWhile) {
   Publisher& holder = start_holder();
   Publisher& standby = start(Sequencing::standby);
   pass(1s);
@@ -199,7 +200,21 @@ TEST_F(Standby, StillDisplacesAHolderThatHearsNothingForAWhile) {
   pass(1400ms);
   release_all();
   pass(1s);
-  EXPECTED_TO_FAIL(EXPECT_FALSE(standby.opened()));
+  EXPECT_FALSE(standby.opened());
+  tick_for(100ms);
+  expect_every_tick_once();
+}
+
+TEST_F(Standby, TakesOverInTheEndFromAHolderThatHearsNothing) {
+  Publisher& holder = start_holder();
+  Publisher& standby = start(Sequencing::standby);
+  pass(1s);
+  for (Machine* machine : cluster->machines()) hold(machine->host(), holder.app().host());
+  pass(10s);
+  EXPECT_FALSE(standby.opened());
+  until([&] { return standby.opened(); }, "the standby to take over");
+  release_all();
+  EXPECT_EQ(ending_of(holder), Code::fenced);
 }
 
 TEST_F(Standby, TakesOverWhenTheHolderDiesWithItsStreamsPrimary) {

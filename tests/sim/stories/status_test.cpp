@@ -111,7 +111,7 @@ TEST_F(Status, NamesAnEdgeWhoseChangesAreStuckWhileAllElseFlows) {
   begin_healthy();
   Subscriber& sub = subscriber();
   edge().process().workers().holds_background_jobs = true;
-  const Change& change = sub.subscribe(1, everything());
+  const Change& change = sub.subscribe(1, topic_is(std::string(5000, 'a')));  // A worker compiles a long selector.
   EXPECT_THAT(problems(3s), Contains("b5: changes of filter are waiting in its queues"));
   EXPECT_EQ(change.answered, kNotYet);
   edge().process().workers().holds_background_jobs = false;

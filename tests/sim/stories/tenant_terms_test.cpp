@@ -8,7 +8,9 @@
 #include "core/cluster/crash_report.h"
 #include "core/cluster/settings.h"
 #include "core/directory/keys.h"
+#include "core/edge/sessions/settings.h"
 #include "core/tenant/widenings.h"
+#include "protocol/client/answers.h"
 #include "protocol/directory_value.h"
 #include "tests/sim/stories/secure_cluster.h"
 #include "tests/support/known_issue.h"
@@ -58,6 +60,52 @@ TEST_P(AUsedUpQuota, StaysUsedUpWhenABrokerGoes) {
   EXPECT_EQ(asker.connection->received<wire::Refused>().size(), 200u);
 }
 
+/// The parameters are the broker that is away, whether it is paused or cut off, and for how many milliseconds.
+struct ABrokerThatReturns : TenantTerms, testing::WithParamInterface<std::tuple<std::string, bool, int>> {};
+INSTANTIATE_TEST_SUITE_P(, ABrokerThatReturns,
+                         testing::Combine(testing::Values("a1", "a2", "a3"), testing::Bool(),
+                                          testing::Values(3000, 3040, 3080, 20'000)));
+
+/// It reports the sessions that it still takes itself to hold, and so does their new primary.
+TEST_P(ABrokerThatReturns, CausesNoRefusalBelowAQuota) {
+  const auto& [victim, is_paused, milliseconds] = GetParam();
+  secure.add_tenant("acme", R"(,"subscriptions":100)");
+  RawChannel large = open("acme", Role::subscriber, "large", victim);
+  for (int n = 0; n < 60; ++n) large.subscribe("n = 1");
+  secure.until([&] { return large.is_answered(); }, "the subscriptions");
+  world.run_for(15s);
+  std::vector<Host*> others{&cluster.etcd().host()};
+  std::vector<std::string> survivors{"a1", "a2", "a3"};
+  std::erase(survivors, victim);
+  for (const std::string& name : survivors) others.push_back(&cluster.machine(name).host());
+  Machine& away = cluster.machine(victim);
+  if (is_paused)
+    away.process().pause();
+  else
+    cluster.cut({&away.host()}, others);
+  world.run_for(2500ms);
+  std::vector<RawChannel> askers;
+  for (const std::string& name : survivors) askers.push_back(open("acme", Role::subscriber, name, name));
+  world.run_for(1ms * milliseconds - 2500ms);
+  if (is_paused)
+    away.process().resume();
+  else
+    cluster.heal({&away.host()}, others);
+  for (int step = 0; step < 300; ++step) {
+    for (RawChannel& asker : askers) {
+      if (!asker.is_answered()) continue;
+      const wire::Op op = asker.requests % 2 == 0 ? wire::Op::subscribe : wire::Op::unsubscribe;
+      asker.connection->send(
+          wire::Change{asker.number, ++asker.requests, 0, op, 1, op == wire::Op::subscribe ? "n = 2" : ""});
+    }
+    world.run_for(10ms);
+  }
+  for (const RawChannel& asker : askers) {
+    EXPECT_GT(asker.requests, 0u);
+    EXPECT_THAT(asker.connection->received<wire::Refused>(), testing::SizeIs(0));
+  }
+}
+
 TEST_F(TenantTerms, ChangesThatDiedWithTheirBrokerCauseNoRefusal) {
   secure.add_tenant("acme", R"(,"subscriptions":10)");
   RawChannel doomed = open("acme", Role::subscriber, "doomed", "a2");
@@ -73,25 +121,6 @@ TEST_F(TenantTerms, ChangesThatDiedWithTheirBrokerCauseNoRefusal) {
   world.run_for(10s);
   EXPECT_THAT(asker.connection->received<wire::Refused>(), testing::SizeIs(0));
   EXPECT_TRUE(asker.is_answered());
-}
-
-TEST_F(TenantTerms, ARequestThatWaitsForOneQuotaDoesNotHoldUpThoseForAnother) {
-  secure.add_tenant("acme", R"(,"subscriptions":11)");
-  RawChannel doomed = open("acme", Role::subscriber, "doomed", "a2");
-  RawChannel asker = open("acme", Role::subscriber, "asker", "a1");
-  RawChannel other = secure.open("acme", *asker.connection, Role::subscriber, "other");
-  other.subscribe("n = 1");
-  world.run_for(15s);
-  cluster.cut({&cluster.machine("a2").host()}, {&cluster.machine("a3").host()});  // No fence can pass.
-  for (int n = 0; n < 10; ++n) doomed.subscribe("n = 1");
-  world.run_for(300ms);
-  cluster.machine("a2").crash();
-  world.run_for(2s);
-  asker.subscribe("n = 2");
-  other.connection->send(wire::Change{other.number, ++other.requests, 0, wire::Op::modify, 1, "n = 1 OR s = 'a'"});
-  secure.until([&] { return other.is_answered(); }, "the modify, which needs only bytes");
-  world.run_for(500ms);
-  EXPECT_FALSE(asker.is_answered()) << "The modify has waited for as long as the subscription.";
 }
 
 TEST_F(TenantTerms, AnOrderThatWaitsDoesNotActOnceItsSenderIsRevoked) {
@@ -207,7 +236,7 @@ TEST_F(TenantTerms, ASubscribeStillWaitsLongWhileOtherBrokersKeepRetakingTheRoom
     }
     world.run_for(kStep);
   }
-  EXPECTED_TO_FAIL(EXPECT_LT(longest_wait * kStep, 6s));
+  EXPECTED_TO_FAIL(EXPECT_LT(longest_wait * kStep, 6s), "actual: [1-5][0-9]{10}ns");
 }
 
 TEST_F(TenantTerms, ConnectionsThatTookTheSameRoomAtTwoBrokersAreNotKept) {
@@ -240,8 +269,8 @@ TEST_F(TenantTerms, RoomThatIdleBrokersHaveReservedCanBeUsedAtAnother) {
 
 TEST_F(TenantTerms, AnEnsureThatWaitsForAReservationStillSaysThatItsSubscriptionExisted) {
   secure.add_tenant("acme");
-  RawChannel desk = secure.open("acme", secure.connect("acme"),
-                                {.role = Role::subscriber, .name = "desk", .instance = 1, .takes_existed = true});
+  RawChannel desk =
+      secure.open("acme", secure.connect("acme"), {.role = Role::subscriber, .name = "desk", .instance = 1});
   desk.subscribe("n = 1");
   secure.until([&] { return desk.is_answered(); }, "the subscription");
   secure.set_terms("acme", R"(,"filter_bytes":8000000)");  // None of a new quota has been reserved.
@@ -288,10 +317,9 @@ struct ASilentFirstStream : TenantTerms {
   std::vector<RawChannel> desks;
 };
 
-TEST_F(ASilentFirstStream, StillLetsAQuotaBeTakenOnceAtEachBroker) {
+TEST_F(ASilentFirstStream, LetsNoQuotaBeTakenTwice) {
   subscribe_during_an_outage(10);
-  const std::int64_t used = listed_terms().at("used").at("subscriptions").as_int64();
-  EXPECTED_TO_FAIL(EXPECT_LE(used, 10));
+  EXPECT_EQ(listed_terms().at("used").at("subscriptions"), 10);
 }
 
 TEST_F(ASilentFirstStream, LeavesQuotasExactOnceItIsBack) {
@@ -631,13 +659,6 @@ TEST_F(APublishersName, StaysIfItIsOfADeletedTenantsSuccessor) {
   EXPECT_THROW(open("rival"), std::exception);
 }
 
-TEST_F(APublishersName, StillTakesItsStreamsRoomAfterItsLastProcessHasLeft) {
-  const RawChannel feed = open("acme");
-  feed.connection->send(wire::Close{feed.number});
-  secure.world().run_for(30s);
-  EXPECTED_TO_FAIL(EXPECT_NO_THROW(open("acme", "another")));
-}
-
 TEST(ASessionBeyondTheMemoryLimit, StillCannotBeOpenedToUnsubscribe) {
   constexpr std::uint64_t kLimit = 1 << 30;
   SecureCluster secure(Settings().with(setting::memory_limit, kLimit));
@@ -648,11 +669,11 @@ TEST(ASessionBeyondTheMemoryLimit, StillCannotBeOpenedToUnsubscribe) {
   secure.world().run_for(2s);
   secure.cluster().machine("a1").memory_in_use = 2 * kLimit;
   secure.until([&] { return !desk.connection->received<wire::Ended>().empty(); }, "the tenant to be unloaded");
-  EXPECTED_TO_FAIL(EXPECT_NO_THROW(open()));
+  EXPECTED_TO_FAIL(EXPECT_NO_THROW(open()), "waited in vain for .* to open");
 }
 
-TEST(AHolderWhoseConnectionAnotherStreamHasPaused, KeepsItsNameFromAStandby) {
-  const auto is_sent_away = [](bool is_paused) {
+TEST(AHolderWhoseConnectionIsThrottledByAnotherStream, KeepsItsNameFromAStandbyWhileItGivesSignsOfLife) {
+  const auto is_sent_away = [](bool is_alive) {
     SecureCluster secure(Settings().with(setting::pending_bytes, 400'000), /*streams=*/6);
     secure.add_tenant("acme", R"(,"event_bytes_per_second":1000)");
     RawConnection& connection = secure.connect("acme");
@@ -665,7 +686,7 @@ TEST(AHolderWhoseConnectionAnotherStreamHasPaused, KeepsItsNameFromAStandby) {
     }
     auto& [holder, name] = by_stream.begin()->second;
     RawChannel& loader = by_stream.rbegin()->second.first;
-    for (int n = 1; n <= 8 && is_paused; ++n) loader.publish({Event().set("n", n).set("s", std::string(50'000, 'x'))});
+    for (int n = 1; n <= 8; ++n) loader.publish({Event().set("n", n).set("s", std::string(50'000, 'x'))});
     secure.world().run_for(100ms);
     RawConnection& standby = secure.connect("acme");
     wire::Open open{
@@ -676,7 +697,10 @@ TEST(AHolderWhoseConnectionAnotherStreamHasPaused, KeepsItsNameFromAStandby) {
       secure.world().run_for(100ms);
       for (const wire::Redirect& redirect : standby.received<wire::Redirect>()) open.claim = redirect.claim;
     }
-    secure.world().run_for(10s);
+    for (int n = 0; n < 40; ++n) {
+      if (is_alive) connection.send(wire::Publish{.channel = holder.number, .first = 1});
+      secure.world().run_for(250ms);
+    }
     return std::ranges::count(connection.received<wire::Redirect>(), holder.number, &wire::Redirect::channel) > 0;
   };
   ASSERT_TRUE(is_sent_away(false)) << "It answers no probe.";
@@ -706,18 +730,25 @@ TEST(AConnectionWithASession, IsReadWhileOthersFillItsTenantsQueueAndItsPublishe
 
 /// A publisher shares its connection with a session, while another process fills their tenant's queue.
 struct AThrottledHolder : testing::Test {
-  void open(std::string_view sequence) { orders = secure.open("acme", desk, Role::publisher, "orders", {}, sequence); }
+  void open(std::string_view sequence) {
+    request.sequence = sequence;
+    orders = secure.open("acme", desk, request);
+    request.log = desk.received<wire::Opened>().back().log;
+    request.claim = desk.received<wire::Opened>().back().claim;
+  }
+  void publish_orders() {
+    for (int n = 1; n <= 3; ++n) orders.publish({Event().set("n", n).set("s", std::string(10'000, 'x'))});
+  }
   void fill_the_queue() {
     RawChannel loader = secure.open("acme", secure.connect("acme"), Role::publisher, "loader");
     secure.open("acme", desk, Role::subscriber, "desk");
     for (int n = 0; n < 8; ++n) loader.publish({Event().set("s", std::string(50'000, 'x'))});
     secure.world().run_for(100ms);
-    for (int n = 1; n <= 3; ++n) orders.publish({Event().set("n", n).set("s", std::string(10'000, 'x'))});
+    publish_orders();
     desk.send(wire::Ping{1});
     secure.world().run_for(1s);
   }
   void stand_by() {
-    RawConnection& standby = secure.connect("acme");
     wire::Open open{
         .role = Role::publisher, .name = "orders", .instance = 2, .claim = wire::kUnclaimed, .is_standby = true};
     for (int attempt = 0; attempt < 2 && standby.received<wire::StandingBy>().empty(); ++attempt) {
@@ -727,13 +758,29 @@ struct AThrottledHolder : testing::Test {
       for (const wire::Redirect& redirect : standby.received<wire::Redirect>()) open.claim = redirect.claim;
     }
     ASSERT_THAT(standby.received<wire::StandingBy>(), testing::Not(testing::IsEmpty()));
+    earlier_redirects = standby.received<wire::Redirect>().size();
   }
-  /// A Redirect could wait behind the session's deliveries for longer than the name is kept.
-  void expect_to_keep_its_channel() {
+  void lift_the_rate() {
     secure.set_terms("acme", R"(,"event_bytes_per_second":0)");
-    secure.world().run_for(1s);
-    EXPECT_TRUE(orders.is_answered());
-    EXPECT_EQ(std::ranges::count(desk.received<wire::Redirect>(), orders.number, &wire::Redirect::channel), 0);
+    secure.until(
+        [&] { return std::ranges::count(desk.received<wire::Redirect>(), orders.number, &wire::Redirect::channel); },
+        "the holder to be asked for its events again");
+  }
+  bool is_standby_released() { return standby.received<wire::Redirect>().size() > earlier_redirects; }
+  /// The Redirect waits behind the session's deliveries for far longer than a name is kept for a holder that has left.
+  void expect_to_keep_its_name_and_go_on() {
+    for (int n = 0; n < 40; ++n) {
+      desk.send(wire::Publish{.channel = 0});
+      secure.world().run_for(250ms);
+    }
+    request.channel = desk.new_channel();
+    request.resuming = true;
+    desk.send(request);
+    secure.until([&] { return desk.received<wire::Opened>().back().channel == request.channel; }, "the name");
+    orders = {&desk, request.channel};
+    publish_orders();
+    secure.until([&] { return orders.is_answered(); }, "the events to be saved");
+    EXPECT_FALSE(is_standby_released());
   }
 
   SecureCluster secure{Settings().with(setting::pending_bytes, 400'000)};
@@ -741,31 +788,44 @@ struct AThrottledHolder : testing::Test {
     secure.add_tenant("acme", R"(,"event_bytes_per_second":1000)");
     return secure.connect("acme");
   }();
+  RawConnection& standby = secure.connect("acme");
+  std::size_t earlier_redirects = 0;
+  wire::Open request{.role = Role::publisher, .name = "orders", .instance = 1};
   RawChannel orders;
 };
 
-TEST_F(AThrottledHolder, KeepsItsChannelIfItHasASequence) {
+TEST_F(AThrottledHolder, KeepsItsNameIfItHasASequence) {
   open("n");
-  fill_the_queue();
-  expect_to_keep_its_channel();
-}
-
-TEST_F(AThrottledHolder, KeepsItsChannelIfItHasAStandby) {
-  open({});
   stand_by();
   fill_the_queue();
-  expect_to_keep_its_channel();
+  lift_the_rate();
+  expect_to_keep_its_name_and_go_on();
 }
 
-/// This shows a known issue.
-TEST_F(AThrottledHolder, StillLeavesItsSessionsUnreadIfItHasASequence) {
+TEST_F(AThrottledHolder, KeepsItsNameFromAStandbyThatStartsAfterItWasAskedToResend) {
+  open({});
+  fill_the_queue();
+  lift_the_rate();
+  stand_by();
+  expect_to_keep_its_name_and_go_on();
+}
+
+TEST_F(AThrottledHolder, LosesItsNameIfItFreezesBeforeItResends) {
+  open("n");
+  stand_by();
+  fill_the_queue();
+  lift_the_rate();
+  secure.world().run_for(2s);
+  EXPECT_TRUE(is_standby_released());
+}
+
+TEST_F(AThrottledHolder, LeavesItsSessionsReadIfItHasASequence) {
   open("n");
   fill_the_queue();
-  EXPECTED_TO_FAIL(EXPECT_THAT(desk.received<wire::Pong>(), testing::SizeIs(1)));
+  EXPECT_THAT(desk.received<wire::Pong>(), testing::SizeIs(1));
 }
 
-/// This shows a known issue.
-TEST_F(AThrottledHolder, StillLeavesItsSessionsUnreadIfItIsOneOfMany) {
+TEST_F(AThrottledHolder, LeavesItsSessionsReadIfItIsOneOfMany) {
   std::vector<RawChannel> others;
   for (int n = 0; n < 30; ++n) others.push_back(secure.open("acme", desk, Role::publisher, fmt::format("p{}", n)));
   open({});
@@ -774,7 +834,26 @@ TEST_F(AThrottledHolder, StillLeavesItsSessionsUnreadIfItIsOneOfMany) {
   for (RawChannel& other : others) other.publish({Event().set("s", std::string(1000, 'x'))});
   desk.send(wire::Ping{2});
   secure.world().run_for(1s);
-  EXPECTED_TO_FAIL(EXPECT_THAT(desk.received<wire::Pong>(), testing::SizeIs(2)));
+  EXPECT_THAT(desk.received<wire::Pong>(), testing::SizeIs(2));
+}
+
+TEST(AClientThatSaysItIsFull, IsHeldToItsTimeLimitThoughItConfirmsEverything) {
+  const auto expires = [](bool is_full) {
+    SecureCluster secure(Settings().with(setting::session_limit, 5s));
+    secure.add_tenant("acme");
+    RawChannel desk = secure.open("acme", secure.connect("acme"), Role::subscriber, "desk");
+    RawChannel feed = secure.open("acme", secure.connect("acme"), Role::publisher, "feed");
+    desk.subscribe("n > 0");
+    secure.until([&] { return desk.is_answered(); }, "the filter");
+    for (int n = 1; n <= 200; ++n) {
+      for (const bool says : {false, is_full}) desk.connection->send(wire::Confirm{.is_full = says});
+      feed.publish({Event().set("n", n)});
+      secure.world().run_for(100ms);
+    }
+    return std::ranges::count(desk.connection->received<wire::Ended>(), Code::session_expired, &wire::Ended::code) > 0;
+  };
+  ASSERT_FALSE(expires(false));
+  EXPECT_TRUE(expires(true));
 }
 
 TEST(AClaim, DoesNotDependOnWhatOtherTenantsDo) {

@@ -261,13 +261,26 @@ class ATenantWithLittleRoom : public ATenant {
   }
 };
 
-TEST_F(ATenantWithLittleRoom, IsNotReadWhileItHasFilledThatRoomAndLosesNothing) {
+TEST_F(ATenantWithLittleRoom, IsReadWhileItHasFilledThatRoomAndLosesNothing) {
   RawChannel pub = open("acme", Role::publisher, "feed");
+  RawConnection& connection = *pub.connection;
+  const wire::Opened first = connection.received<wire::Opened>().back();
   for (int frame = 0; frame < 30; ++frame) pub.publish(kilobytes(50));
-  const wire::Channel last = ask_for(*pub.connection, "", /*erase=*/false);
-  secure.until([&] { return !pub.connection->received<wire::Ended>().empty(); }, "the last frame to be read");
-  EXPECT_EQ(pub.connection->received<wire::Ended>().back().channel, last);
-  EXPECT_GE(pub.connection->answered(pub.number), 25 * 50u);
+  const wire::Channel last = ask_for(connection, "", /*erase=*/false);
+  secure.until([&] { return !connection.received<wire::Ended>().empty(); }, "the last frame to be read");
+  EXPECT_EQ(connection.received<wire::Ended>().back().channel, last);
+  EXPECT_LE(connection.answered(pub.number), 3 * 50u);
+
+  secure.until(
+      [&] { return std::ranges::count(connection.received<wire::Redirect>(), pub.number, &wire::Redirect::channel); },
+      "its turn");
+  pub.number = connection.new_channel();
+  connection.send(wire::Open{
+      .channel = pub.number, .name = "feed", .instance = 1, .resuming = true, .log = first.log, .claim = first.claim});
+  secure.until([&] { return connection.received<wire::Opened>().back().channel == pub.number; }, "the name");
+  pub.requests = connection.received<wire::Opened>().back().taken;
+  EXPECT_EQ(pub.requests, 7 * 50u) << "Three frames were taken, and four fit in the queue.";
+  while (pub.requests < 30 * 50) pub.publish(kilobytes(50));
   secure.until([&] { return pub.is_answered(); }, "all the answers");
 }
 
@@ -277,6 +290,9 @@ TEST_F(ATenantWithLittleRoom, GainsNoMoreByUsingManyConnections) {
   for (RawChannel& pub : pubs) pub.publish(kilobytes(150));
   secure.world().run_for(300ms);
   const auto was_redirected = [](RawChannel& pub) { return !pub.connection->received<wire::Redirect>().empty(); };
+  EXPECT_EQ(std::ranges::count_if(pubs, was_redirected), 1) << "They would all resend at once.";
+  secure.set_terms("acme", R"(,"events_per_second":0)");
+  secure.world().run_for(20s);
   EXPECT_EQ(std::ranges::count_if(pubs, was_redirected), 17);  // One frame was taken, and two fit in the queue.
 }
 

@@ -1,6 +1,8 @@
 // Copies are kept in two of three sites. Sites b and c are near each other, and a is far from both.
 
 #include "core/cluster/settings.h"
+#include "core/edge/warm_index/settings.h"
+#include "core/flow/settings.h"
 #include "tests/sim/nodes/status.h"
 #include "tests/sim/stories/story.h"
 
@@ -126,6 +128,44 @@ TEST_P(LostSite, AcknowledgesNothingWhileItIsCutOff) {
   release_all();
   until_received(sub, acknowledged(event));
   acknowledged(change);
+}
+
+struct Takeover {
+  bool is_of_a_site;
+  std::uint64_t brief_flood_events;
+  bool floods;
+};
+class TakingOverFromAfar : public TwoSites, public testing::WithParamInterface<Takeover> {};
+INSTANTIATE_TEST_SUITE_P(, TakingOverFromAfar,
+                         testing::Values(Takeover{false, 100, true}, Takeover{true, 100, false},
+                                         Takeover{true, 10'000, true}));
+
+TEST_P(TakingOverFromAfar, AsksForEveryEventUnlessAWholeSiteIsLostAndThatWouldAddMany) {
+  plan.settings[setting::warm_backup_bytes] = 100 << 10;
+  plan.settings[setting::brief_flood_events] = GetParam().brief_flood_events;
+  begin();
+  Publisher& pub = publisher("feed", "c1");
+  Subscriber& sub = subscriber("desk", "a1");
+  for (int id = 1000; id < 3000; ++id) sub.subscribe(id, topic_is(std::to_string(id)));
+  acknowledged(sub.subscribe(1, topic_is("red")));
+  keep_busy(pub, sub);
+  const auto publish_unwanted_for = [&](Duration time) {
+    for (Duration passed{}; passed < time; passed += 10ms, pass(10ms))
+      for (int event = 0; event < 10; ++event) pub.publish({"blue"});
+  };
+  publish_unwanted_for(3s);
+
+  for (Machine* machine : site('a'))
+    if (GetParam().is_of_a_site || machine->name() == "a1") kill_for_good(*machine);
+  const auto unwanted = [this] {
+    auto totals = cluster->report().totals;
+    return totals["events_pulled"] - totals["events_wanted"];
+  };
+  const std::uint64_t before = unwanted();
+  publish_unwanted_for(3s);
+  until_received(sub, pub.publish({"red"}));
+  EXPECT_EQ(cluster->report().totals["backup_was_warm"], 1);
+  EXPECT_EQ(unwanted() - before > 20, GetParam().floods) << unwanted() - before;
 }
 
 TEST_F(TwoSites, ABrokerThatIsGivenAnotherValueTakesPartInARebuildOfEtcd) {

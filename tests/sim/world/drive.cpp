@@ -39,11 +39,32 @@ void Drive::tear(Write& write) {
   write.bytes.resize(size);
 }
 
+void Drive::restore_backup_of(const Drive& other) {
+  files_ = other.backup_.files;
+  copy_id_ = other.backup_.copy_id;
+}
+
+void Drive::swap_with_backup() {
+  std::swap(files_, backup_.files);
+  std::swap(copy_id_, backup_.copy_id);
+}
+
+void Drive::copy_files() {
+  world_.count("disk.files_copied");
+  copy_id_ = world_.random("copy_id").next() | 1;
+}
+
 void Drive::damage(Damage damage) {
   Random& random = world_.random();
-  if (damage == Damage::rolled_back) files_ = backup_;
-  if (damage == Damage::emptied) files_.clear();
-  if (damage == Damage::rolled_back || files_.empty()) return;
+  if (damage == Damage::rolled_back || damage == Damage::put_back) {
+    restore_backup_of(*this);
+    if (damage == Damage::put_back) copy_files();
+    return;
+  }
+  if (damage == Damage::emptied) {
+    files_.clear();
+    copy_id_ = 0;
+  }
   for (auto times = random.between(1, 3); times > 0 && !files_.empty(); --times) {
     auto& [segment, bytes] = random.percent(40) ? *files_.rbegin() : random.pick(files_);
     if (damage == Damage::segment_missing) {

@@ -9,7 +9,9 @@
 
 namespace weir::sim {
 
-enum class Damage { emptied, rolled_back, truncated, bits_flipped, segment_missing };
+/// The last backup is `rolled_back` block for block, which leaves its seal intact, or `put_back` as copies of its
+/// files.
+enum class Damage { emptied, rolled_back, truncated, bits_flipped, segment_missing, put_back };
 
 /// A broker's simulated disk. Its Machine owns it, so it outlives the broker's processes. It behaves as badly as
 /// ports/disk.h allows.
@@ -48,12 +50,14 @@ class Drive : public Disk {
   /// From now on, what is free falls and rises with what is stored.
   void set_capacity(std::uint64_t bytes) { capacity_ = bytes; }
   void make_roomy() { capacity_.reset(); }
-  /// Takes the copy that Damage::rolled_back restores.
-  void back_up() { backup_ = files_; }
-  /// No process may have the disk mounted.
-  void restore_backup_of(const Drive& other) { files_ = other.backup_; }
-  /// Restores the backup, and keeps what that replaces as the next. No process may have the disk mounted.
-  void swap_with_backup() { std::swap(files_, backup_); }
+  /// Takes the copy that Damage::rolled_back and Damage::put_back restore.
+  void back_up() { backup_ = {files_, copy_id_}; }
+  /// Clones it block for block. No process may have the disk mounted.
+  void restore_backup_of(const Drive& other);
+  /// Rolls back, and keeps what that replaces as the next backup. No process may have the disk mounted.
+  void swap_with_backup();
+  /// Replaces the files by copies of themselves. No process may have the disk mounted.
+  void copy_files();
   /// Damages the files. No process may have the disk mounted.
   void damage(Damage damage);
   /// These four may be used while a process has the disk mounted. What it goes on writing to a deleted file is lost.
@@ -75,6 +79,7 @@ class Drive : public Disk {
   // ---- Disk ----
 
   std::vector<std::uint64_t> segments() override { return found_; }
+  std::uint64_t copy_id() const override { return copy_id_; }
   std::optional<std::string> read(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) override;
   bool fetch(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) override;
   std::uint64_t read_in_progress() const override { return has_hung_read_ ? 1 : 0; }
@@ -92,6 +97,10 @@ class Drive : public Disk {
   static constexpr std::uint64_t kPlenty = std::uint64_t{1} << 40;
 
   using Files = std::map<std::uint64_t, std::string>;
+  struct Backup {
+    Files files;
+    std::uint64_t copy_id = 0;
+  };
   struct Write {
     std::uint64_t segment;
     bool removal;
@@ -122,7 +131,9 @@ class Drive : public Disk {
   std::uint64_t blocking_reads_ = 0;
   std::uint64_t free_bytes_ = kPlenty;
   std::optional<std::uint64_t> capacity_;
-  Files files_, backup_;  ///< Only what would survive a power cut.
+  Files files_;  ///< Only what would survive a power cut.
+  std::uint64_t copy_id_ = 0;
+  Backup backup_;
   std::deque<Write> unflushed_;
   std::uint64_t flushed_writes_ = 0, mounts_ = 0, lowest_appendable_ = 0, write_byte_offset_ = 0;
   std::vector<std::uint64_t> found_;

@@ -39,7 +39,9 @@ void Etcd::Client::swap(std::string key, Revision expected, std::string bytes, W
     if (answer.newest.revision != 0) idle_writers_.push_back(answer.newest);
     done(answer);
   };
-  if (&process_.host() != etcd_.held_host_ && key != etcd_.held_key_) return etcd_.request(process_, operation, finish);
+  const bool is_held =
+      &process_.host() == etcd_.held_host_ || key == etcd_.held_key_ || (bytes.empty() && etcd_.holds_deletions_);
+  if (!is_held) return etcd_.request(process_, operation, finish);
   etcd_.held_swaps_.push_back(operation);
   etcd_.held_marks_ += is_mark;
   process_.world().after(500ms, [this, done] { process_.post([done] { done({}); }); });

@@ -35,7 +35,10 @@ class Etcd {
   void hold_swaps(const Host& from) { held_host_ = &from; }
   /// The same for everybody's swaps of one key.
   void hold_swaps_of(std::string key) { held_key_ = std::move(key); }
+  /// The same for everybody's deletions.
+  void hold_deletions() { holds_deletions_ = true; }
   void stop_holding_swaps() {
+    holds_deletions_ = false;
     held_host_ = nullptr;
     held_key_.reset();
   }
@@ -129,6 +132,7 @@ class Etcd {
   std::deque<Watch> watches_;
   const Host* held_host_ = nullptr;
   std::optional<std::string> held_key_;
+  bool holds_deletions_ = false;
   std::vector<Operation> held_swaps_;
   std::uint64_t requests_ = 0, root_reads_ = 0, mark_swaps_ = 0;
   std::size_t held_marks_ = 0;

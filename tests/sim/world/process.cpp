@@ -1,16 +1,12 @@
 #include "tests/sim/world/process.h"
 
 #include "base/check.h"
-#include "protocol/client_messages.h"
+#include "protocol/client/frames.h"
 
 namespace weir::sim {
 
-Process::Process(SimNetwork& network, Host& host, Duration linger)
-    : network_(network),
-      host_(host),
-      clock_base_(network.world().random().between(1s, Duration(1000h))),
-      turn_linger_(linger),
-      output_linger_(linger) {}
+Process::Process(SimNetwork& network, Host& host)
+    : network_(network), host_(host), clock_base_(network.world().random().between(1s, Duration(1000h))) {}
 
 Instant Process::clock() const { return clock_base_ + network_.world().now() * clock_percent_ / 100; }
 
@@ -43,7 +39,7 @@ void Process::wake() {
   wake_for_input();
 }
 
-void Process::wake_for_input() { schedule_turn(time_until(turn_linger_.next()) + world().random().between(5us, 60us)); }
+void Process::wake_for_input() { schedule_turn(time_until(earliest_turn()) + world().random().between(5us, 60us)); }
 
 void Process::post(std::function<void()> task) {
   if (!alive_) return;
@@ -63,41 +59,76 @@ void Process::schedule_turn(Duration delay) {
 
 void Process::turn(const std::function<void()>& task) {
   ++turns_;
-  begin_turn(clock());
-  if (!std::exchange(was_woken_, false) && !task && tasks_.empty()) note_only_input();
-  if (task) task();
-  for (const auto& posted : std::exchange(tasks_, {})) posted();
-  const std::size_t count = open_.size(), first = world().random().below(count + 1);
-  for (std::size_t i = 0; i < count; ++i) read(*open_[(first + i) % count]);
-  Instant due = end_turn();
+  time_at_work_ += std::min(between_turns_, clock() - last_turn_) / kTimesTheWaitWhenStarved;
+  const Instant due = work(task, std::exchange(was_woken_, false));
 
   discarded_.clear();
   std::erase_if(open_, [](const Socket* socket) { return !socket->owner; });
-  if (send_output()) due = std::min(due, output_linger_.next());
-  turn_linger_.on_batch(clock());
-  if (due != kNever) schedule_turn(time_until(due <= clock() ? due : std::max(due, turn_linger_.next())) + 20us);
+  send_output();
+  rests_until_ = clock() + time_between_turns();
+  last_turn_ = clock();
+  if (due == kNever) return;
+  schedule_turn(time_until(due <= clock() ? last_turn_ + between_turns_ : std::max(due, earliest_turn())) + 20us);
 }
 
-bool Process::send_output() {
-  const bool is_due = std::exchange(has_batch_ended_, false) || output_linger_.next() <= clock();
-  std::size_t writes = 0;
-  bool is_any_lingering = false;
+Instant Process::work(const std::function<void()>& task, bool was_woken) {
+  begin_turn(clock());
+  if (!was_woken && !task && !has_tasks()) note_only_input();
+  if (task) task();
+  run_tasks();
+  read_sockets([](ConnectionId) { return true; });
+  return end_turn();
+}
+
+void Process::run_tasks() {
+  for (const auto& posted : std::exchange(tasks_, {})) posted();
+}
+
+bool Process::has_input(const Choice& is_chosen) const {
+  return std::ranges::any_of(open_, [&](const Socket* socket) {
+    return socket->owner && !socket->input_paused && (!socket->received.empty() || socket->peer_closed) &&
+           is_chosen(socket->id);
+  });
+}
+
+void Process::read_sockets(const Choice& is_chosen) {
+  const std::size_t count = open_.size(), first = world().random().below(count + 1);
+  for (std::size_t i = 0; i < count; ++i) {
+    Socket& socket = *open_[(first + i) % count];
+    if ((!socket.received.empty() || socket.peer_closed) && !socket.awaits_accepting && is_chosen(socket.id))
+      read(socket);
+  }
+}
+
+void Process::send_output() {
   for (Socket* socket : open_) {
     if (!socket->owner || socket->unsent.empty()) continue;
-    const std::size_t before = socket->unsent.size();
-    if (is_due || before >= Linger::kFullBytes) {
-      network_.transmit(*socket);
-      writes += socket->unsent.size() < before;
+    if (writing_time_ > Duration{} && port_of(socket->id) == Port::client) {
+      if (!std::exchange(socket->is_queued_to_write, true)) to_write_.push_back(socket);
     } else {
-      is_any_lingering = true;
+      write(*socket);
     }
   }
-  if (is_due && writes > 0) output_linger_.on_batch(clock(), writes);
-  return is_any_lingering;
+  write_queued();
+}
+
+std::size_t Process::write(Socket& socket) {
+  const std::size_t before = socket.unsent.size();
+  network_.transmit(socket);
+  socket.awaiting_write = 0;
+  return before - socket.unsent.size();
+}
+
+void Process::write_queued() {
+  for (; !to_write_.empty(); to_write_.pop_front()) {
+    if (world().now() < next_write_) return schedule_turn(next_write_ - world().now());
+    Socket& socket = *to_write_.front();
+    socket.is_queued_to_write = false;
+    if (socket.owner) next_write_ = world().now() + writing_time_ * static_cast<std::int64_t>(write(socket));
+  }
 }
 
 void Process::read(Socket& socket) {
-  if (socket.received.empty() && !socket.peer_closed) return;
   Bytes input = socket.received.view(), frame;
   while (socket.owner && !socket.input_paused) {
     if (world().now() < next_read_) {
@@ -107,6 +138,8 @@ void Process::read(Socket& socket) {
     const wire::Split split = wire::split_frame(input, frame, wire::kMaxPeerFrameBytes);
     WEIR_CHECK(split != wire::Split::garbage);
     if (split == wire::Split::incomplete) break;
+    if (leaves_unread(socket.id, frame))
+      return network_.consume(socket, socket.received.size() - input.size() - wire::kLengthBytes - frame.size());
     const auto type = static_cast<wire::ClientType>(frame.front());
     const bool is_for_a_client = type >= wire::ClientType::welcome && type <= wire::ClientType::part;
     WEIR_CHECK(!is_for_a_client || frame.size() <= wire::kMaxClientFrameBytes);
@@ -124,7 +157,7 @@ void Process::read(Socket& socket) {
   }
   if (!socket.owner || (socket.input_paused && input.size() == socket.received.size())) return;
   network_.consume(socket, socket.received.size() - input.size());
-  if (!socket.peer_closed || socket.input_paused) return;
+  if (!socket.peer_closed || socket.input_paused || leaves_unread(socket.id, {})) return;
   close(socket.id);
   on_closed(socket.id);
 }
@@ -145,7 +178,11 @@ ConnectionId Process::adopt(Socket& socket) {
 
 void Process::accept(Socket& socket) {
   adopt(socket);
-  post([this, &socket] { on_accepted(socket.id, socket.address); });
+  socket.awaits_accepting = true;
+  post([this, &socket] {
+    socket.awaits_accepting = false;
+    on_accepted(socket.id, socket.address);
+  });
 }
 
 Socket* Process::find(ConnectionId connection) const {
@@ -158,6 +195,18 @@ ConnectionId Process::dial(std::string_view address) { return adopt(network_.dia
 Buffer& Process::output(ConnectionId connection) {
   Socket* socket = find(connection);
   return socket ? socket->unsent : discarded_;
+}
+
+void Process::share(ConnectionId connection, Bytes frames, const std::shared_ptr<const void>&) {
+  output(connection).append(frames);
+  if (Socket* socket = find(connection)) socket->awaiting_write += frames.size();
+}
+
+std::size_t Process::awaiting_write(Port port) const {
+  std::size_t bytes = 0;
+  for (const Socket* socket : open_)
+    if (socket->awaiting_write > 0 && socket->owner && port_of(socket->id) == port) bytes += socket->awaiting_write;
+  return bytes;
 }
 
 std::size_t Process::backlog(ConnectionId connection) const {
@@ -176,6 +225,11 @@ std::size_t Process::partial_bytes(ConnectionId connection) const {
 Duration Process::round_trip(ConnectionId connection) const {
   const Socket* socket = find(connection);
   return socket && socket->connected ? 2 * SimNetwork::distance(*socket->host, *socket->peer->host) : Duration{};
+}
+
+bool Process::is_writable(ConnectionId connection) const {
+  const Socket* socket = find(connection);
+  return socket && network_.room_in(*socket) > 0;
 }
 
 Duration Process::unacknowledged_for(ConnectionId connection) const {

@@ -103,15 +103,18 @@ Socket& SimNetwork::dial(Process& caller, std::string_view address) {
   return near;
 }
 
-void SimNetwork::transmit(Socket& socket) {
-  if (!socket.connected || socket.handshakes_left > 0 || socket.close_sent) return;
+std::size_t SimNetwork::room_in(const Socket& socket) const {
+  if (!socket.connected || socket.handshakes_left > 0 || socket.close_sent) return 0;
   // A frame longer than the window must still get through, as it does when a real reader buffers it.
   const bool reader_starved =
       socket.peer->inbound.empty() && socket.peer->owner && socket.peer->owner->awaits_more(*socket.peer);
   // TCP widens its window to suit a long path.
   const std::size_t window = conditions_.window_bytes * (1 + distance(*socket.host, *socket.peer->host) / 20ms);
-  const std::size_t used = reader_starved ? 0 : std::min(socket.peer->window_used, window);
-  Bytes bytes = socket.unsent.view().substr(0, window - used);
+  return window - (reader_starved ? 0 : std::min(socket.peer->window_used, window));
+}
+
+void SimNetwork::transmit(Socket& socket) {
+  Bytes bytes = socket.unsent.view().substr(0, room_in(socket));
   if (bytes.empty()) return;
   if (strands && !socket.stranded && strands(socket, bytes)) {
     socket.stranded = socket.peer->stranded = true;

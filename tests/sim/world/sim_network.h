@@ -38,8 +38,10 @@ struct Socket {
   Buffer unsent;               ///< Written by the owner, and waiting for the peer's window.
   std::deque<Packet> inbound;  ///< Packets that are on their way here, or stuck behind a cut.
   Buffer received;
-  std::size_t window_used = 0;  ///< The bytes in `inbound` and `received`.
-  int handshakes_left = 0;      ///< At the calling end: round trips still to make before data may be sent.
+  std::size_t window_used = 0;     ///< The bytes in `inbound` and `received`.
+  std::size_t awaiting_write = 0;  ///< See Network.
+  bool is_queued_to_write = false, awaits_accepting = false;
+  int handshakes_left = 0;  ///< At the calling end: round trips still to make before data may be sent.
   bool connected = false, input_paused = false, peer_closed = false, close_sent = false, stuck = false;
   bool stranded = false;  ///< Nothing arrives here until the connection is released.
 };
@@ -104,6 +106,8 @@ class SimNetwork {
   Socket& dial(Process& caller, std::string_view address);
   /// Sends as much of `unsent` as the peer's window allows.
   void transmit(Socket& socket);
+  /// How many bytes that would take.
+  std::size_t room_in(const Socket& socket) const;
   void consume(Socket& socket, std::size_t bytes);
   void close(Socket& socket);
   /// Drops a socket whose process died, perhaps part of the way through a write. The peer is not told.

@@ -19,9 +19,8 @@ class SimWorkers final : public Workers {
       : process_(process), conditions_(conditions), random_(process.world().random("workers").fork()) {}
 
   std::size_t count() const override { return conditions_.count; }
-  std::unique_ptr<Job> start(Priority priority, Stages stages, Task task) override;
+  std::unique_ptr<Job> start(Priority priority, std::size_t parts, Task task) override;
   Duration least_part() const override { return conditions_.least_part; }
-  void wake_loop() override { process_.wake(); }
   Worker own_thread() const override { return {}; }
 
   bool holds_background_jobs = false;  ///< Their parts do not run until it is false again.
@@ -30,7 +29,6 @@ class SimWorkers final : public Workers {
   struct PartsLeft;
   struct SimJob;
 
-  void schedule_stage(const std::shared_ptr<PartsLeft>& parts, std::size_t first);
   void schedule(const std::shared_ptr<PartsLeft>& parts, std::size_t part, Duration delay);
 
   Process& process_;

@@ -1,11 +1,14 @@
 package weir;
 
 import java.lang.System.Logger.Level;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -17,16 +20,17 @@ import weir.WeirException.Refused;
 /**
  * What a {@link Publisher} and a {@link Session} have in common. Any thread may use one.
  *
- * <p>A request returns a future, and the futures complete in order, on the client's thread. A method that would have to
- * wait there throws {@link IllegalStateException}. One that is interrupted while it waits abandons the channel.
+ * <p>A request returns a future, and the futures complete in order, on the client's thread. A request does not wait for
+ * room there, but is queued beyond the window. Any other method that would have to wait there throws
+ * {@link IllegalStateException}. One that is interrupted while it waits abandons the channel.
  *
  * @param <T> what an answer holds
  */
-public abstract sealed class Channel<T> implements AutoCloseable permits Publisher, Session {
+public abstract sealed class Channel<T> extends Listener implements AutoCloseable permits Publisher, Session {
     private final Client client;
     private final Consumer<Status> statusListener;
     private final Answer<Void> ended = new Answer<>();
-    private final CountDownLatch allTold = new CountDownLatch(1);
+    private final CompletableFuture<Void> allTold = new CompletableFuture<>();
     private volatile Ended ending;
 
     /** Guards the fields below. No callback is made, and no native call waits, while it is held. */
@@ -83,14 +87,7 @@ public abstract sealed class Channel<T> implements AutoCloseable permits Publish
     @Override
     public final void close() {
         Native.checkMayWait();
-        closeAsync();
-        try {
-            allTold.await();
-        } catch (InterruptedException interruption) {
-            giveUp(interruption);
-        }
-        client.forget(this);
-        throwWhatWentWrong();
+        closeWithin(Long.MAX_VALUE);
     }
 
     /**
@@ -103,6 +100,20 @@ public abstract sealed class Channel<T> implements AutoCloseable permits Publish
     }
 
     abstract T valueOfAnswer(byte[] publisher, long number);
+
+    /** It is abandoned if the time runs out. */
+    final void closeWithin(long nanoseconds) {
+        closeAsync();
+        try {
+            CompletableFuture.anyOf(allTold, client.abandoned).get(nanoseconds, TimeUnit.NANOSECONDS);
+        } catch (InterruptedException interruption) {
+            giveUp(interruption);
+        } catch (TimeoutException | ExecutionException late) {
+            end(new Ended("unavailable", "it did not close in time, and was abandoned", null), false);
+        }
+        client.forget(this);
+        throwWhatWentWrong();
+    }
 
     final void open(LongSupplier opening) {
         synchronized (lock) {
@@ -187,9 +198,14 @@ public abstract sealed class Channel<T> implements AutoCloseable permits Publish
     }
 
     private void end(Ended why, boolean isAsAsked) {
+        endUntold(why, isAsAsked).run();
+    }
+
+    /** Ends it, and returns the step that completes its futures. That runs the application's code, which may never return. */
+    final Runnable endUntold(Ended why, boolean isAsAsked) {
         List<Answer<T>> orphans;
         synchronized (lock) {
-            if (ending != null) return;
+            if (ending != null) return () -> {};
             Native.abandon(handle);  // This comes first, so that the events which are dropped from here on are not confirmed.
             ending = why;
             hasEndedAsAsked = isAsAsked;
@@ -197,6 +213,10 @@ public abstract sealed class Channel<T> implements AutoCloseable permits Publish
             unanswered.clear();
             lock.notifyAll();
         }
+        return () -> tellOfEnd(why, isAsAsked, orphans);
+    }
+
+    private void tellOfEnd(Ended why, boolean isAsAsked, List<Answer<T>> orphans) {
         orphans.forEach(answer -> answer.completeExceptionally(why));
         onEnd(why);
         if (isAsAsked) {
@@ -205,10 +225,15 @@ public abstract sealed class Channel<T> implements AutoCloseable permits Publish
         } else {
             ended.completeExceptionally(why);
         }
-        allTold.countDown();
+        allTold.complete(null);
     }
 
     // The native library calls these.
+
+    @Override
+    final ByteBuffer onThreadStarted() {
+        return client.onThreadStarted();
+    }
 
     private void onAnswer(byte[] code, byte[] message, byte[] publisher, long number) {
         Refused refusal = code == null ? null : new Refused(Utf8.decode(code), Utf8.decode(message));

@@ -1,12 +1,14 @@
 package weir;
 
 import java.lang.System.Logger.Level;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -14,9 +16,12 @@ import java.util.function.LongUnaryOperator;
 
 /**
  * A connection to a cluster, which its publishers and sessions share. It fails over, resends and drops duplicates by
- * itself. It has one daemon thread, which makes all callbacks and completes all futures. Any thread may use it.
+ * itself. It has one daemon thread, which makes all callbacks and completes all futures. That has the context
+ * class loader of the thread that made the client. Any thread may use it.
+ *
+ * <p>While the JVM shuts down, a client is abandoned once one of its callbacks has run for five seconds.
  */
-public final class Client implements AutoCloseable {
+public final class Client extends Listener implements AutoCloseable {
     static final System.Logger LOG = System.getLogger("weir");
 
     /** Stands for every delivery that the client had made when it was issued. */
@@ -25,8 +30,14 @@ public final class Client implements AutoCloseable {
         void confirm();
     }
 
+    /** Completes once all its channels have been abandoned together. */
+    final CompletableFuture<Void> abandoned = new CompletableFuture<>();
+
     private final byte[] servers, credential, ca;
     private final Consumer<Checkpoint> checkpointListener;
+    private final ClassLoader loader = Thread.currentThread().getContextClassLoader();
+    private final ExitWatch exitWatch = new ExitWatch(
+        () -> abandon(new WeirException.Ended("unavailable", "a callback did not return while the JVM shut down", null)));
     private final Set<Channel<?>> channels = ConcurrentHashMap.newKeySet();
 
     /** Guards the fields below. A channel's own lock is taken after it. */
@@ -42,6 +53,7 @@ public final class Client implements AutoCloseable {
         synchronized (lock) {
             handle = Native.newClient(this, servers, credential, ca, checkpointListener != null);
         }
+        exitWatch.install();
     }
 
     /** {@return a client of those brokers} See {@link Builder#servers}. */
@@ -87,16 +99,23 @@ public final class Client implements AutoCloseable {
      */
     @Override
     public void close() {
+        close(Duration.ofNanos(Long.MAX_VALUE));
+    }
+
+    /**
+     * Does what {@link #close()} does, and abandons whatever has not closed in that time.
+     *
+     * @throws WeirException.Ended with {@code unavailable} if the time ran out
+     */
+    public void close(Duration timeout) {
         Native.checkMayWait();
-        synchronized (lock) {
-            isClosing = true;
-        }
-        List<Channel<?>> open = channels.stream().sorted(Comparator.comparing(Publisher.class::isInstance)).toList();
+        long began = System.nanoTime(), allowed = Math.max(0, TimeUnit.NANOSECONDS.convert(timeout));
+        List<Channel<?>> open = takeNoMoreChannels();
         open.stream().filter(Session.class::isInstance).forEach(Channel::closeAsync);
         WeirException first = null;
         for (Channel<?> channel : open) {
             try {
-                channel.close();
+                channel.closeWithin(allowed - (System.nanoTime() - began));
             } catch (WeirException failure) {
                 if (first == null) {
                     first = failure;
@@ -105,13 +124,40 @@ public final class Client implements AutoCloseable {
                 }
             }
         }
+        free();
+        if (first != null) throw first;
+    }
+
+    /** Does what {@link Channel#abandon()} does to each publisher and session, and disconnects. It does not wait. */
+    public void abandon() {
+        abandon(new WeirException.Ended("closed", "it was abandoned", null));
+    }
+
+    /** The sessions end first, or a handler could fail to publish an event that is then confirmed. */
+    private void abandon(WeirException.Ended why) {
+        List<Runnable> untold = takeNoMoreChannels().stream().map(channel -> channel.endUntold(why, false)).toList();
+        channels.clear();
+        free();
+        abandoned.complete(null);
+        untold.forEach(Runnable::run);
+    }
+
+    /** Returns those that it has, with the sessions first. */
+    private List<Channel<?>> takeNoMoreChannels() {
+        synchronized (lock) {
+            isClosing = true;
+        }
+        return channels.stream().sorted(Comparator.comparing(Publisher.class::isInstance)).toList();
+    }
+
+    private void free() {
         long freed;
         synchronized (lock) {
             freed = handle;
             handle = 0;
         }
         Native.abandonClient(freed);
-        if (first != null) throw first;
+        exitWatch.cancel();
     }
 
     void open(Channel<?> channel, LongUnaryOperator opening) {
@@ -133,6 +179,12 @@ public final class Client implements AutoCloseable {
     }
 
     // The native library calls these.
+
+    @Override
+    ByteBuffer onThreadStarted() {
+        Thread.currentThread().setContextClassLoader(loader);
+        return exitWatch.steps;
+    }
 
     private void onCheckpoint(long checkpoint) {
         try {

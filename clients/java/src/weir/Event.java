@@ -5,11 +5,12 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
-/** Named attributes and an opaque payload. An attribute is a String, a Long, a Double or a Boolean. It is immutable. */
+/** Named attributes and an opaque payload. An attribute is a String, a Long, a Double, a Boolean or a List. It is immutable. */
 public final class Event {
-    private static final int STRING = 0, INTEGER = 1, REAL = 2, BOOLEAN = 3;
+    private static final int STRING = 0, INTEGER = 1, REAL = 2, BOOLEAN = 3, ARRAY = 4;
     private static final String REPLACEMENT = "\ufffd";
 
     private final byte[] bytes;
@@ -117,6 +118,7 @@ public final class Event {
     private Object value(long type, long value) {
         return switch ((int) type) {
             case STRING -> text(value);
+            case ARRAY -> JsonArrays.read(text(value));
             case INTEGER -> value;
             case REAL -> Double.longBitsToDouble(value);
             default -> value != 0;
@@ -125,6 +127,10 @@ public final class Event {
 
     private String text(long span) {
         return new String(bytes, start(span), (int) span, StandardCharsets.UTF_8);
+    }
+
+    static double widened(float value) {
+        return value == Math.rint(value) ? value : Double.parseDouble(Float.toString(value));
     }
 
     private static int start(long span) {
@@ -166,12 +172,20 @@ public final class Event {
 
         /** Sets the double that prints the same, such as 101.1 for 101.1f. A whole number keeps its exact value. */
         public Builder set(String name, float value) {
-            return set(name, value == Math.rint(value) ? value : Double.parseDouble(Float.toString(value)));
+            return set(name, widened(value));
         }
 
         /** Sets a boolean. */
         public Builder set(String name, boolean value) {
             return add(name, BOOLEAN, value ? 1 : 0);
+        }
+
+        /**
+         * Sets an array, unless it is null. Its elements are strings, characters, booleans, boxed primitive numbers, nulls, lists, and
+         * maps with strings as keys. It has a name of its own so that {@code set(name, null)} stays unambiguous.
+         */
+        public Builder setList(String name, List<?> value) {
+            return value == null ? this : add(name, ARRAY, append(Utf8.encode(JsonArrays.write(value))));
         }
 
         /** Sets the payload, which no filter sees. */

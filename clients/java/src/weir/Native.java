@@ -44,8 +44,9 @@ final class Native {
     static native byte[] deleteSession(long client, byte[] name, long timeoutMs);
 
     static native long newPublisher(long client, Publisher listener, byte[] name, byte[] advertisement, byte[] sequence,
-                                    boolean isStandby, boolean resumes, long resumeAfter, byte[] key);
-    static native long newSession(long client, Session listener, byte[] name, int mode, boolean acceptGap,
+                                    boolean isStandby, boolean resumes, long resumeAfter, byte[] key, long sequenceEpoch,
+                                    long keyTtlMs);
+    static native long newSession(long client, Session listener, byte[] name, int mode, boolean acceptGap, int gapFilters,
                                   boolean wantsTimes, boolean takesLeaves, long conflateMs, int replayed, long fromNs,
                                   byte[] fromPublisher, long fromNumber);
     static native byte[] name(long channel);

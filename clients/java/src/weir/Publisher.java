@@ -1,5 +1,6 @@
 package weir;
 
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -31,7 +32,7 @@ public final class Publisher extends Channel<EventId> {
         private final byte[] name;
         private byte[] advertisement = {}, sequence = {}, key = {};
         private boolean isStandby, resumes;
-        private long resumeAfter;
+        private long resumeAfter, sequenceEpoch, keyTtlMs;
         private Consumer<Status> statusListener = status -> {};
 
         Builder(Client client, String name) {
@@ -51,6 +52,13 @@ public final class Publisher extends Channel<EventId> {
             return this;
         }
 
+        /** Sets the epoch of its sequence numbers. A higher one begins them afresh, and all events of a lower are duplicates. */
+        public Builder sequenceEpoch(long epoch) {
+            if (epoch < 0) throw new IllegalArgumentException("a sequence epoch cannot be negative");
+            sequenceEpoch = epoch;
+            return this;
+        }
+
         /** Gives the name's last sequence number, if a recovery of its stream may have lost that. */
         public Builder resumeAfter(long number) {
             resumes = true;
@@ -61,6 +69,12 @@ public final class Publisher extends Channel<EventId> {
         /** Has the brokers keep the last event for each value of these attributes. */
         public Builder key(String... attributes) {
             key = Utf8.encode(String.join(",", attributes));
+            return this;
+        }
+
+        /** Has the brokers delete the value of a key that has had no event for so long. */
+        public Builder keyTtl(Duration timeToLive) {
+            keyTtlMs = timeToLive.plusNanos(999_999).toMillis();
             return this;
         }
 
@@ -80,7 +94,7 @@ public final class Publisher extends Channel<EventId> {
         public Publisher open() {
             Publisher publisher = new Publisher(this);
             client.open(publisher, handle -> Native.newPublisher(handle, publisher, name, advertisement, sequence, isStandby,
-                                                                 resumes, resumeAfter, key));
+                                                                 resumes, resumeAfter, key, sequenceEpoch, keyTtlMs));
             return publisher;
         }
     }

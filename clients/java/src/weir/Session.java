@@ -197,7 +197,7 @@ public final class Session extends Channel<Void> {
         private boolean acceptsGap, wantsTimes, takesLeaves;
         private long conflateMs, fromNs;
         private EventId fromEvent = new EventId("", 0);
-        private int replayed;
+        private int replayed, gapFilters;
         private BiConsumer<Long, Optional<WeirException>> snapshotEndListener = (id, why) -> why.ifPresent(
             cause -> Client.LOG.log(Level.WARNING, "a snapshot may be incomplete: {0}", cause.getMessage()));
         private Consumer<Status> statusListener = status -> {};
@@ -213,10 +213,23 @@ public final class Session extends Channel<Void> {
             return this;
         }
 
-        /** Lets a session that ended with {@code data_lost} go on after the lost events, with the same filters. */
+        /**
+         * Lets a session that ended with {@code data_lost} go on after the lost events, with the same filters. If those are
+         * known to be wrong, it ends so again.
+         */
         public Builder acceptGap() {
             acceptsGap = true;
             return this;
+        }
+
+        /**
+         * Lets it go on with other filters: so many of its first subscribes replace all the stored ones from the gap on.
+         * Make them all before you wait for any.
+         */
+        public Builder acceptGap(int subscriptions) {
+            if (subscriptions < 1) throw new IllegalArgumentException("give at least one subscription");
+            gapFilters = subscriptions;
+            return acceptGap();
         }
 
         /** Has each delivery say when its event was saved. */
@@ -266,7 +279,7 @@ public final class Session extends Channel<Void> {
         /** {@return the session, without waiting for a broker} The client's thread gives its events to the handler. */
         public Session open(Consumer<Delivery> handler) {
             Session session = new Session(this, handler);
-            client.open(session, handle -> Native.newSession(handle, session, name, mode.ordinal(), acceptsGap,
+            client.open(session, handle -> Native.newSession(handle, session, name, mode.ordinal(), acceptsGap, gapFilters,
                                                              wantsTimes, takesLeaves, conflateMs, replayed, fromNs,
                                                              Utf8.encode(fromEvent.publisher()), fromEvent.number()));
             return session;

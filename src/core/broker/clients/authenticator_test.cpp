@@ -105,10 +105,35 @@ TEST_F(AuthenticatorTest, LeavesAProxiedClientToTheFarBrokerWhenItsRightsChange)
 }
 
 TEST_F(AuthenticatorTest, ProxiesOnlyToAnotherBrokerThatIsUp) {
-  for (const Bytes address : {"zero:1", "two:1", "nowhere:1"})
+  for (const Bytes address : {"two:1", "nowhere:1", "outside:1#nobody", "outside:1#"})
     EXPECT_EQ(sent(ask_for_proxy(credential, address)), "closed: unavailable");
   EXPECT_EQ(sent(ask_for_proxy(credential, "one:1")), "");
   EXPECT_THAT(network.dialled, ElementsAre("one:1"));
+}
+
+TEST_F(AuthenticatorTest, FindsTheBrokerThatAnAdvertisedAddressNamesAndServesAClientThatWantsThisOne) {
+  const std::vector<Member>& members = context.cluster.membership.members;
+  for (const std::string& address : {members[0].client_address, "outside:1#" + members[0].name})
+    EXPECT_EQ(sent(ask_for_proxy(credential, address)), "welcome");
+  EXPECT_EQ(sent(ask_for_proxy(credential, "outside:1#" + members[1].name)), "");
+  EXPECT_THAT(network.dialled, ElementsAre("one:1"));
+}
+
+TEST_F(AuthenticatorTest, ClosesTheConnectionsOfACredentialWhenItExpiresAndAdmitsNoMore) {
+  Duration time_of_day = 99s;
+  context.read_time_of_day = [&] { return time_of_day; };
+  acme.tenant.hashes.push_back(hash_of(other_credential));
+  acme.tenant.credential_terms = {{.hash = hash_of(other_credential), .expires_unix = 100}};
+  const ConnectionId kept = hello(credential), direct = hello(other_credential),
+                     proxied = ask_for_proxy(other_credential, "one:1");
+  authenticator.close_expired_connections();
+  EXPECT_EQ(sent(direct), "welcome");
+  time_of_day = 100s;
+  EXPECT_EQ(sent(hello(other_credential)), "closed: unauthenticated");
+  authenticator.close_expired_connections();
+  EXPECT_EQ(sent(kept), "welcome");
+  EXPECT_FALSE(connections.find(direct));
+  EXPECT_EQ(sent(proxied), "closed: unauthenticated");
 }
 
 TEST_F(AuthenticatorTest, DoesNotRevealWhichAddressesAreBrokersWithoutACredential) {

@@ -1,7 +1,6 @@
 #include "core/broker/clients/client_proxy.h"
 
 #include "base/check.h"
-#include "protocol/client_messages.h"
 
 namespace weir {
 
@@ -16,8 +15,11 @@ BrokerId ClientProxy::broker_at(std::string_view address) const {
   if (address.empty()) return kNoBroker;  // See leave_address().
   for (std::uint32_t id = 0; id < context_.cluster.membership.members.size(); ++id) {
     const Member& member = context_.cluster.membership[BrokerId{id}];
-    if (member.client_address == address && !member.retired && BrokerId{id} != context_.cluster.self)
-      return BrokerId{id};
+    const bool is_meant =
+        wire::is_advertised(address)
+            ? !member.client_address.empty() && member.name == address.substr(wire::part_to_dial(address).size() + 1)
+            : member.client_address == address;
+    if (is_meant && (!member.retired || BrokerId{id} == context_.cluster.self)) return BrokerId{id};
   }
   return kNoBroker;
 }

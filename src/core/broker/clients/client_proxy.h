@@ -3,7 +3,7 @@
 #include "core/cluster/context.h"
 #include "core/cluster/frame_proxy.h"
 #include "core/tenant/account.h"
-#include "protocol/client_messages.h"
+#include "protocol/client/connection.h"
 
 namespace weir {
 
@@ -21,7 +21,8 @@ class ClientProxy {
   /// `on_closed` is told of every caller that open() took on, once its connection has been closed.
   ClientProxy(Context& context, Network& network, FrameProxy::OnClosed on_closed);
 
-  /// The broker in service, other than this one, that has that client address. Otherwise kNoBroker.
+  /// The broker that has that client address or advertised address, if it is this one or is not retired. Otherwise
+  /// kNoBroker.
   BrokerId broker_at(std::string_view address) const;
   /// Starts to proxy the connection, or returns why it cannot. Without security there is no `account`.
   Error open(ConnectionId caller, BrokerId target, const wire::Hello& hello, const Account* account);

@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "protocol/client_messages.h"
-
 namespace weir {
 namespace {
 
@@ -50,9 +48,10 @@ class Proxying : public testing::Test, protected Network {
   ClientProxy proxy{context, *this, [this](ConnectionId gone) { closed.push_back(gone); }};
 };
 
-TEST_F(Proxying, KnowsOnlyOtherBrokersInService) {
+TEST_F(Proxying, KnowsOnlyBrokersInService) {
   EXPECT_EQ(proxy.broker_at("far:1"), kFar);
-  for (const Bytes address : {"self:1", "gone:1", "far:2", ""}) EXPECT_EQ(proxy.broker_at(address), kNoBroker);
+  EXPECT_EQ(proxy.broker_at("self:1"), context.cluster.self);
+  for (const Bytes address : {"gone:1", "far:2", ""}) EXPECT_EQ(proxy.broker_at(address), kNoBroker);
 }
 
 TEST_F(Proxying, PresentsTheClientsOwnCredential) {

@@ -2,16 +2,16 @@
 
 #include "base/check.h"
 #include "core/cluster/settings.h"
-#include "protocol/client_messages.h"
+#include "protocol/client/opening.h"
 
 namespace weir {
 namespace {
 
 /// Addresses are compared, not ids, because a broker that is replaced keeps its id.
-std::vector<std::string> addresses_of_neighbours(const ClusterView& cluster) {
+std::vector<std::string> addresses_of_neighbours(const ClusterView& cluster, bool is_outside) {
   std::vector<std::string> addresses;
   for (const BrokerId neighbour : cluster.layout.neighbours(cluster.self))
-    addresses.push_back(cluster.membership[neighbour].client_address);
+    addresses.push_back(address_for_client(cluster.membership[neighbour], is_outside));
   std::erase(addresses, "");  // See leave_address().
   if (!addresses.empty()) return addresses;
   // All the others are draining. They can still tell a client where to go if this broker is replaced.
@@ -19,7 +19,13 @@ std::vector<std::string> addresses_of_neighbours(const ClusterView& cluster) {
   for (const Member& member : cluster.membership.members)
     if (!member.retired && !member.client_address.empty() && &member != &cluster.membership[cluster.self] &&
         addresses.size() < kMostDraining)
-      addresses.push_back(member.client_address);
+      addresses.push_back(address_for_client(member, is_outside));
+  return addresses;
+}
+
+std::vector<std::string> all_addresses_of_neighbours(const ClusterView& cluster) {
+  std::vector<std::string> addresses = addresses_of_neighbours(cluster, /*is_outside=*/true);
+  std::ranges::move(addresses_of_neighbours(cluster, /*is_outside=*/false), std::back_inserter(addresses));
   return addresses;
 }
 
@@ -30,7 +36,12 @@ ConnectionTable::ConnectionTable(Context& context, Network& network, OnClosed on
       network_(network),
       on_closed_(std::move(on_closed)),
       proxy_(context, network, [this](ConnectionId caller) { clients_.erase(caller); }),
-      neighbours_(addresses_of_neighbours(context.cluster)) {}
+      neighbours_(all_addresses_of_neighbours(context.cluster)) {}
+
+const SessionScope& ConnectionTable::scope_of(ConnectionId connection) const {
+  const auto& [account, credential_hash] = clients_.at(connection).identity;
+  return (account ? account->tenant.terms_of(credential_hash) : CredentialTerms::none()).scope;
+}
 
 ConnectionTable::Client& ConnectionTable::admit(ConnectionId connection, Identity identity) {
   // A client without an account may do anything, so a secure cluster must never admit one.
@@ -72,7 +83,9 @@ void ConnectionTable::start_proxying(ConnectionId connection, Identity identity,
   auto hello = wire::Hello::offering(clients_.at(connection).versions, credential);
   hello.wanted_padding = clients_.at(connection).wanted_padding;
   const std::size_t size = hello.wanted_padding > 0 ? kPaddedHelloBytes : 0;
-  const std::string padding(size - std::min(credential.size(), size), '\0');
+  const std::string dialled = address_for(connection, target);
+  hello.dialled = dialled;
+  const std::string padding(size - std::min(credential.size() + dialled.size(), size), '\0');
   hello.padding = padding;
   const Error error = proxy_.open(connection, target, hello, identity.account);
   if (error.code != Code::ok) return reject(connection, error);
@@ -84,12 +97,13 @@ void ConnectionTable::send_welcome(ConnectionId connection) {
   const Member& self = cluster.membership[cluster.self];
   wire::Welcome welcome{self.name, self.site,
                         static_cast<std::uint32_t>(context_.settings[setting::heartbeat_timeout] / 1ms)};
-  const std::vector<std::string> neighbours = addresses_of_neighbours(cluster);
+  const std::vector<std::string> neighbours = addresses_of_neighbours(cluster, clients_.at(connection).is_outside);
   welcome.neighbours.assign(neighbours.begin(), neighbours.end());
   welcome.version = wire::highest_common(wire::kClientVersions, clients_.at(connection).versions).value();
   const std::string padding(std::exchange(clients_.at(connection).wanted_padding, 0), '\0');
   welcome.padding = padding;
   welcome.silence_after_traffic_ms = timeout_after_steady_traffic(context_.settings) / 1ms;
+  welcome.knows_epochs = true;
   wire::write(network_.output(connection), welcome);
 }
 
@@ -109,6 +123,13 @@ void ConnectionTable::close(ConnectionId connection, const Error& why) {
   wire::write(network_.output(connection), wire::Ended{0, why.code, why.message});
   on_closed(connection, /*will_return=*/why.code == Code::unavailable);
   network_.close(connection);
+}
+
+void ConnectionTable::close_all(const Error& why) {
+  std::vector<ConnectionId> admitted;
+  for (const auto& [connection, client] : clients_)
+    if (client.is_admitted) admitted.push_back(connection);
+  for (const ConnectionId connection : admitted) close(connection, why);
 }
 
 void ConnectionTable::reject(ConnectionId connection, const Error& why) {
@@ -141,7 +162,7 @@ void ConnectionTable::announce_new_neighbours() {
   const ClusterView& cluster = context_.cluster;
   if (neighbours_revision_ == cluster.membership_revision) return;
   neighbours_revision_ = cluster.membership_revision;
-  std::vector<std::string> neighbours = addresses_of_neighbours(cluster);
+  std::vector<std::string> neighbours = all_addresses_of_neighbours(cluster);
   if (neighbours == neighbours_) return;
   neighbours_ = std::move(neighbours);
   for (const auto& [connection, client] : clients_)

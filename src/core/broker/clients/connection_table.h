@@ -25,6 +25,7 @@ class ConnectionTable {
     bool is_admitted = false, has_published = false;
     /// Its frames are copied to and from another broker. It has no channels here, and gets no frames of our own.
     bool is_proxied = false;
+    bool is_outside = false;                              ///< See address_for_client().
     bool skips_heartbeat = false;                         ///< At the next call of send_heartbeats().
     wire::VersionRange versions = wire::kClientVersions;  ///< Those that its Hello offered.
     std::uint32_t wanted_padding = 0;                     ///< For its first Welcome.
@@ -44,6 +45,8 @@ class ConnectionTable {
   void note_hello(ConnectionId connection, const wire::Hello& hello) {
     Client& client = clients_.at(connection);
     client.versions = hello.versions();
+    client.is_outside =
+        !hello.dialled.empty() && hello.dialled != context_.cluster.membership[context_.cluster.self].client_address;
     client.wanted_padding = std::min(hello.wanted_padding, wire::kMaxWelcomePadding);
   }
   void on_closed(ConnectionId connection, bool will_return = false);
@@ -58,6 +61,8 @@ class ConnectionTable {
 
   /// Tells the client why, and closes the connection. This invalidates iterators and pointers into the table.
   void close(ConnectionId connection, const Error& why);
+  /// Only those that have been admitted.
+  void close_all(const Error& why);
   /// The same, with a notice for operators, for a client whose credential or quota does not allow the connection.
   void reject(ConnectionId connection, const Error& why);
   /// The same, with a notice for operators, for a client that has broken the protocol.
@@ -79,8 +84,12 @@ class ConnectionTable {
   }
   /// For these the connection must be open. There is no account in a cluster without security.
   Caller caller_of(ConnectionId connection) const {
-    const auto& [account, credential_hash] = clients_.at(connection).identity;
-    return {account, credential_id(credential_hash)};
+    return {account_of(connection), credential_id(clients_.at(connection).identity.credential_hash),
+            scope_of(connection), clients_.at(connection).is_outside};
+  }
+  const SessionScope& scope_of(ConnectionId connection) const;
+  std::string address_for(ConnectionId connection, BrokerId broker) const {
+    return address_for_client(context_.cluster.membership[broker], clients_.at(connection).is_outside);
   }
   Account* account_of(ConnectionId connection) const { return clients_.at(connection).identity.account; }
   const Table& all() const { return clients_; }
@@ -102,7 +111,7 @@ class ConnectionTable {
   Table clients_;
   std::map<const Account*, InputGroup> input_groups_;  ///< Each tenant has an even one, and the next.
   ClientProxy proxy_;
-  std::vector<std::string> neighbours_;    ///< Those that clients were last told of.
+  std::vector<std::string> neighbours_;    ///< Those that clients outside were last told of, and then those inside.
   std::uint64_t neighbours_revision_ = 0;  ///< The revision of the membership that they were last compared with.
   Instant heartbeats_sent_at_;
 };

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/client_messages.h"
+#include "protocol/client/opening.h"
 
 namespace weir {
 

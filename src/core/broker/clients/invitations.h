@@ -9,6 +9,7 @@
 #include "base/ids.h"
 #include "base/offset.h"
 #include "base/time.h"
+#include "core/cluster/restores.h"
 #include "protocol/claim.h"
 
 namespace weir {
@@ -31,6 +32,7 @@ class Invitations {
     Epoch epoch = 0;  ///< In a later epoch, another primary may have had requests for the name.
     std::uint64_t binding_revision = 0;
     Instant expires_at;
+    KnownBreaks known = {};  ///< As the binding has them.
   };
 
   /// Has a name's binding deleted, if the log shows that it is unused and it has not been written since the revision.

@@ -63,7 +63,7 @@ BrokerId LoadBalancer::next_in_rotation() {
   for (const auto& [broker, load] : others_)
     if (load.takes_sessions && !is_clearly_more(load, others_.at(least))) choices.push_back(broker);
   if (choices.empty()) return kNoBroker;
-  const std::size_t lanes = cluster_.membership.shape.lanes;
+  const std::size_t lanes = cluster_.layout.relay_grid(cluster_.self).lanes;
   return choices.rbegin()[(rotation_++ * lanes + last_reading_.dedicated_lane.value_or(0)) % choices.size()];
 }
 

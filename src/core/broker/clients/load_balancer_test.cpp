@@ -8,7 +8,7 @@ namespace {
 struct LoadBalancerTest : testing::Test {
   static constexpr BrokerId kSelf{0}, kOne{1}, kTwo{2};
 
-  ClusterView cluster{.self = kSelf};
+  ClusterView cluster{.self = kSelf, .layout = Layout({.shape = {.streams = 3, .lanes = 3}, .members = {{}}}, 40)};
   Settings settings = Settings().with(setting::session_imbalance, std::uint64_t{128});
   LoadBalancer balancer{settings, cluster};
   Instant now{1h};
@@ -45,7 +45,6 @@ TEST_F(LoadBalancerTest, ADedicatedRelayKeepsASessionOnlyIfNobodyElseTakesAny) {
 }
 
 TEST_F(LoadBalancerTest, DedicatedRelaysSendConnectionsToDifferentBrokers) {
-  cluster.membership.shape.lanes = 3;
   LoadBalancer::Loads loads;
   for (std::uint32_t broker = 1; broker <= 12; ++broker) loads[BrokerId{broker}] = {true, broker};
   std::set<BrokerId> chosen;

@@ -25,8 +25,8 @@ Error NameLimits::check_new_name(Account* account, wire::Role role, LogId log) {
 }
 
 /// A publisher's binding outlasts its process, and is written before its stream learns the name. Counting only the
-/// names in streams would therefore let a tenant fill the directory, so the bindings that this process wrote are
-/// counted too.
+/// names in streams would therefore let a tenant fill the directory, so the bindings that this process wrote
+/// in vain are counted too.
 Error NameLimits::check_new_binding(Account* account, wire::Role role, LogId log) {
   if (account && role == wire::Role::publisher) {
     const std::uint64_t most = account->tenant.quotas.most.publishers;
@@ -40,6 +40,14 @@ bool NameLimits::must_await_reservation(Account* account, wire::Role role) {
   if (role == wire::Role::publisher) account->here.publishers = counts_.publishers_of(*account);
   return counts_.check_quota(*account, resource_of(role)).code == Code::ok &&
          !context_.tenants.accounts.reserve(*account, resource_of(role), 1);
+}
+
+bool NameLimits::may_be_out_of_date(const Account* account, wire::Role role, const Error& refusal) {
+  const Resource& resource = resource_of(role);
+  if (!account || refusal.message != account->refusal(resource).message) return false;
+  const std::uint64_t most = account->tenant.quotas.most.*resource.amount;
+  return account->usage_here().*resource.amount < most &&
+         (role == wire::Role::subscriber || account->publishers_bound < most);
 }
 
 Error NameLimits::check_freeing(const Account* account) const {
@@ -58,7 +66,8 @@ bool NameLimits::allow_reopening(Account* account, const wire::Open& open) {
 }
 
 bool NameLimits::allow_advertising(const Account* account, const wire::Open& open) {
-  if (!account || open.advertisement.empty() || account->advertising.allowed_at() <= context_.clock.now) return true;
+  if (!account || open.advertisement.empty() || account->time.has_time_for_advertisements(context_.clock.now))
+    return true;
   context_.telemetry.notice("reopening_throttled", account->name);
   return false;
 }

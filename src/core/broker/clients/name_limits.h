@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/cluster/context.h"
-#include "protocol/client_messages.h"
+#include "protocol/client/opening.h"
 
 namespace weir {
 
@@ -35,6 +35,8 @@ class NameLimits {
   Error check_new_binding(Account* account, wire::Role role, LogId log);
   /// Returns true if the tenant has room for one more name, but this broker must first reserve it, and asks for that.
   bool must_await_reservation(Account* account, wire::Role role);
+  /// Whether that refusal of a new name rests on other brokers' names, of which one may just have been deleted.
+  static bool may_be_out_of_date(const Account* account, wire::Role role, const Error& refusal);
   /// While names are lost, deleting an unknown session leaves a binding that frees its name. A tenant could fill the
   /// directory so, and may therefore free only as many names through this process as it may have sessions.
   Error check_freeing(const Account* account) const;

@@ -4,7 +4,6 @@
 #include "core/broker/clients/metrics.h"
 #include "core/broker/clients/open_checks.h"
 #include "core/edge/sessions/time_limit.h"
-#include "core/tenant/renaming.h"
 
 namespace weir {
 namespace {
@@ -13,6 +12,8 @@ constexpr std::size_t kMostResolving = 65'536;
 constexpr int kHeartbeatsForATakeover = 2;
 /// A load is read a heartbeat before it is sent, and a broker that was idle until now sends only every other one.
 constexpr int kHeartbeatsForLoads = 4;
+/// A deletion is counted and reported within two, and then passes up and down the tiers of the usage tree.
+constexpr int kHeartbeatsForCounts = 6;
 
 }  // namespace
 
@@ -61,24 +62,18 @@ void NameResolver::open(ConnectionId connection, const wire::Open& open) {
   if (const Error error = check_options(open, time_limit_for(account, context_.settings)); error.code != Code::ok)
     return refuse(key, error);
   if (!account) return route(key, open);
-  const auto name = cluster_name(*account, open);
-  if (!name) return refuse(key, name.error());
-  if (has_been_renamed(*account, open, *name)) return refuse(key, kRenamed);
   wire::Open renamed = open;
+  if (const SessionScope& scope = connections_.scope_of(connection); !scope.patterns.empty()) {
+    if (open.role == wire::Role::publisher || !scope.allows(open.name)) return refuse(key, kOutOfScope);
+    renamed.is_own_name = true;
+  }
+  const auto name = cluster_name(*account, renamed);
+  if (!name) return refuse(key, name.error());
+  // Its stream would take the unknown name for a sign of lost data, and a standby would find no last sequence number.
+  if (open.role == wire::Role::publisher && !open.id_name.empty() && open.id_name != *name)
+    return refuse(key, {Code::forbidden, "the right to public names has changed, and with it this publisher's name"});
   renamed.name = *name;
   route(key, renamed);
-}
-
-/// Such a publisher cannot go on. Its stream would take the unknown name for a sign of lost data, and a standby would
-/// find no last sequence number. A client that does not say what it was called is looked for under the other name. The
-/// instance must match, or a tenant could find out which public names exist.
-bool NameResolver::has_been_renamed(const Account& account, const wire::Open& open, std::string_view name) const {
-  if (open.role != wire::Role::publisher) return false;
-  if (!open.id_name.empty()) return open.id_name != name;
-  if (!open.resuming || !is_log_for(open.role, open.log) || !logs_.leads(open.log)) return false;
-  const auto taken = logs_.taken_from(open.log, account.other_publisher_name(open.name), open.instance);
-  // One that was still opening when the right changed has opened both names, and has published under only one.
-  return taken && (*taken > 0 || !logs_.taken_from(open.log, name, open.instance));
 }
 
 bool NameResolver::cancel(ChannelKey key) {
@@ -120,15 +115,14 @@ void NameResolver::route(ChannelKey key, const wire::Open& open, bool is_rank_ch
     return check_rank({key, open, std::string(open.name)});
   if (is_known) {
     if (!limits_.allow_reopening(connections_.account_of(key.connection), open)) return redirect(key, log);
-    if (open.erase && could_be_a_lost_name(open) && logs_.knows(log, open.name))
-      return delete_leaving_binding({key, open, std::string(open.name)}, log);
+    if (open.erase && logs_.knows(log, open.name) &&
+        (could_be_a_lost_name(open) || (!is_temporary(open) && logs_.break_that_kept_names(log) != 0)))
+      return delete_with_new_binding({key, open, std::string(open.name)}, log);
     return open_or_redirect(key, open, log, {});
   }
   // The directory might bind a standby's lost name to another stream, which could not read its receipt.
   if (log != kNoLog && open.role == wire::Role::publisher && logs_.show_receipt(log, open.receipt))
     return refuse(key, {Code::data_lost, "the stream has lost this publisher's name and its last sequence number"});
-  if (log != kNoLog && has_stood_by_for_another_name(connections_.account_of(key.connection), open, wire::kUnclaimed))
-    return refuse(key, kRenamed);
   if (log != kNoLog && awaits_reservation(key, open)) return;
   if (log != kNoLog && accept_invitation(key, open)) return;
   // The name has been deleted since the client heard of it, so only a client that is still there may create it again.
@@ -160,13 +154,40 @@ void NameResolver::work() {
   release_those_awaiting_takeover();
   release_those_awaiting_loads();
   release_those_awaiting_reservation();
+  if (context_.clock.housekeeping) release_those_awaiting_counts();
+}
+
+void NameResolver::refuse_for_limit(ChannelKey key, const wire::Open& open, const Error& why) {
+  const Account* const account = connections_.account_of(key.connection);
+  const bool is_held = NameLimits::may_be_out_of_date(account, open.role, why) &&
+                       hold({key, open, std::string(open.name), std::string(open.advertisement)},
+                            awaiting_counts_[account->name], kHeartbeatsForCounts);
+  if (!is_held) refuse(key, why);
+}
+
+void NameResolver::release_those_awaiting_counts() {
+  for (auto& [tenant, held] : std::exchange(awaiting_counts_, {})) {
+    for (HeldOpen& open : held) {
+      const Error refusal =
+          limits_.check_new_name(context_.tenants.accounts.named(tenant), open.request.fields.role, kNoLog);
+      if (refusal.code != Code::ok && context_.clock.now < open.until)
+        awaiting_counts_[tenant].push_back(std::move(open));
+      else if (!cancel(open.request.key))
+        continue;
+      else if (refusal.code == Code::ok)
+        route(open.request.key, open.request.open());
+      else
+        refuse(open.request.key, refusal);
+    }
+    context_.clock.wake_at(context_.clock.now);  // What an Open has appended is sent in the next turn.
+  }
 }
 
 bool NameResolver::awaits_reservation(ChannelKey key, const wire::Open& open, std::optional<Written> written) {
   Account* const account = connections_.account_of(key.connection);
   if (open.erase || (open.resuming && !open.is_lost) || !limits_.must_await_reservation(account, open.role))
     return false;
-  // A reservation is never pending for long, so this queue needs no time limit.
+  // No other broker could do better, so this queue has no time limit. `pending_bytes` bounds it.
   std::deque<HeldOpen>& queue = awaiting_reservation_[account->name];
   if (!hold({key, open, std::string(open.name), std::string(open.advertisement)}, queue, 0)) {
     redirect(key, kNoLog);
@@ -232,7 +253,7 @@ void NameResolver::release_those_awaiting_loads() {
     elsewhere = broker;
     ++context_.telemetry.counters[metric::sessions_sent_elsewhere];
     wire::write(network_.output(key.connection),
-                wire::Redirect{key.channel, kNoLog, context_.cluster.membership[broker].client_address});
+                wire::Redirect{key.channel, kNoLog, connections_.address_for(key.connection, broker)});
   }
 }
 
@@ -254,7 +275,11 @@ bool NameResolver::accept_invitation(ChannelKey key, const wire::Open& open) {
   if (!found || found->log != open.log || found->epoch != placements_.of(found->log).epoch) return false;
   const Invitations::Invitation invitation = *found;
   invitations_.remove(open.name);
-  open_new_name(key, open, invitation.log, {invitation.binding_revision});
+  // A break that has been found since makes the binding the only sign of a lost session, so it must not be released.
+  if (!open.must_be_new() && !is_temporary(open) &&
+      invitation.known.log_start < logs_.break_that_kept_names(invitation.log))
+    return false;
+  open_new_name(key, open, invitation.log, {.revision = invitation.binding_revision, .known = invitation.known});
   logs_.release_if_unused(invitation.log, std::string(open.name), invitation.binding_revision);
   return true;
 }
@@ -266,10 +291,12 @@ void NameResolver::open_new_name(ChannelKey key, const wire::Open& open, LogId l
     return open_or_redirect(key, open, log, binding);
   Account* account = connections_.account_of(key.connection);
   if (const Error error = limits_.check_new_name(account, open.role, log); error.code != Code::ok)
-    return refuse(key, error);
+    return refuse_for_limit(key, open, error);
   if (awaits_reservation(key, open, Written{log, placements_.of(log).epoch, binding})) return;
   if (account && open.role == wire::Role::subscriber) ++account->here.sessions;
   open_or_redirect(key, open, log, binding);
+  if (account && open.role == wire::Role::publisher && logs_.knows(log, open.name) && account->publishers_bound > 0)
+    --account->publishers_bound;
 }
 
 void NameResolver::open_or_redirect(ChannelKey key, const wire::Open& open, LogId log, Binding binding) {
@@ -281,6 +308,11 @@ void NameResolver::open_or_redirect(ChannelKey key, const wire::Open& open, LogI
                (open.erase && account->tenant.rights.administer));
   if (account && open.role == wire::Role::publisher) WEIR_CHECK(account->tenant.rights.publish);
   if (!logs_.is_accepting(log)) return redirect(key, log);
+  if (open.role == wire::Role::publisher && !open.resuming && logs_.is_deleted(log, open.name)) {
+    if (const Error error = limits_.check_new_name(account, open.role, log); error.code != Code::ok)
+      return refuse_for_limit(key, open, error);
+    if (awaits_reservation(key, open)) return;
+  }
   if (account && open.erase && context_.tenants.accounts.owner_of(open.name) != account) {
     const std::string line = connections_.caller_of(key.connection).describe() + " deletes " + std::string(open.name);
     if (!context_.telemetry.audit.has_written(line, context_.clock.now)) return redirect(key, log);
@@ -306,7 +338,7 @@ void NameResolver::refuse(ChannelKey key, const Error& why) {
 
 void NameResolver::redirect(ChannelKey key, LogId log) {
   const ClusterView& cluster = context_.cluster;
-  Bytes address;
+  std::string address;
   if (log != kNoLog) {
     if (placements_.is_refresh_due(log) && directory_.allow_placement_read(connections_.account_of(key.connection)))
       placements_.refresh(log);
@@ -315,7 +347,8 @@ void NameResolver::redirect(ChannelKey key, LogId log) {
     const bool is_failing_over =
         logs_.is_down(placement.primary) && !logs_.is_down(placement.backup) && placement.backup != cluster.self;
     const BrokerId target = is_failing_over ? placement.backup : placement.primary;
-    if (cluster.membership.has(target) && target != cluster.self) address = cluster.membership[target].client_address;
+    if (cluster.membership.has(target) && target != cluster.self)
+      address = connections_.address_for(key.connection, target);
   }
   wire::write(network_.output(key.connection), wire::Redirect{key.channel, log, address});
 }

@@ -9,6 +9,7 @@
 #include "core/cluster/placements.h"
 #include "core/tenant/directory_limiter.h"
 #include "protocol/channel_key.h"
+#include "protocol/client/progress.h"
 #include "protocol/name_holder.h"
 
 namespace weir {
@@ -28,9 +29,9 @@ class NameResolver {
   /// What the directory said of a name's binding. It is empty if the directory was not asked.
   struct Binding {
     std::uint64_t revision = 0;
-    bool predates_loss = false;     ///< It was made before the log was restarted from nothing.
-    bool may_be_lost = false;       ///< It is too old to show that the name is free, since names have been lost.
-    std::uint64_t known_break = 0;  ///< See NameBinding.
+    bool predates_loss = false;  ///< It was made before the log was restarted from nothing.
+    bool may_be_lost = false;    ///< It is too old to show that the name is free, since names have been lost.
+    KnownBreaks known = {};
   };
 
   /// What it needs of the logs that this broker leads.
@@ -46,14 +47,14 @@ class NameResolver {
     virtual bool is_down(BrokerId broker) const = 0;
     /// This broker must lead the log.
     virtual bool knows(LogId log, std::string_view name) const = 0;
+    /// Whether the stream, which this broker must lead, knows a publisher's name only as one that was deleted.
+    virtual bool is_deleted(LogId /*stream*/, std::string_view /*name*/) const { return false; }
     /// Who has the session. This broker must lead the group, and that must know the name.
     virtual NameHolder holder_of(LogId group, std::string_view name) const = 0;
-    /// How many events the stream has taken from that instance, if it is the last to have opened the publisher's name.
-    /// This broker must lead the stream.
-    virtual std::optional<std::uint64_t> taken_from(LogId stream, std::string_view name,
-                                                    std::uint64_t instance) const = 0;
     /// Shows a publisher's receipt to a stream that this broker leads, and returns whether that lacks it.
     virtual bool show_receipt(LogId stream, Bytes receipt) = 0;
+    /// See Restores. This broker must lead the log.
+    virtual std::uint64_t break_that_kept_names(LogId /*log*/) const { return 0; }
     /// Returns the log that knows the name, or kNoLog.
     virtual LogId find(wire::Role role, std::string_view name) const = 0;
     virtual std::vector<LogId> session_groups() const = 0;
@@ -106,6 +107,7 @@ class NameResolver {
     wire::Rank rank = fields.rank;    ///< A deletion that came without one is given one.
     Error over_limit;                 ///< Why no new binding was offered for it, if a limit prevented that.
     Epoch epoch = 0;                  ///< That of the log to which it binds the name, when it asked for the write.
+    LogId bound_by = kNoLog;          ///< If the name has no binding, this stream's primary is to write one.
     bool is_listing_complete = true;  ///< When the directory was asked, it had the names of all logs.
     bool may_be_lost = false;         ///< As in Binding, for what the directory had before this request wrote to it.
 
@@ -138,19 +140,23 @@ class NameResolver {
   /// Returns true if the Open would create a name for which no room is reserved yet. It then goes on later.
   bool awaits_reservation(ChannelKey key, const wire::Open& open, std::optional<Written> written = {});
   void release_those_awaiting_reservation();
+  /// Refuses a new name for a limit, once the counts behind that are newer than the Open.
+  void refuse_for_limit(ChannelKey key, const wire::Open& open, const Error& why);
+  void release_those_awaiting_counts();
   /// Has the request wait for an operation. `then` is called with its answer, unless the client has gone.
   void submit(Request request, DirectoryLimiter::Operation operation, Then then);
   bool needs_rank_checked(const wire::Open& open, LogId log, bool is_known) const;
   /// Reads the DeletedRanks for the request's name, or does the swap in `operation`.
   void check_rank(Request request, DirectoryLimiter::Operation operation = {});
   void on_deleted_ranks(Request request, const std::string& key, const Directory::Answer& answer);
-  bool has_been_renamed(const Account& account, const wire::Open& open, std::string_view name) const;
   bool is_temporary(const wire::Open& open) const;
   bool is_listing_complete(wire::Role role) const;
   /// Whether the Open is for a session that could be one of those whose names were lost.
   bool could_be_a_lost_name(const wire::Open& open) const;
-  /// Writes the binding of a session in that log again, so that it outlasts the session, and then deletes the session.
-  void delete_leaving_binding(const Request& request, LogId log, Directory::Revision expected = 0);
+  std::string new_binding(LogId log);
+  /// Writes the binding of a session in that log again, and then deletes the session. The old binding would pass for
+  /// that of a lost session until it was deleted too. While names are lost, the new one outlasts the session.
+  void delete_with_new_binding(const Request& request, LogId log, Directory::Revision expected = 0);
   bool is_log_for(wire::Role role, LogId log) const;
   LogId choose_log(ConnectionId connection, wire::Role role);
   void ask_directory(Request request);
@@ -185,7 +191,7 @@ class NameResolver {
   std::map<LogId, std::deque<HeldOpen>> awaiting_takeover_;
   /// The other brokers may be getting as many new sessions as this one, which only their next heartbeats will show.
   std::deque<HeldOpen> awaiting_loads_;
-  std::map<std::string, std::deque<HeldOpen>> awaiting_reservation_;  ///< By tenant.
+  std::map<std::string, std::deque<HeldOpen>> awaiting_reservation_, awaiting_counts_;  ///< By tenant.
   LoadBalancer balancer_{context_.settings, context_.cluster};
   LogChooser chooser_{context_.cluster, placements_, balancer_};
   Invitations invitations_{std::bind_front(&Logs::release_if_unused, &logs_)};

@@ -127,12 +127,19 @@ void NameResolver::ask_directory(Request request) {
   request.may_be_lost = could_be_a_lost_name(open);
   const bool wants_binding = request.may_be_lost ? open.erase || open.must_be_new() : !open.erase && !open.must_exist();
   const bool may_bind = wants_binding && request.is_listing_complete;
-  const LogId choice = may_bind ? choose_log(key.connection, role) : kNoLog;
+  LogId choice = may_bind ? choose_log(key.connection, role) : kNoLog;
+  // A binding that no stream takes counts against the quota, and only the stream's primary can tell which those are.
+  // Any other broker sends the client there.
+  if (may_bind && role == wire::Role::publisher && account && account->tenant.quotas.most.publishers != 0) {
+    if (is_log_for(role, open.log)) choice = open.log;
+    if (!logs_.leads(choice)) request.bound_by = choice;
+  }
   if (may_bind)
     request.over_limit = open.erase ? limits_.check_freeing(account) : limits_.check_new_binding(account, role, choice);
   // Each write takes room in the journal, so clients that keep trying must not write while their group lacks room.
   const bool must_wait = choice != kNoLog && needs_invitation(open, {}) && !logs_.takes_new_session(choice);
-  const bool only_reads = choice == kNoLog || request.over_limit.code != Code::ok || must_wait;
+  const bool only_reads =
+      choice == kNoLog || request.over_limit.code != Code::ok || must_wait || request.bound_by != kNoLog;
   // The reservation is made while etcd answers, so that the name need not wait for it afterwards.
   if (!only_reads && !open.erase && logs_.leads(choice)) limits_.must_await_reservation(account, role);
   const bool is_counted = account && role == wire::Role::publisher && !only_reads;
@@ -146,8 +153,7 @@ void NameResolver::ask_directory(Request request) {
     WEIR_CHECK(is_log_for(role, choice));
     request.epoch = placements_.of(choice).epoch;
     operation.expected = 0;
-    operation.bytes = encode_directory_value(
-        NameBinding{choice, placements_.of(choice).reset_count, context_.cluster.membership.last_reported_break});
+    operation.bytes = new_binding(choice);
   }
   operation.done = [=, this, &pending_bytes, request = std::move(request)](const Directory::Answer& answer) {
     WEIR_CHECK(pending_bytes >= request.bytes());
@@ -183,12 +189,16 @@ void NameResolver::on_binding(const Request& request, const Directory::Answer& a
   // A binding that is older than its group was for a lost group that had the same number.
   const std::uint64_t trusted_since =
       std::max(membership.first_generation_of(log), could_be_a_lost_name(open) ? membership.names_lost_in : 0);
+  const KnownBreaks known{stored->known_break, stored->log_start};
   const bool is_too_old = generation_of(answer.value.revision) < trusted_since ||
                           (could_be_a_lost_name(open) && (answer.value.revision <= membership.names_lost_at ||
-                                                          membership.has_lost_names_since(stored->known_break)));
-  const bool is_suspect = answer.swapped ? request.may_be_lost : is_too_old;
+                                                          context_.restores.has_lost_sessions_since(known)));
+  // After a lone break, only the names that were bound before it may be lost.
+  const bool predates_break = open.role == wire::Role::subscriber && !is_temporary(open) && logs_.leads(log) &&
+                              known.log_start < logs_.break_that_kept_names(log);
+  const bool is_suspect = predates_break || (answer.swapped ? request.may_be_lost : is_too_old);
   const Binding binding{answer.value.revision, stored->reset_count < placements_.of(log).reset_count,
-                        is_suspect && !open.must_be_new(), stored->known_break};
+                        is_suspect && !open.must_be_new(), known};
   if (!logs_.leads(log) || logs_.knows(log, open.name)) return open_or_redirect(key, open, log, binding);
   // The binding may be from an old copy, and a log that is away may have a later one.
   if (!request.is_listing_complete) return redirect(key, kNoLog);
@@ -222,26 +232,34 @@ void NameResolver::on_unbound(const Request& request) {
   const ChannelKey key = request.key;
   const wire::Open open = request.open();
   if (!request.is_listing_complete) return redirect(key, kNoLog);
-  if (request.over_limit.code != Code::ok) return refuse(key, request.over_limit);
+  if (request.over_limit.code != Code::ok) return refuse_for_limit(key, open, request.over_limit);
   const bool has_nothing_to_delete = open.erase && !request.may_be_lost;
   if (open.must_exist() || (has_nothing_to_delete && open.claim == wire::kUnclaimed))
     return refuse(key, {Code::no_such_session, "there is no session of that name"});
   if (has_nothing_to_delete) return refuse(key, {Code::session_deleted, "the session was deleted"});
   if (request.may_be_lost && !open.erase && !open.must_be_new())
     return refuse(key, {Code::data_lost, std::string(wire::kNameMayBeLost)});
-  redirect(key, kNoLog);  // This broker leads no log for it, or none that has room.
+  redirect(key, request.bound_by);  // Without that, this broker leads no log for it, or none that has room.
 }
 
-void NameResolver::delete_leaving_binding(const Request& request, LogId log, Directory::Revision expected) {
-  const std::string bytes = encode_directory_value(
-      NameBinding{log, placements_.of(log).reset_count, context_.cluster.membership.last_reported_break});
-  submit(request, {.key = key_of(wire::Role::subscriber, request.name), .expected = expected, .bytes = bytes},
+std::string NameResolver::new_binding(LogId log) {
+  const Placement& placement = placements_.of(log);
+  return encode_directory_value(
+      NameBinding{log, placement.reset_count, context_.cluster.membership.last_reported_break, placement.start.id});
+}
+
+void NameResolver::delete_with_new_binding(const Request& request, LogId log, Directory::Revision expected) {
+  submit(request,
+         {.key = key_of(wire::Role::subscriber, request.name), .expected = expected, .bytes = new_binding(log)},
          [this, log](const Request& asked, const Directory::Answer& answer) {
-           if (!answer.reached || !logs_.leads(log) || !logs_.knows(log, asked.name)) return redirect(asked.key, log);
+           const bool must_stay = could_be_a_lost_name(asked.open());
+           if ((must_stay && !answer.reached) || !logs_.leads(log) || !logs_.knows(log, asked.name))
+             return redirect(asked.key, log);
            const auto stored = decode_directory_value<NameBinding>(answer.value.bytes);
-           if (!answer.swapped && (answer.value.revision == 0 || (stored && stored->log == log)))
-             return delete_leaving_binding(asked, log, answer.value.revision);
+           if (answer.reached && !answer.swapped && (answer.value.revision == 0 || (stored && stored->log == log)))
+             return delete_with_new_binding(asked, log, answer.value.revision);
            open_or_redirect(asked.key, asked.open(), log, {});
+           if (answer.swapped && !must_stay) logs_.release_if_unused(log, asked.name, answer.value.revision);
          });
 }
 
@@ -304,7 +322,7 @@ void NameResolver::on_bound_here(ChannelKey key, const wire::Open& open, LogId l
   const wire::Claim claim =
       wire::next_claim(wire::kUnclaimed, context_.tenants.claim_generators.of(connections_.account_of(key.connection)));
   invitations_.add(open.name, {claim, log, placements_.of(log).epoch, binding.revision,
-                               context_.clock.now + Invitations::kLifetime});
+                               context_.clock.now + Invitations::kLifetime, binding.known});
   wire::write(network_.output(key.connection), wire::Redirect{key.channel, log, {}, claim});
 }
 

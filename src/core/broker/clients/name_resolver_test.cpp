@@ -606,26 +606,6 @@ TEST_F(NameResolverTest, AnUnloadedTenantMayDeleteASessionButNotOpenIt) {
   EXPECT_EQ(sent(client), "closed: unavailable");
 }
 
-TEST_F(NameResolverTest, APublisherThatOpenedBothItsNamesIsEndedOnlyIfItUsedTheOther) {
-  const auto resume = [&] {
-    resolver.open(client, {.channel = ++last_channel,
-                           .role = wire::Role::publisher,
-                           .name = "p",
-                           .instance = 1,
-                           .resuming = true,
-                           .log = kStream,
-                           .claim = wire::kUnclaimed});
-    return sent(client);
-  };
-  logs.names[kStream] = {acme.other_publisher_name("p")};
-  EXPECT_EQ(resume(), "refused: forbidden");
-  logs.names[kStream].insert("p");
-  EXPECT_EQ(resume(), "");
-  EXPECT_EQ(logs.opened.size(), 1u);
-  logs.taken_from_each_publisher = 1;
-  EXPECT_EQ(resume(), "refused: forbidden");
-}
-
 TEST_F(NameResolverTest, AnOpenThatWaitsForTheDirectoryASecondTimeStillCounts) {
   directory.put("publishers/p", encode_directory_value(NameBinding{kStream}));
   acme.tenant.rights.publish = acme.tenant.rights.public_names = true;

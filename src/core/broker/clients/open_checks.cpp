@@ -6,8 +6,9 @@
 namespace weir {
 namespace {
 
+bool is_printable(char letter) { return letter > ' ' && letter < 0x7f; }
+
 bool is_valid_name(std::string_view name) {
-  const auto is_printable = [](char letter) { return letter > ' ' && letter < 0x7f; };
   return !name.empty() && name.size() <= wire::kMaxNameBytes && std::ranges::all_of(name, is_printable);
 }
 
@@ -29,8 +30,15 @@ bool has_valid_name(const Account* account, const wire::Open& open) {
 }
 
 Error check_options(const wire::Open& open, Duration time_limit) {
+  // The stream forgets such a name with its IDs, so subscribers would take a second use of it for repeats.
+  if (open.is_generated != (open.role == wire::Role::publisher && wire::is_generated_publisher(open.name)))
+    return {Code::invalid_name, "only generated names are pub~ and 12 digits, and they cannot be used again"};
   if (open.sequence.size() > kMaxAttributeNameBytes)
     return {Code::invalid_request, "the name of the sequence attribute is too long"};
+  if (open.sequence_epoch != 0 && open.sequence.empty())
+    return {Code::invalid_request, "a sequence epoch needs the name of the sequence attribute"};
+  if (open.key_ttl_ms != 0 && (open.key.empty() || open.key_ttl_ms > wire::kMaxKeyTtlMs))
+    return {Code::invalid_request, "a time to live needs a key, and may be at most 3,650 days"};
   if ((open.takes_leaves || open.conflate_ms > 0) && !open.wants_sources)
     return {Code::invalid_request, "leaves and conflation need wants_sources"};
   const Duration conflate = open.conflate_ms * 1ms;
@@ -45,6 +53,8 @@ Error check_options(const wire::Open& open, Duration time_limit) {
     return {Code::invalid_request, "only a new session can replay the past"};
   if (open.from_publisher.size() > wire::kMaxQualifiedNameBytes)
     return {Code::invalid_request, "the ID to replay from is too long"};
+  if (open.from_publisher.empty() != (open.from_number == 0) || !std::ranges::all_of(open.from_publisher, is_printable))
+    return {Code::invalid_request, std::string(wire::kMalformedStart)};
   return wire::check_key_attributes(open.key);
 }
 

@@ -3,7 +3,7 @@
 // What can be told of an Open from itself and its sender's account. The account is null in a cluster without security.
 
 #include "core/tenant/account.h"
-#include "protocol/client_messages.h"
+#include "protocol/client/opening.h"
 
 namespace weir {
 

@@ -4,7 +4,7 @@
 
 #include "base/time.h"
 #include "ports/directory.h"
-#include "protocol/client_messages.h"
+#include "protocol/client/opening.h"
 
 namespace weir {
 

@@ -15,4 +15,8 @@ inline const Count session_imbalance(
 inline const Count max_publishers("max_publishers", 1'000'000, {1, 1'000'000'000},
                                   "A stream that knows this many publishers' names takes no new ones.");
 
+inline const Time unnamed_publisher_limit(
+    "unnamed_publisher_limit", 24h, {1s, 10'000h},
+    "The generated name of a publisher that has not closed is deleted once its process has been away for so long.");
+
 }  // namespace weir::setting

@@ -1,1 +1,1 @@
-weir_library(edge_catch_up USES weir_edge_delivery)
+weir_library(edge_catch_up USES weir_edge_progress)

@@ -20,7 +20,7 @@ bool needs_replay(const Session& joining) {
 }
 
 /// Whether the session's replay has yet to show if the range after one of its gaps is lost too.
-bool may_gap_grow(const Session::Progress& progress, const Offsets& until) {
+bool may_gap_grow(const SessionProgress& progress, const Offsets& until) {
   if (!progress.has_gap || !progress.replayed) return false;
   for (flow::Stream stream = 0; stream < until.size(); ++stream) {
     const Offset end = (*progress.beyond_gaps)[stream];
@@ -38,8 +38,15 @@ bool is_concerned_by(const Session& session, const flow::Batch& notice) {
          !(notice.is_loss_of_values && record.wanting_leaves.empty());
 }
 
+bool has_accepted(const Session& session, const flow::Batch& lost) {
+  const Offsets* const through = session.group->session_table().accepted_through(session.record());
+  if (!through) return false;
+  const Offset last = (*through)[lost.stream];
+  return lost.lost_before != 0 ? lost.lost_before <= epoch_of(last) : lost.to <= last;
+}
+
 /// An earlier barrier may lie before what the client has been sent since.
-void note_ahead_of_sent(Session::Progress& progress) {
+void note_ahead_of_sent(SessionProgress& progress) {
   progress.is_ahead_of_sent = true;
   progress.barrier = {};
 }
@@ -62,8 +69,9 @@ CatchUp::CatchUp(FlowTable& flows, const Upstream& upstream, SessionRegistry& se
 // ---- A session's beginning and end ----
 
 void CatchUp::expect(Session& session, bool is_resuming) {
-  Session::Progress& progress = session.progress.edit();
+  SessionProgress& progress = session.progress.edit();
   progress.sent = session.logged();
+  if (session.changes().gap_filters > 0) return;  // It is opened again before it is sent anything.
   progress.has_gap = has_gap(progress.sent) || session.group->session_table().is_in_doubt(session.record());
   if (progress.has_gap) progress.beyond_gaps = progress.sent;
   progress.is_ahead_of_sent = is_resuming && !session.options.has_had_no_events;
@@ -78,7 +86,7 @@ void CatchUp::expect(Session& session, bool is_resuming) {
 
 /// A session that starts from the past may have had a position while it was still live.
 void CatchUp::skip_to_position(Session& session, const std::string& token) {
-  Session::Progress& progress = session.progress.edit();
+  SessionProgress& progress = session.progress.edit();
   const OffsetVector position = position_tokens_.read(token);
   if (!progress.sent || progress.has_gap || session.options.from_time != 0) return;
   if (!position || !is_short_of(*progress.sent, *position)) return;
@@ -91,7 +99,7 @@ void CatchUp::skip_to_position(Session& session, const std::string& token) {
 
 void CatchUp::join(Session& session) {
   WEIR_CHECK(session.state == State::joining && session.join_fence() != 0 && session.batch_size() == 0);
-  Session::Progress& progress = session.progress.edit();
+  SessionProgress& progress = session.progress.edit();
   progress.joined = offsets_.current();
   if (needs_replay(session))
     fall_behind(session, progress.sent);
@@ -109,27 +117,26 @@ bool CatchUp::join_early(Session& session) {
 }
 
 void CatchUp::make_live(Session& session) {
-  Session::Progress& progress = session.progress.edit();
+  SessionProgress& progress = session.progress.edit();
   WEIR_CHECK(session.state == State::joining || session.state == State::catching_up);
   WEIR_CHECK(!progress.has_gap && !progress.replayed);
   if (session.is_looking_ahead()) return end_look_ahead(session);
   session.set_state(State::live);
-  session.group->load_causes().on_caught_up(session.number());
   if (session.is_diverted()) session.diversion()->end_waiting();
   dispatcher_.filters().borrowed().for_live_events |= 1u << session.borrows_from();
+  dispatcher_.filters().indexes().note_live(session.account);
   progress.is_ahead_of_sent = false;
   progress.joined = nullptr;
-  progress.has_joined_early = false;
+  progress.has_joined_early = progress.was_left_behind = false;
   progress.barrier = {};
   dispatcher_.overflows().on_caught_up(session);
-  session.replay_tier.edit() = 0;
   on_progress_(session);
 }
 
 /// Lost ranges that adjoin are one gap. A later gap is left for the process that accepts this one.
 void CatchUp::stop_at_gap(Session& session, const flow::Batch& lost) {
-  if (lost.lost_before != 0 && !is_concerned_by(session, lost)) return;
-  Session::Progress& progress = session.progress.edit();
+  if (has_accepted(session, lost) || (lost.lost_before != 0 && !is_concerned_by(session, lost))) return;
+  SessionProgress& progress = session.progress.edit();
   Offsets sent = *progress.sent, beyond = progress.has_gap ? *progress.beyond_gaps : sent;
   const bool has_stopped = sent[lost.stream] == kStoppedAtGap;
   const Offset reached = has_stopped ? beyond[lost.stream] : sent[lost.stream];
@@ -143,35 +150,44 @@ void CatchUp::stop_at_gap(Session& session, const flow::Batch& lost) {
 
 // ---- Falling behind ----
 
+std::vector<Session*> CatchUp::live_sessions_owed_events() const {
+  std::vector<Session*> live;
+  for (const auto& [id, connection] : sessions_.connections())
+    for (const auto& [channel, session] : connection.sessions())
+      if (session->state == State::live && session->may_be_owed_events()) live.push_back(session.get());
+  return live;
+}
+
 void CatchUp::on_live_batch(const flow::Batch& batch) {
-  if (batch.lost) {
-    for (const auto& [id, connection] : sessions_.connections())
-      for (const auto& [channel, session] : connection.sessions())
-        if (session->state == State::live && session->may_be_owed_events()) fall_behind_live(*session);
-  }
-  if (!has_waiting() && replay_groups_.empty()) return;
+  if (batch.lost)
+    for (Session* session : live_sessions_owed_events()) fall_behind_live(*session);
+  // A separated tenant is likely to fall behind in this very round, and then need not fetch its events again.
+  if (!has_waiting() && replay_groups_.empty() && dispatcher_.filters().indexes().tenants().empty()) return;
   catch_up_buffer_.add(batch);
   newly_buffered_bytes_ += batch.events.size();
 }
 
 void CatchUp::after_live_delivery(bool is_complete) {
   Telemetry& telemetry = flows_.context.telemetry;
+  for (const Account* tenant : dispatcher_.overflows().take_tenants()) {
+    for (Session* session : live_sessions_owed_events())
+      if (session->account == tenant) dispatcher_.overflows().add_for_costly_filters(*session);
+    dispatcher_.filters().indexes().note_all_behind(tenant);
+  }
   for (const SessionRef& session : dispatcher_.overflows().take()) {
     if (!session->is_active()) continue;
     telemetry.notice(session->is_holding() ? "hold_overflowed" : "output_overflowed", session->record().name);
+    session->progress.edit().was_left_behind = !session->is_holding();
     fall_behind_live(*session);
   }
   if (!is_complete) {
     // The turn had no time to match all that had arrived. A replay can match the rest, since it works in slices.
-    bool has_any = false;
-    for (const auto& [id, connection] : sessions_.connections()) {
-      for (const auto& [channel, session] : connection.sessions()) {
-        if (session->state != State::live || !session->may_be_owed_events()) continue;
-        fall_behind_live(*session);
-        has_any = true;
-      }
+    const std::vector<Session*> live = live_sessions_owed_events();
+    for (Session* session : live) {
+      fall_behind_live(*session);
+      session->progress.edit().was_left_behind = true;
     }
-    if (has_any) telemetry.notice("matching_budget_exceeded");
+    if (!live.empty()) telemetry.notice("matching_budget_exceeded");
   }
   delivered_ = offsets_.current();
 }
@@ -187,10 +203,64 @@ void CatchUp::on_connection_full(const ClientConnection& connection) {
   }
 }
 
+/// Tenants that fall behind for their writing share a replay, which matches each event once more. If matching is what
+/// the edge lacks time for, that would only make it worse, unless the tenant is heavy enough for an index of its own.
+void CatchUp::leave_heavy_tenants_behind(Duration lateness) {
+  Context& context = flows_.context;
+  const Instant now = context.clock.now;
+  const Duration period = context.settings[setting::heartbeat];
+  late_since_ = lateness < period ? kNever : std::min(late_since_, now);
+  if (late_since_ > now - period || !context.tenants.accounts.has_several_in_use) return;
+  late_since_ = now;
+  const bool lacks_writing = !backlogs_.has_room_to_write();
+  const std::vector<Session*> live = live_sessions_owed_events();
+  Duration total{};
+  for (const auto& [name, account] : context.tenants.accounts) total += account.time.recent_events(now);
+  const int tenants = dispatcher_.filters().forms().tenants();
+  // A tenant without a quota of work is worth some delay to the others, and may have too many filters to move.
+  const auto may_separate = [&](const Account* account) {
+    return dispatcher_.filters().is_limited(account) ||
+           (lateness > context.settings[setting::heartbeat_timeout] &&
+            account->loaded_bytes <= context.settings[setting::heavy_session_bytes]);
+  };
+  const auto is_heavy = [&](const Session* session) {
+    if (!session->account || (!lacks_writing && !may_separate(session->account))) return false;
+    return session->account->time.recent_events(now) * (lacks_writing ? 2 * tenants : 3) > total;
+  };
+  if (std::ranges::all_of(live, is_heavy) || std::ranges::none_of(live, is_heavy)) return;
+  ReplayScheduler::Tenants heavy;
+  for (Session* session : live) {
+    if (!is_heavy(session)) continue;
+    fall_behind(*session, offsets_.reached(*session));
+    session->progress.edit().was_left_behind = true;
+    if (!heavy.insert(session->account).second || lacks_writing) continue;
+    dispatcher_.separate(*session->account);
+    dispatcher_.filters().indexes().note_all_behind(session->account);
+  }
+  context.telemetry.notice("heavy_tenants_fell_behind", std::to_string(heavy.size()) + " tenants");
+}
+
+OffsetVector CatchUp::delivered_to_all_that_keep_up(const Account* tenant) {
+  if (!has_waiting() && replay_groups_.empty()) return offsets_.current();
+  const auto counts = [&](const SessionRef& session) {
+    if (!session->is_behind() || !session->progress().was_left_behind) return false;
+    session->progress.edit().was_left_behind = backlogs_.has_kept_up(*session->connection);
+    return session->progress().was_left_behind && session->account == tenant;
+  };
+  Offsets delivered = *offsets_.current();
+  for (const SessionRef& session : admission_.waiting())
+    if (counts(session)) lower(delivered, *session->progress().sent);
+  for (const ReplayGroup& replay_group : replay_groups_)
+    if (std::ranges::any_of(replay_group.members,
+                            [&](auto& member) { return replay_group.has(member) && counts(member); }))
+      lower(delivered, replay_group.cursor);
+  return offset_vector_at(std::move(delivered));
+}
+
 void CatchUp::fall_behind(Session& session, OffsetVector sent) {
   WEIR_CHECK(sent && session.is_active() && session.join_fence() != 0);
   dispatcher_.writer().discard_held(session);
-  Session::Progress& progress = session.progress.edit();
+  SessionProgress& progress = session.progress.edit();
   progress.sent = std::move(sent);
   if (std::exchange(progress.is_within_batch, false) || session.batch_size() > 0) note_ahead_of_sent(progress);
   leave_replay_group(session);
@@ -205,7 +275,14 @@ void CatchUp::fall_behind_partly_sent(Session& session, OffsetVector sent) {
 
 void CatchUp::end_look_ahead(Session& session) {
   dispatcher_.writer().flush(session, session.diversion()->looking_from());
+  go_back(session);
+}
+
+/// Nothing is sent while it looks ahead, so it does not matter where its replay has got to.
+void CatchUp::go_back(Session& session) {
+  const bool is_exact = session.diversion()->is_looking_exactly();
   fall_behind_partly_sent(session, session.diversion()->end_looking());
+  if (is_exact) session.progress.edit().is_ahead_of_sent = false;
 }
 
 /// The session missed some events of the last live delivery. If it was holding events, those are discarded too.
@@ -225,7 +302,7 @@ void CatchUp::leave_replay_group(Session& session) {
 
 /// Most sessions that are behind are live again in a moment, and get there sooner if their changes wait until then.
 bool CatchUp::awaits_barrier(const Session& session) const {
-  const Session::Changes& changes = session.changes();
+  const SessionChanges& changes = session.changes();
   if (changes.wants_to_close || session.progress().has_gap) return true;
   const Context& context = flows_.context;
   const Duration patience = 4 * std::min(context.settings[setting::checkpoint], context.settings[setting::heartbeat]);
@@ -238,8 +315,8 @@ bool CatchUp::needs_barrier_check(const Session& session) const {
 }
 
 OffsetVector CatchUp::check_barrier(Session& session, flow::FenceNumber fence) {
-  Session::Progress& progress = session.progress.edit();
-  Session::Barrier& barrier = progress.barrier;
+  SessionProgress& progress = session.progress.edit();
+  Barrier& barrier = progress.barrier;
   fence = std::max(fence, session.join_fence());
   if (!barrier.offsets || barrier.fence < fence) barrier = {offsets_.passed(), offsets_.current()};
   if (barrier.fence < fence || !awaits_barrier(session) || session.is_looking_ahead()) return nullptr;
@@ -252,7 +329,7 @@ OffsetVector CatchUp::check_barrier(Session& session, flow::FenceNumber fence) {
 
 OffsetVector CatchUp::check_streams_in_reach(Session& session, flow::FenceNumber fence) {
   if (fence > overdue_fence_ || session.is_looking_ahead()) return nullptr;
-  Session::Progress& progress = session.progress.edit();
+  SessionProgress& progress = session.progress.edit();
   Offsets until = progress.last_in_reach ? *progress.last_in_reach : *offsets_.current();
   bool are_all_in_reach = true;
   for (flow::Stream stream = 0; stream < until.size(); ++stream) {
@@ -347,7 +424,7 @@ ReplayGroup& CatchUp::form_group(std::vector<SessionRef> members, bool far, bool
                                       dispatcher_.filters().load_marker()};
   if (replay_group.feed.emplace(services, replay_group, reads_before_fence).note_fenced_streams())
     skip_ahead(replay_group);
-  replay_group.origin = replay_group.cursor;
+  replay_group.origin = replay_group.foremost = replay_group.cursor;
   find_barrier(replay_group);
   flows_.context.telemetry.notice("catch_up_started", std::to_string(replay_group.members.size()) + " sessions");
   flows_.context.clock.wake_at(flows_.context.clock.now);

@@ -2,9 +2,9 @@
 
 #include "core/edge/catch_up/position_tokens.h"
 #include "core/edge/catch_up/replay_admission.h"
-#include "core/edge/delivery/checkpoints.h"
-#include "core/edge/delivery/dispatcher.h"
-#include "core/edge/delivery/live_offsets.h"
+#include "core/edge/progress/checkpoints.h"
+#include "core/edge/rounds/dispatcher.h"
+#include "core/edge/rounds/live_offsets.h"
 
 namespace weir {
 
@@ -13,7 +13,7 @@ namespace weir {
 ///
 /// Sessions that are waiting at the same time form a replay group, which has one cursor. ReplayAdmission chooses
 /// them, and a ReplayFeed fetches their events. The members become live when the cursor has reached the edge's own
-/// offsets on every stream.
+/// offsets on every stream. Each group matches its events afresh, so groups merge when more than a few are running.
 ///
 /// A cursor never goes back, and skips only what every remaining member has had. Each member is sent only the events
 /// beyond its own `sent` offsets.
@@ -48,15 +48,24 @@ class CatchUp {
   /// Call it for each live batch. It buffers the batch if any session is behind. If the batch says that events were
   /// lost, the sessions that may have been owed them fall behind, and their replay finds the gap.
   void on_live_batch(const flow::Batch& batch);
-  /// Call it with the result of each Dispatcher::finish_round(). The sessions that missed events fall behind.
+  /// Call it with the result of each Dispatcher::run_round(). The sessions that missed events fall behind.
   void after_live_delivery(bool is_complete);
   /// The connection has too much unread. Its sessions fall behind, unless their replay group can wait for it.
   void on_connection_full(const ClientConnection& connection);
+  /// Call it after each round, with how long that round's events had been at the edge. If the edge stays late, the
+  /// tenants that take most of its time fall behind together, and the others are soon on time again.
+  void leave_heavy_tenants_behind(Duration lateness);
   /// Sends what is left in the session's Diversion, and takes its replay back to where that became full.
   void end_look_ahead(Session& session);
+  /// The same, but what is queued stays there.
+  void go_back(Session& session);
   /// The session has everything up to `sent`, and is sent nothing more until it is in a replay group. Its stored
   /// filters must have been through a fence.
   void fall_behind(Session& session, OffsetVector sent);
+
+  /// How far the edge has got with its live sessions, and with those of the tenant that it has left behind for want of
+  /// time. A session whose client has not kept up does not count.
+  OffsetVector delivered_to_all_that_keep_up(const Account* tenant);
 
   // ---- For changes ----
 
@@ -90,6 +99,8 @@ class CatchUp {
   void start_replays();
   /// Forms one of the sessions that have just borrowed their filters. It does not wait for their fence.
   void start_replay_for_borrowers();
+  /// Call it before the turn's rounds. Replays go on if there was room then, so that live events cannot starve them.
+  void note_room_to_write() { had_room_to_write_ = backlogs_.has_room_to_write(); }
   /// Advances each replay group. Every live batch so far must have been delivered.
   void work();
 
@@ -98,22 +109,36 @@ class CatchUp {
  private:
   void skip_to_position(Session& session, const std::string& token);
   void stop_at_gap(Session& session, const flow::Batch& lost);
-  static std::size_t stop_members_in_doubt(ReplayGroup& replay_group, std::size_t end);
+  /// See flow::Batch::other_stream.
+  static void stop_if_other_has(Session& session, flow::Stream stream, const ReplayFeed::Range& range);
+  /// The session has a gap already. Its next process goes on from `at`.
+  static void stop_in_doubt(Session& session, flow::Stream stream, Offset at);
+  static std::size_t end_before_doubt(ReplayGroup& replay_group, std::size_t end);
+  /// Stops those that may have lost a change at or before that offset of the batch's stream.
+  static void stop_members_in_doubt(ReplayGroup& replay_group, Offset next);
   /// The session has been sent everything up to `sent`, and some of what came after.
   void fall_behind_partly_sent(Session& session, OffsetVector sent);
   void fall_behind_live(Session& session);
+  std::vector<Session*> live_sessions_owed_events() const;
   void drop_from_replay(Session& session);
   void leave_replay_group(Session& session);
   /// Moves the cursor past what only the members that have left were owed.
   void skip_ahead(ReplayGroup& replay_group);
   /// Lets the members go that the cursor is still far from reaching, so that they start a group of their own.
   void release_waiting_members(ReplayGroup& replay_group);
-  /// Whether all its tenants' filters are costly, and others would wait for them.
-  bool is_costly(const ReplayGroup& replay_group) const;
-  /// Drops the tenants that hold up the rest. `before` is the work of replays before the group's part of this turn.
-  void drop_costly_tenants(ReplayGroup& replay_group, const MatchingWork& before);
+  /// Whether all its tenants are out of time, and others would wait for them.
+  bool must_give_way(const ReplayGroup& replay_group) const;
+  /// Returns false if it must wait.
+  bool take_short_slice(ReplayGroup& replay_group, std::size_t giving_way);
   void schedule_review(ReplayGroup& replay_group) const;
   void limit_starved_groups();
+  bool may_merge(const ReplayGroup& replay_group) const;
+  /// Whether both have been running for a while, are nearly level, and one has no tenant that the other lacks.
+  bool are_alike(const ReplayGroup& one, const ReplayGroup& other) const;
+  /// Merges two running groups of that kind, if they are alike or there are more than the usual number.
+  void merge_closest(bool far);
+  void merge(ReplayGroup& one, ReplayGroup& other);
+  bool are_most_behind() const;
   void make_live(Session& session);
   bool awaits_barrier(const Session& session) const;
   /// Returns true if the connection's sessions keep their replay group, which waits for the client to read.
@@ -154,7 +179,8 @@ class CatchUp {
   ReplayAdmission admission_{flows_.context.clock, backlogs_};
   PositionTokens position_tokens_{flows_, offsets_};
   std::list<ReplayGroup> replay_groups_;
-  Instant next_start_, worked_at_;
+  bool had_room_to_write_ = true;
+  Instant next_start_, late_since_ = kNever;
   CatchUpBuffer catch_up_buffer_;
   std::size_t newly_buffered_bytes_ = 0;
   flow::FenceNumber overdue_fence_ = 0;

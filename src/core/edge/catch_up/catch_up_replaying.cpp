@@ -32,6 +32,13 @@ wire::EventTime end_of_period(wire::EventTime time, const Context& context) {
   return time + std::max(kLeastLength, age / kPartsOfAge) / 1ns;
 }
 
+/// The last offset that a session in doubt may be sent. Once it has stopped, that is beyond every event.
+Offset sure_through(const Session& session, flow::Stream stream) {
+  const Offset sent = (*session.progress().sent)[stream];
+  if (is_stop(sent)) return sent;
+  return std::max(sent, session.group->session_table().sure_through(session.record())[stream]);
+}
+
 }  // namespace
 
 std::vector<const Replay*> CatchUp::replays_waiting_since(Instant then) const {
@@ -108,6 +115,8 @@ void CatchUp::deliver(ReplayGroup& replay_group, flow::Stream stream, const Repl
       // What it holds from before the gap may yet be discarded, so it meets the gap once its change has been answered.
       if (member->batch_size())
         drop_from_replay(*member);
+      else if (range.other_stream != 0 && range.other_stream <= replay_group.cursor.size())
+        stop_if_other_has(*member, stream, range);
       else
         stop_at_gap(*member, {.stream = stream,
                               .from = range.from,
@@ -120,7 +129,7 @@ void CatchUp::deliver(ReplayGroup& replay_group, flow::Stream stream, const Repl
   replay_group.batch.stream = stream;
   replay_group.batch.to = range.to;
   replay_group.batch.next = 0;
-  replay_group.batch.long_searches.clear();
+  replay_group.memory.long_searches.clear();
   deliver_slice(replay_group);
 }
 
@@ -131,26 +140,42 @@ bool CatchUp::is_failing_over(const ReplayGroup& replay_group) const {
          context.clock.now - replay_group.began < context.settings[setting::heartbeat_timeout];
 }
 
-/// A member that may have lost a change is stopped at the first event for which that could matter. It reads on until
-/// then, so that it is told of a gap before that event at the same time. Returns the index of the next such event.
-std::size_t CatchUp::stop_members_in_doubt(ReplayGroup& replay_group, std::size_t end) {
+/// No step passes the offset beyond which a member may have lost a change. Returns where the next must end.
+std::size_t CatchUp::end_before_doubt(ReplayGroup& replay_group, std::size_t end) {
   const ReplayGroup::Batch& batch = replay_group.batch;
+  if (batch.next == end) return end;
+  stop_members_in_doubt(replay_group, batch.events[batch.next].offset);
   for (const SessionRef& member : replay_group.in_doubt) {
-    if (!replay_group.has(member) || batch.next == end) continue;
-    Session::Progress& progress = member->progress.edit();
-    const OffsetVector settled = member->group->session_table().settled_through(member->record().sure_since);
-    const Offset sure = std::max((*progress.sent)[batch.stream], settled ? (*settled)[batch.stream] : 0);
-    if (batch.events[batch.next].offset <= sure) {
-      while (batch.events[end - 1].offset > sure) --end;
-      continue;
-    }
-    Offsets sent = *progress.sent, beyond = *progress.beyond_gaps;
-    beyond[batch.stream] = std::max(sent[batch.stream], replay_group.cursor[batch.stream]);
-    sent[batch.stream] = kStoppedInDoubt;
-    progress.sent = offset_vector_at(std::move(sent));
-    progress.beyond_gaps = offset_vector_at(std::move(beyond));
+    if (!replay_group.has(member)) continue;
+    const Offset sure = sure_through(*member, batch.stream);
+    while (batch.events[end - 1].offset > sure) --end;
   }
   return end;
+}
+
+/// Not even an event that its stored filters reject may be passed, since the filters that it is given may accept that.
+void CatchUp::stop_members_in_doubt(ReplayGroup& replay_group, Offset next) {
+  const flow::Stream stream = replay_group.batch.stream;
+  for (const SessionRef& member : replay_group.in_doubt) {
+    if (!replay_group.has(member)) continue;
+    const Offset sure = sure_through(*member, stream);
+    if (next > sure) stop_in_doubt(*member, stream, sure);
+  }
+}
+
+void CatchUp::stop_if_other_has(Session& session, flow::Stream stream, const ReplayFeed::Range& range) {
+  const Offsets& sent = *session.progress().sent;
+  if (sent[range.other_stream - 1] == kStoppedAtGap && sent[stream] < range.to)
+    stop_in_doubt(session, stream, std::max(sent[stream], range.from));
+}
+
+void CatchUp::stop_in_doubt(Session& session, flow::Stream stream, Offset at) {
+  SessionProgress& progress = session.progress.edit();
+  Offsets sent = *progress.sent, beyond = *progress.beyond_gaps;
+  beyond[stream] = at;
+  sent[stream] = kStoppedInDoubt;
+  progress.sent = offset_vector_at(std::move(sent));
+  progress.beyond_gaps = offset_vector_at(std::move(beyond));
 }
 
 /// A session's lag is judged by its offsets, which move only at checkpoints. Processes that each take a few events
@@ -178,23 +203,30 @@ bool CatchUp::deliver_entries(ReplayGroup& replay_group) {
   const std::size_t step_bytes = is_failing_over(replay_group) ? SIZE_MAX : std::max(replay_group.step_bytes, spacing);
   std::size_t end = end_of_entries(batch.events, batch.next, step_bytes);
   if (!is_failing_over(replay_group)) end = space_checkpoints_in_time(replay_group, end);
-  end = stop_members_in_doubt(replay_group, end);
-  const std::size_t first = batch.next;
-  batch.next =
-      dispatcher_.deliver_replayed(batch.events, first, batch.stream, replay_group.cursor, batch.long_searches, end);
-  replay_group.costs.add_events(batch.next - first);
+  end = end_before_doubt(replay_group, end);
+  batch.next = dispatcher_.deliver_replayed(batch.events, batch.next, batch.stream, replay_group.cursor,
+                                            replay_group.memory, end);
+  for (const Account* tenant : dispatcher_.overflows().take_tenants())
+    for (const SessionRef& member : replay_group.members)
+      if (replay_group.has(member) && member->account == tenant)
+        dispatcher_.overflows().add_for_costly_filters(*member);
   for (const SessionRef& session : dispatcher_.overflows().take()) drop_from_replay(*session);
   if (batch.next < end) return false;
   Offset& cursor = replay_group.cursor[batch.stream];
   cursor = end == batch.events.size() ? batch.to : std::max(cursor, batch.events[end - 1].offset);
-  bool has_checkpoint = false;
+  stop_members_in_doubt(replay_group, cursor);
+  dispatcher_.writer().on_entries_replayed(replay_group.cursor);
+  // Of many connections, some are due for a checkpoint after any step. It was too long only if one was overdue.
+  const std::size_t overdue_bytes = replay_group.is_lone() ? 0 : 2 * spacing;
+  bool was_too_long = false;
   for (ClientConnection* connection : dispatcher_.writer().written()) {
     const std::uint64_t last = connection->checkpoints().last_number;
+    const bool is_overdue = connection->output().bytes_since_routine >= overdue_bytes;
     checkpoints_.send_if_much_was_delivered(*connection);
-    has_checkpoint |= connection->checkpoints().last_number != last;
+    was_too_long |= is_overdue && connection->checkpoints().last_number != last;
   }
   const std::size_t longer = std::min(2 * std::max(replay_group.step_bytes, spacing), 16 * spacing);
-  replay_group.step_bytes = has_checkpoint ? replay_group.step_bytes / 2 : longer;
+  replay_group.step_bytes = was_too_long ? replay_group.step_bytes / 2 : longer;
   return true;
 }
 
@@ -330,9 +362,10 @@ void CatchUp::release_waiting_members(ReplayGroup& replay_group) {
       std::cmp_greater_equal(std::ranges::count_if(replay_groups_, is_rival), ReplayScheduler::kUsualReplays))
     return;
   boost::unordered_flat_set<const ClientConnection*> staying;
+  const Offsets front = replay_group.front();  // Those that a merge has brought would only be merged again.
   for (const SessionRef& member : replay_group.members)
     if (replay_group.has(member) && !member->progress().has_gap &&
-        entries_behind(replay_group.cursor, *member->progress().sent) <= kReviewsWorthWaiting * pace)
+        entries_behind(front, *member->progress().sent) <= kReviewsWorthWaiting * pace)
       staying.insert(member->connection);
   if (staying.empty()) return;  // They would only form the same group again.
   for (const SessionRef& member : replay_group.members)
@@ -340,30 +373,25 @@ void CatchUp::release_waiting_members(ReplayGroup& replay_group) {
       drop_from_replay(*member);
 }
 
-bool CatchUp::is_costly(const ReplayGroup& replay_group) const {
-  return replay_group.costs.are_all_costly() && dispatcher_.has_limited_tenants();
+bool CatchUp::must_give_way(const ReplayGroup& replay_group) const {
+  const auto has_time = [&](const SessionRef& member) {
+    return replay_group.has(member) && !dispatcher_.is_out_of_time(member->account);
+  };
+  return !is_failing_over(replay_group) && std::ranges::none_of(replay_group.members, has_time) &&
+         std::ranges::any_of(replay_group.members, std::bind_front(&ReplayGroup::has, &replay_group));
 }
 
-void CatchUp::drop_costly_tenants(ReplayGroup& replay_group, const MatchingWork& before) {
-  const MatchingWork& after = dispatcher_.work_of_replays();
-  if (after.total() == before.total()) return;
-  ReplayScheduler::Tenants tenants;
-  const Account* first = nullptr;
-  for (const SessionRef& member : replay_group.members) {
-    if (!replay_group.has(member) || !tenants.insert(member->account).second) continue;
-    replay_group.costs.add_work(member->account, after.part_of(member->account) - before.part_of(member->account));
-    if (!first) first = member->account;
-  }
-  const Work enough = flows_.context.settings[setting::matching_per_turn] / 1ns / 8;
-  const std::vector<const Account*> costly = replay_group.costs.take_costly_tenants(enough);
-  if (is_costly(replay_group) && !std::exchange(replay_group.was_shortened, true))
-    flows_.context.telemetry.notice("replay_shortened", tenant_of(first));
-  // The tenants are in the order of their addresses, which must not decide who replays first: seeds would not repeat.
-  for (const SessionRef& member : replay_group.members) {
-    if (!replay_group.has(member) || std::ranges::find(costly, member->account) == costly.end()) continue;
-    ++member->replay_tier.edit();
-    drop_from_replay(*member);
-  }
+/// It may have all the time that nobody else wants. But if the machine is short of processors, it has only a quarter.
+bool CatchUp::take_short_slice(ReplayGroup& replay_group, std::size_t giving_way) {
+  Context& context = flows_.context;
+  if (!replay_group.next_slice)
+    context.telemetry.notice("replay_shortened", tenant_of(replay_group.members.front()->account));
+  else if (!context.clock.due(*replay_group.next_slice))
+    return false;
+  const Duration slice = dispatcher_.shorten_replay(replay_group.memory, giving_way);
+  const double shortage = std::clamp(context.clock.slowdown - 1, 0.0, 1.0);
+  replay_group.next_slice = context.clock.now + 1us + std::chrono::duration_cast<Duration>(4 * shortage * slice);
+  return true;
 }
 
 bool CatchUp::advance(ReplayGroup& replay_group) {
@@ -422,32 +450,35 @@ void CatchUp::trim_catch_up_buffer() {
   catch_up_buffer_.forget_through(needed);
 }
 
+bool CatchUp::are_most_behind() const {
+  std::size_t behind = 0, live = 0;
+  for (const auto& [id, connection] : sessions_.connections()) {
+    for (const auto& [channel, session] : connection.sessions()) {
+      behind += session->is_behind();
+      live += session->state == Session::State::live;
+    }
+  }
+  return behind > 0 && behind >= live;
+}
+
 void CatchUp::work() {
+  if (dispatcher_.is_overrun() && (flows_.context.clock.housekeeping || (!has_waiting() && replay_groups_.empty())))
+    dispatcher_.note_whether_most_are_behind(are_most_behind());
+  if (!had_room_to_write_ && !replay_groups_.empty()) {
+    // Poll: no event tells us when small writes have been made.
+    flows_.context.clock.wake_at(flows_.context.clock.now + flows_.context.settings[setting::heartbeat] / 128);
+    return;
+  }
+  for (const bool far : {false, true}) merge_closest(far);
   const std::size_t sharing =
       std::max<std::size_t>(std::ranges::count(replay_groups_, false, &ReplayGroup::is_paused), 1);
-  // Each costly replay has a quarter of the edge's time, and all of them together half.
-  const auto costly = std::ranges::count_if(replay_groups_, std::bind_front(&CatchUp::is_costly, this));
-  const Instant now = flows_.context.clock.now;
-  const Duration share = (now - std::exchange(worked_at_, now)) / std::max<std::ptrdiff_t>(2 * costly, 4);
+  const auto giving_way = std::ranges::count_if(replay_groups_, std::bind_front(&CatchUp::must_give_way, this));
   replay_groups_.remove_if([&](ReplayGroup& replay_group) {
-    const bool is_shared = replay_group.has_several_tenants();
-    dispatcher_.begin_replay(sharing, is_shared, replay_group.sources());
-    const auto was_left_behind = [&](const SessionRef& member) {
-      return replay_group.has(member) && dispatcher_.was_left_behind(member->account);
-    };
-    const auto left =
-        is_shared ? replay_group.members.end() : std::ranges::find_if(replay_group.members, was_left_behind);
-    if (left != replay_group.members.end()) {
-      dispatcher_.unload_if_long_behind(*(*left)->account);
-      dispatcher_.shorten_replay({});
-    } else if (is_costly(replay_group)) {
-      dispatcher_.shorten_replay(share);
-    }
-    if (!is_shared && !dispatcher_.has_limited_tenants()) return advance(replay_group);
-    const MatchingWork before = dispatcher_.work_of_replays();
-    if (advance(replay_group)) return true;
-    drop_costly_tenants(replay_group, before);
-    return false;
+    if (std::exchange(replay_group.waits_to_merge, false)) return false;
+    dispatcher_.begin_replay(sharing, replay_group.has_several_tenants(),
+                             replay_group.sources(dispatcher_.filters().indexes()));
+    if (must_give_way(replay_group) && !take_short_slice(replay_group, giving_way)) return false;
+    return advance(replay_group);
   });
   newly_buffered_bytes_ = 0;
   if (!has_waiting() && replay_groups_.empty())

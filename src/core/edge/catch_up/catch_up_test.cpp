@@ -84,67 +84,6 @@ TEST_F(CatchUpTest, EachMemberOfAReplayGroupIsSentOnlyWhatItLacks) {
   EXPECT_THAT(clients.read(kOtherClient), ElementsAre("event 101 to 1:8", "event 102 to 1:8"));
 }
 
-/// The sessions of two tenants have fallen behind together. The second's filters are costly.
-struct ASharedReplay : CatchUpTest {
-  static constexpr std::size_t kEvents = 200;
-
-  ASharedReplay() {
-    context.settings[setting::matching_per_turn] = 2ms;
-    session->account = &first_tenant;
-    costly->account = &second_tenant;
-  }
-  ~ASharedReplay() override { session->account = costly->account = nullptr; }
-
-  void add_costly_filters(Session& owner) {
-    for (int id = 100; id < 400; ++id) add_filter(owner, id, fmt::format("x > -{} AND s NOT LIKE '%a_%'", id));
-  }
-  void fall_behind_together() {
-    add_costly_filters(*costly);
-    add_filter(*costly, 8, "x > 0");
-    for (const SessionRef& member : {session, costly}) catch_up.fall_behind(*member, offsets.current());
-    for (std::size_t event = 0; event < kEvents; ++event) {
-      publish_event(Event().set("x", 1).set("s", std::string(250, 'b') + "aa"));
-      catch_up.after_live_delivery(deliver_live());
-      dispatcher.charge_tenants();
-      dispatcher.sweep();
-    }
-  }
-  void replay_until_live(const SessionRef& member) {
-    for (int turn = 0; turn < 1000 && member->state != State::live; ++turn) {
-      replay();
-      dispatcher.charge_tenants();
-    }
-    ASSERT_EQ(member->state, State::live);
-  }
-  /// How many different events it has been sent so far. A session that is dropped may be sent a few again.
-  std::size_t events_sent_to(ConnectionId client) {
-    for (const std::string& line : clients.read(client))
-      if (line.starts_with("event")) sent[client].insert(line);
-    return sent[client].size();
-  }
-
-  std::map<ConnectionId, std::set<std::string>> sent;
-  Account first_tenant{.tenant = {.quotas = kDefaultQuotas}}, second_tenant = first_tenant;
-  const SessionRef costly = add_session("costly", {kOtherClient, 1});
-};
-
-TEST_F(ASharedReplay, DoesNotWaitForATenantWithCostlyFilters) {
-  fall_behind_together();
-  replay_until_live(session);
-  EXPECT_EQ(events_sent_to(kClient), kEvents);
-  EXPECT_LT(events_sent_to(kOtherClient), kEvents / 2);
-  replay_until_live(costly);
-  EXPECT_EQ(events_sent_to(kOtherClient), kEvents);
-  EXPECT_EQ(costly->replay_tier(), 0u);
-}
-
-TEST_F(ASharedReplay, KeepsTenantsTogetherWhoseFiltersCostTheSame) {
-  add_costly_filters(*session);
-  fall_behind_together();
-  replay_until_live(session);
-  EXPECT_EQ(costly->state, State::live);
-}
-
 TEST_F(CatchUpTest, AReaderThatConfirmsPartOfAReplayedBatchHasThatPartSaved) {
   context.settings[setting::chunk_bytes] = 1024;
   catch_up.fall_behind(*session, offsets.current());

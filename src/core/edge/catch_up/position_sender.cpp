@@ -19,12 +19,11 @@ void PositionSender::after_round(std::span<ClientConnection* const> written) {
     // If a routine checkpoint has reset the count since the last position, it is zero or the difference is large.
     const bool is_quiet = bytes > 0 && bytes - connection->bytes_at_position() < spacing;
     const bool is_due = (are_busy_ones_due && !is_quiet) || context_.clock.now >= connection->next_position();
-    if (!connection->takes_positions || !is_due) continue;
+    if (!is_due) continue;
     connection->next_position.edit() = context_.clock.now + interval;
     connection->bytes_at_position.edit() = bytes;
     if (token.empty()) position.token = token = tokens_.make();
     if (token.empty()) return;
-    if (token.size() > wire::kMaxShortPositionBytes && !connection->takes_long_positions) continue;
     for (const auto& [channel, session] : connection->sessions()) prefetch(session.get());
     position.behind.clear();
     for (const auto& [channel, session] : connection->sessions())
@@ -35,7 +34,6 @@ void PositionSender::after_round(std::span<ClientConnection* const> written) {
 }
 
 void PositionSender::send_evidence(ClientConnection& connection) {
-  if (!connection.takes_positions || !connection.takes_long_positions) return;
   if (const std::string token = tokens_.make(); !token.empty())
     wire::write(network_.output(connection.id), wire::Position{token, {}, /*is_only_evidence=*/true});
 }

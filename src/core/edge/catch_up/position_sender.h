@@ -3,7 +3,7 @@
 #include <span>
 
 #include "core/edge/catch_up/position_tokens.h"
-#include "core/edge/delivery/checkpoints.h"
+#include "core/edge/progress/checkpoints.h"
 
 namespace weir {
 

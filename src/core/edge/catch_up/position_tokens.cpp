@@ -1,13 +1,12 @@
 #include "core/edge/catch_up/position_tokens.h"
 
 #include "core/cluster/settings.h"
-#include "protocol/client_messages.h"
 
 namespace weir {
 
 std::optional<std::uint64_t> PositionTokens::present_start(flow::Stream stream) const {
   const Placement& placement = flows_.placements.of(LogId{stream});
-  const Offset cursor = offsets_.latest(stream);
+  const Offset cursor = offsets_.cursor(stream);
   if (cursor == 0 || epoch_of(cursor) < placement.recovered_in || epoch_of(cursor) > placement.epoch)
     return std::nullopt;
   return placement.start.id;

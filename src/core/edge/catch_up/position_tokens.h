@@ -3,7 +3,8 @@
 #include <map>
 
 #include "core/cluster/token_cipher.h"
-#include "core/edge/delivery/live_offsets.h"
+#include "core/edge/rounds/live_offsets.h"
+#include "protocol/client/progress.h"
 
 namespace weir {
 

@@ -36,8 +36,7 @@ ReplayAdmission::Sessions ReplayAdmission::take_next(const std::list<ReplayGroup
     if (!replay_group.holds_a_place(far)) continue;
     ++running.replays;
     least_left = std::min(least_left, entries_behind(replay_group.cursor, now));
-    for (const SessionRef& member : replay_group.members)
-      if (replay_group.has(member)) running.tenants.insert(member->account);
+    running.tenants.merge(replay_group.tenants());
   }
   const std::vector<const Account*> still_reading = backlogs_.tenants_still_reading();
   const auto may_start = [&](const Session& session) {
@@ -47,14 +46,13 @@ ReplayAdmission::Sessions ReplayAdmission::take_next(const std::list<ReplayGroup
   std::vector<ReplayScheduler::Request> requests;
   for (const SessionRef& session : waiting_)
     if (may_start(*session))
-      requests.push_back({session->account, far ? entries_behind(*session->progress().sent, now) : 0,
-                          session->needs_own_replay(), session->replay_tier()});
+      requests.push_back(
+          {session->account, far ? entries_behind(*session->progress().sent, now) : 0, session->needs_own_replay()});
   const ReplayScheduler::Tenants chosen = schedulers_[far].choose(requests, running, clock_.now);
   const bool has_place_for_a_short_one = chosen.empty() && running.replays == ReplayScheduler::kUsualReplays;
   if (chosen.empty() && !has_place_for_a_short_one) return {};
   const auto is_short = [&](const Session& session) {
-    return !session.needs_own_replay() && session.replay_tier() == 0 &&
-           entries_behind(*session.progress().sent, now) < least_left / kTimesShorter;
+    return !session.needs_own_replay() && entries_behind(*session.progress().sent, now) < least_left / kTimesShorter;
   };
   return take_if([&](const Session& session) {
     return may_start(session) && (has_place_for_a_short_one ? is_short(session) : chosen.contains(session.account));
@@ -63,8 +61,7 @@ ReplayAdmission::Sessions ReplayAdmission::take_next(const std::list<ReplayGroup
 
 ReplayAdmission::Sessions ReplayAdmission::take_borrowers(const Offsets& now) {
   return take_if([&](const Session& session) {
-    return session.is_borrowing() && !session.needs_own_replay() && session.replay_tier() == 0 &&
-           is_ready(session, now, /*far=*/false);
+    return session.is_borrowing() && !session.needs_own_replay() && is_ready(session, now, /*far=*/false);
   });
 }
 

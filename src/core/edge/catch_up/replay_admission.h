@@ -4,7 +4,7 @@
 
 #include "core/edge/catch_up/replay_group.h"
 #include "core/edge/catch_up/replay_scheduler.h"
-#include "core/edge/delivery/backlogs.h"
+#include "core/edge/progress/backlogs.h"
 
 namespace weir {
 
@@ -27,10 +27,11 @@ class ReplayAdmission {
   Sessions take_next(const std::list<ReplayGroup>& replay_groups, const Offsets& now, bool far);
   /// The same for sessions that borrow their filters. They need no place, since they do not read the edge's own index.
   Sessions take_borrowers(const Offsets& now);
+  /// The same for sessions that have a place already.
+  Sessions take_if(const std::function<bool(const Session&)>& goes);
 
  private:
   bool is_ready(const Session& session, const Offsets& now, bool far) const;
-  Sessions take_if(const std::function<bool(const Session&)>& goes);
 
   const TurnClock& clock_;
   const Backlogs& backlogs_;

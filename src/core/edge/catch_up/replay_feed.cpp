@@ -22,6 +22,20 @@ bool has_failed_over(const FlowTable& flows, const Session& session) {
   return flows.peers.detector().is_silent(flows.context.cluster.layout.home_of(session.group->id()));
 }
 
+bool has_lost_its_site(const FlowTable& flows, const Session& session) {
+  const ClusterView& cluster = flows.context.cluster;
+  const FailureDetector& detector = flows.peers.detector();
+  const std::uint32_t site = cluster.membership[cluster.layout.home_of(session.group->id())].site;
+  if (site == cluster.membership[cluster.self].site) return false;
+  std::size_t down = 0, up = 0;
+  for (std::uint32_t id = 0; id < cluster.membership.members.size(); ++id) {
+    if (cluster.membership.members[id].site != site) continue;
+    down += detector.is_down(BrokerId{id});
+    up += detector.is_steady(BrokerId{id});
+  }
+  return down > std::max<std::size_t>(up, 1);
+}
+
 ReplayFeed::ReplayFeed(const Services& services, const ReplayMembers& group, bool reads_before_fence)
     : services_(services),
       group_(group),
@@ -29,7 +43,7 @@ ReplayFeed::ReplayFeed(const Services& services, const ReplayMembers& group, boo
       joined_(group.cursor.size()),
       replays_(group.cursor.size()) {
   for (const SessionRef& member : group.members) {
-    const Session::Progress& progress = member->progress();
+    const SessionProgress& progress = member->progress();
     if (progress.joined && is_short_of(*progress.sent, *progress.joined)) raise(joined_, *progress.joined);
     if (progress.has_joined_early) join_fence_ = std::max(join_fence_, member->join_fence());
   }
@@ -40,13 +54,16 @@ ReplayFeed::ReplayFeed(const Services& services, const ReplayMembers& group, boo
 
 /// This is true for sessions that have failed over from a silent broker to one that stayed up. They need a long range,
 /// and only that broker's few failover targets want it, so a relay would fetch all events with nobody to share them.
+/// If a whole site has failed, each primary would have to serve every edge.
 bool ReplayFeed::should_read_primaries() const {
   const Context& context = services_.flows.context;
+  const auto has_lost_only_its_broker = [this](const SessionRef& member) {
+    return has_failed_over(services_.flows, *member) && !has_lost_its_site(services_.flows, *member);
+  };
   // An edge that floods, as it does for borrowed filters, is sent every event anyway.
-  return !services_.upstream.is_flooding() && group_.sources() == BorrowedIndexes::kOwn &&
+  return !services_.upstream.is_flooding() && !group_.are_any_borrowing() &&
          context.clock.now - context.clock.started > context.settings[setting::failback_delay] &&
-         std::ranges::all_of(group_.members,
-                             [&](const SessionRef& member) { return has_failed_over(services_.flows, *member); }) &&
+         std::ranges::all_of(group_.members, has_lost_only_its_broker) &&
          group_.bytes_of_filters() <= context.settings[setting::heavy_session_bytes] / kSummariesInAHeavySession &&
          group_.has_at_most(kMostFiltersForPrimaries) &&
          is_behind_by(kLeastEntriesForPrimaries, group_.cursor, *services_.offsets.current());
@@ -77,7 +94,14 @@ bool ReplayFeed::poll(flow::Stream stream) {
     const Offset until = std::max(joined_[stream], services_.buffer.start(stream, live));
     if (cursor < until) replay = replay_for(stream, until);
   }
-  return replay ? replay->poll() : services_.buffer.after(stream, cursor).has_value();
+  return replay ? replay->poll() && !awaits_other_stream(*replay) : services_.buffer.after(stream, cursor).has_value();
+}
+
+bool ReplayFeed::awaits_other_stream(const Replay& replay) const {
+  if (!replay.has_batch()) return false;
+  const flow::Batch next = replay.peek();
+  return next.other_stream != 0 && next.other_stream <= group_.cursor.size() &&
+         epoch_of(group_.cursor[next.other_stream - 1]) < next.lost_before;
 }
 
 wire::EventTime ReplayFeed::next_time(flow::Stream stream) const {
@@ -116,7 +140,8 @@ ReplayFeed::Range ReplayFeed::read(flow::Stream stream, Offset stop, std::option
       events.add(batch);
       range = {range.from,        batch.to,
                batch.lost,        range.bytes + batch.events.size(),
-               batch.lost_before, batch.is_loss_of_values};
+               batch.lost_before, batch.is_loss_of_values,
+               batch.other_stream};
     } while (!range.is_lost && range.bytes < enough && replay->has_batch() && !replay->peek().lost);
     if (replay->is_done()) replay.reset();
     return range;
@@ -155,7 +180,7 @@ bool ReplayFeed::is_starved() const {
   const Instant long_ago = context.clock.now - context.settings[setting::heartbeat_timeout];
   bool is_waiting = awaits_fence();
   for (const auto& replay : replays_) {
-    if (replay && !replay->has_waited_since(long_ago)) return false;
+    if (replay && !replay->has_waited_since(long_ago) && !awaits_other_stream(*replay)) return false;
     is_waiting |= replay != nullptr;
   }
   return is_waiting;

@@ -4,12 +4,14 @@
 
 #include "core/edge/catch_up/catch_up_buffer.h"
 #include "core/edge/catch_up/replay_members.h"
-#include "core/edge/delivery/live_offsets.h"
+#include "core/edge/rounds/live_offsets.h"
 
 namespace weir {
 
 /// Whether the session is here because the broker that usually leads its group has fallen silent.
 bool has_failed_over(const FlowTable& flows, const Session& session);
+/// Whether most of that broker's site seems to have failed, so that many edges are taking sessions over at once.
+bool has_lost_its_site(const FlowTable& flows, const Session& session);
 
 /// Fetches the events of one replay group, which owns it. For each stream it replays the log, from a relay or the
 /// primary, up to where the CatchUpBuffer has all that the members are owed. It then reads that buffer.
@@ -28,8 +30,9 @@ class ReplayFeed {
     Offset from, to;
     bool is_lost;
     std::size_t bytes;
-    Epoch lost_before = 0;  ///< This and the next are as in flow::Batch.
+    Epoch lost_before = 0;  ///< This and the next two are as in flow::Batch.
     bool is_loss_of_values = false;
+    flow::Stream other_stream = 0;
   };
 
   /// The members must have joined the group. With `reads_before_fence`, a stream on which their fence has yet to pass
@@ -62,6 +65,8 @@ class ReplayFeed {
 
  private:
   bool should_read_primaries() const;
+  /// See flow::Batch::other_stream.
+  bool awaits_other_stream(const Replay& replay) const;
   const Summary& summary();
   std::unique_ptr<Replay> replay_for(flow::Stream stream, Offset until);
 

@@ -1,8 +1,7 @@
 #pragma once
 
-#include "core/edge/catch_up/replay_costs.h"
 #include "core/edge/catch_up/replay_feed.h"
-#include "core/edge/delivery/long_searches.h"
+#include "core/edge/rounds/dispatcher.h"
 
 namespace weir {
 
@@ -12,6 +11,11 @@ struct ReplayGroup : ReplayMembers {
   bool is_far = false;             ///< See ReplayAdmission.
   Instant began;
   Offsets origin;  ///< Where the cursor began.
+  /// The furthest that any group had got which has been merged into this one, and the most log entries by which merges
+  /// have set any of them back.
+  Offsets foremost;
+  std::uint64_t setback = 0;
+  bool waits_to_merge = false;  ///< It misses this turn, so that the other group can finish its batch.
   /// The first barrier that a member's change or close is waiting for. No stream goes beyond it until all are there,
   /// or else the streams that are quickest to read could keep a slow client's connection full for ever.
   OffsetVector barrier;
@@ -22,8 +26,8 @@ struct ReplayGroup : ReplayMembers {
   /// When release_waiting_members() is next due, and where the cursor was when that was set.
   Instant next_review = kNever;
   Offsets reviewed;
-  ReplayCosts costs;
-  bool was_shortened = false;
+  /// When it may have its next slice, if it gives way to other tenants.
+  std::optional<Instant> next_slice;
   /// How many bytes of events it matches between two chances of a checkpoint. Many are quicker to match together.
   std::size_t step_bytes = 0;
   /// The members whose last process stopped between two checkpoints. In each stream they are sent one before the first
@@ -37,10 +41,16 @@ struct ReplayGroup : ReplayMembers {
     Offset to = 0;
     flow::EventList events;
     std::size_t next = 0;
-    LongSearchResults long_searches;
   } batch;
+  ReplayMemory memory;
   bool is_within_batch = false;
 
+  /// The cursor, or where a group was that has been merged into this one, if that is further.
+  Offsets front() const {
+    Offsets offsets = foremost;
+    raise(offsets, cursor);
+    return offsets;
+  }
   bool waits_on(flow::Stream stream) const { return barrier && cursor[stream] >= (*barrier)[stream]; }
   /// Returns whether the stream can be read now. See ReplayFeed::poll().
   bool poll(flow::Stream stream) { return (feed->replays()[stream] || !waits_on(stream)) && feed->poll(stream); }

@@ -38,10 +38,18 @@ std::uint64_t ReplayMembers::bytes_of_filters() const {
   return bytes;
 }
 
-BorrowedIndexes::Sources ReplayMembers::sources() const {
+bool ReplayMembers::are_any_borrowing() const {
+  return std::ranges::any_of(members,
+                             [this](const SessionRef& member) { return has(member) && member->is_borrowing(); });
+}
+
+BorrowedIndexes::Sources ReplayMembers::sources(const EdgeIndexes& indexes) const {
   BorrowedIndexes::Sources sources = 0;
-  for (const SessionRef& member : members)
-    if (has(member)) sources |= 1u << member->borrows_from();
+  for (const SessionRef& member : members) {
+    if (!has(member)) continue;
+    if (member->is_borrowing()) sources |= 1u << member->borrows_from();
+    if (!member->is_borrowing() || member->loaded() != Cost{}) sources |= indexes.sources_of(member->account);
+  }
   return sources;
 }
 
@@ -49,6 +57,13 @@ bool ReplayMembers::has_several_tenants() const {
   const auto first = std::ranges::find_if(members, std::bind_front(&ReplayMembers::has, this));
   return std::any_of(first, members.end(),
                      [&](const SessionRef& member) { return has(member) && member->account != (*first)->account; });
+}
+
+ReplayScheduler::Tenants ReplayMembers::tenants() const {
+  ReplayScheduler::Tenants tenants;
+  for (const SessionRef& member : members)
+    if (has(member)) tenants.insert(member->account);
+  return tenants;
 }
 
 std::unique_ptr<Summary> ReplayMembers::summarise(LoadMarker& marker) const {

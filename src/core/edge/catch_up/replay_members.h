@@ -1,6 +1,7 @@
 #pragma once
 
-#include "core/edge/delivery/borrowed_indexes.h"
+#include "core/edge/catch_up/replay_scheduler.h"
+#include "core/edge/filters/edge_indexes.h"
 #include "matching/summary/summary.h"
 
 namespace weir {
@@ -20,7 +21,10 @@ struct ReplayMembers {
   bool has_at_most(std::size_t filters) const;
   std::uint64_t bytes_of_filters() const;
   bool has_several_tenants() const;
-  BorrowedIndexes::Sources sources() const;
+  ReplayScheduler::Tenants tenants() const;
+  bool are_any_borrowing() const;
+  /// The indexes that have the members' filters.
+  BorrowedIndexes::Sources sources(const EdgeIndexes& indexes) const;
   std::unique_ptr<Summary> summarise(LoadMarker& marker) const;
   /// A lone session, such as a back-test, reads little, and only once in a turn, since the live ones all wait for it.
   bool is_lone() const { return members.size() == 1; }

@@ -30,10 +30,18 @@ TEST_F(ReplaySchedulerTest, ATenantThatNeedsItsOwnReplayNeitherJoinsOneNorIsJoin
   EXPECT_EQ(ReplayScheduler().choose(std::vector{other, searcher}, {}, now), ReplayScheduler::Tenants{&light});
 }
 
-TEST_F(ReplaySchedulerTest, ATenantThatWasDroppedForCostlyFiltersSharesOnlyWithOthersOfItsTier) {
-  const std::vector<ReplayScheduler::Request> requests{
-      {.tenant = &heavy, .distance = 0, .tier = 1}, {&light, 0}, {.tenant = &unlimited, .distance = 0, .tier = 1}};
-  EXPECT_EQ(ReplayScheduler().choose(requests, {}, now), (ReplayScheduler::Tenants{&heavy, &unlimited}));
+TEST(ReplaySchedulerWithPlacesThatStayTaken, LetsATenantInThemStartOneMoreInTheEnd) {
+  const Account tenant;
+  const ReplayScheduler::Request requests[] = {{&tenant, 0}};
+  const auto starts_beside = [&](std::size_t replays, Duration after) {
+    ReplayScheduler scheduler;
+    const Instant now = Instant() + 1h;
+    EXPECT_TRUE(scheduler.choose(requests, {replays, {&tenant}}, now).empty());
+    return !scheduler.choose(requests, {replays, {&tenant}}, now + after).empty();
+  };
+  EXPECT_FALSE(starts_beside(2, 2s));
+  EXPECT_TRUE(starts_beside(2, 3s));
+  EXPECT_FALSE(starts_beside(3, 1h));
 }
 
 }  // namespace

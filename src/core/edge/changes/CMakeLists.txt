@@ -1,1 +1,1 @@
-weir_library(edge_changes USES weir_edge_catch_up weir_edge_quotas)
+weir_library(edge_changes USES weir_edge_catch_up)

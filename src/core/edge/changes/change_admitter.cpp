@@ -8,80 +8,109 @@
 namespace weir {
 namespace {
 
-/// Nothing more is compiled while the index has this much work waiting. It is that of two long rounds in a burst.
-constexpr Work kMostBacklogOfIndex = 24'000'000;
+/// The cache misses of so many sessions overlap.
+constexpr std::size_t kMostRuns = 32, kMostChangesInAPass = 96;
+/// A pass ends once its filters have taken so long to compile, or would by their estimates take so long to load.
+constexpr Work kMostWorkOfAPass = 250'000;
 
-/// Calls `visit` with the first few changes of the run, and their results.
-template <class Visit>
-void for_first_changes(CompileJobs::Batch& batch, const CompileJobs::Run& run, Visit visit) {
-  if (!run.session->is_active()) return;
-  const Session::Changes& changes = run.session->changes();
-  const std::span<const CompileJobs::Compiled> results = batch.results_of(run);
-  for (std::size_t at = 0; at < std::min(results.size(), Session::kChangesPrefetched); ++at)
-    visit(*changes.pending[changes.admitted + at], results[at]);
+std::span<const ChangePtr> to_be_admitted(const Session& session) {
+  const SessionChanges& changes = session.changes();
+  std::size_t end = changes.pending.size();
+  if (session.is_borrowing())
+    end = std::max(session.left_to_load()->spared_by_changes, changes.answered) - changes.answered;
+  return {changes.pending.data() + changes.admitted, end - changes.admitted};
+}
+
+bool needs_a_worker(const Change& change) {
+  return change.needs_compiling() && ChangeAdmitter::is_long(change.selector);
 }
 
 }  // namespace
 
+void ChangeAdmitter::Compiled::clear() {
+  constexpr std::size_t kFewKeys = 64;
+  filter = {};
+  error.reset();
+  if (keys.hashes.capacity() > kFewKeys) keys = {};
+}
+
 ChangeAdmitter::ChangeAdmitter(Context& context, Upstream& upstream, FilterTable& filters, QuotaKeeper& quotas,
                                LoadPacer& load_pacer)
-    : context_(context), upstream_(upstream), filters_(filters), quotas_(quotas), load_pacer_(load_pacer) {}
+    : context_(context),
+      upstream_(upstream),
+      filters_(filters),
+      quotas_(quotas),
+      load_pacer_(load_pacer),
+      results_(kMostChangesInAPass) {}
 
-/// The end of a job, or of an update to the index, brings the turn in which the queues move on.
-void ChangeAdmitter::work(int& budget) {
-  for (const auto& [session, work] : filters_.take_overruns()) quotas_.charge_for_loading(*session, {}, work);
+void ChangeAdmitter::work(SpareTime& time) {
   std::erase_if(awaiting_reservation_, [this](const auto& waiting) {
     const auto& [session, round] = waiting;
     if (session->account->reservation.round() == round) return false;
-    to_admit_.push_back(session);
+    to_admit_.push(session);
     return true;
   });
-  while (budget > 0) {
-    if (CompileJobs::Batch* batch = compile_jobs_.take_finished()) {
-      admit(*batch, budget);
-      continue;
-    }
-    if (filters_.backlog_of_index() > kMostBacklogOfIndex) return;
-    if (start_compiling(to_admit_, /*may_be_long=*/false)) continue;
-    if (!start_compiling(with_long_selectors_, /*may_be_long=*/true)) return;
+  while ((!runs_.empty() || !to_admit_.empty()) && time.is_left()) {
+    gather_runs();
+    const std::size_t compiled = runs_.empty() ? 0 : context_.unlocked([this] { return compile_runs(); });
+    time.spend(admit(std::span(runs_).first(compiled)));
+    runs_.erase(runs_.begin(), runs_.begin() + compiled);
   }
+  // Only one is admitted in a turn, so it needs no spare time. The end of its job brings a turn.
+  start_long_selector();
+  if (!long_selector_ || !long_selector_->job->is_done()) return;
+  Run run{long_selector_->session, {&long_selector_->result, 1}};
+  time.spend(admit({&run, 1}));
+  long_selector_.reset();
   context_.clock.wake_at(context_.clock.now);
 }
 
-bool ChangeAdmitter::start_compiling(std::deque<SessionRef>& queue, bool may_be_long) {
-  if (queue.empty() || !compile_jobs_.has_room(may_be_long)) return false;
-  while (!queue.empty() && !compile_jobs_.is_next_full()) {
-    if (queue.size() > 12) {
-      queue[12]->prefetch();
-      queue[6]->prefetch_changes(queue[6]->changes().admitted);
+void ChangeAdmitter::gather_runs() {
+  while (runs_.size() < kMostRuns && !to_admit_.empty()) runs_.push_back({to_admit_.pop()});
+  for_each_pipelined(
+      runs_, [](const Run& run) { run.session->prefetch(); }, [](const Run& run) { run.session->prefetch_pending(); },
+      [](const Run& run) { run.session->prefetch_changes(run.session->changes().admitted); });
+  std::erase_if(runs_, [this](const Run& run) {
+    if (!may_compile(*run.session)) return true;
+    if (!needs_a_worker(*to_be_admitted(*run.session).front())) return false;
+    with_long_selectors_.push(run.session);
+    return true;
+  });
+  for (Run& run : runs_) {
+    const std::span<const ChangePtr> next = to_be_admitted(*run.session);
+    // Sessions take turns at a small allowance.
+    const bool is_pacing = next.size() > 1 && run.session->group->reserve_allowance().is_pacing();
+    run.most = is_pacing ? 1 : std::min(next.size(), kMostChangesInAPass / runs_.size());
+    for (const ChangePtr& change : next.first(run.most)) {
+      change->prefetch_selector();
+      run.session->changes().versions.prefetch(change->id);
     }
-    SessionRef session = std::move(queue.front());
-    queue.pop_front();
-    offer_for_compiling(std::move(session), may_be_long);
+    filters_.take_unused_filters(run.most, to_free_);
   }
-  return compile_jobs_.start();
+  for (const Filter& filter : to_free_) filter.prefetch_references();
 }
 
-void ChangeAdmitter::offer_for_compiling(SessionRef session, bool may_be_long) {
-  Session::Changes& changes = changes_of(*session);
+bool ChangeAdmitter::may_compile(Session& session) {
+  SessionChanges& changes = changes_of(session);
   changes.is_on_its_way = false;
-  if (!session->is_active() || !session->is_loaded() || changes.admitted == changes.pending.size()) return;
-  if (load_pacer_.must_wait(*session, context_.clock.now)) {
+  if (!session.is_active() || !session.has_its_filters() || changes.admitted == changes.pending.size()) return false;
+  if (to_be_admitted(session).empty()) {
     changes.is_on_its_way = true;  // It comes back through resume().
-    return load_pacer_.hold(std::move(session), context_.clock.now);
+    awaiting_filters_.push_back(&session);
+    return false;
   }
-  if (!has_allowance(*session)) return;
+  if (load_pacer_.must_wait(session, context_.clock.now)) {
+    changes.is_on_its_way = true;  // It comes back through resume().
+    load_pacer_.hold(&session, context_.clock.now);
+    return false;
+  }
+  if (!has_allowance(session)) return false;
   changes.is_on_its_way = true;
-  const std::span<const ChangePtr> next = first_pending(*session, changes.pending.size()).subspan(changes.admitted);
-  if (CompileJobs::is_long(next.front()->selector) && !may_be_long)
-    return with_long_selectors_.push_back(std::move(session));
-  // Sessions take turns at a small allowance.
-  const bool is_pacing = next.size() > 1 && session->group->reserve_allowance().is_pacing();
-  compile_jobs_.add(std::move(session), is_pacing ? next.first(1) : next);
+  return true;
 }
 
 bool ChangeAdmitter::has_allowance(Session& session) {
-  Session::Changes& changes = changes_of(session);
+  SessionChanges& changes = changes_of(session);
   const ReserveAllowance& allowance = session.group->reserve_allowance();
   if (!StreamQueries::has_room_for_a_change(session)) return false;  // It is queued when those are acknowledged.
   if (allowance.allows_change()) return true;
@@ -90,56 +119,92 @@ bool ChangeAdmitter::has_allowance(Session& session) {
   return false;
 }
 
+void ChangeAdmitter::compile(const FilterCompiler& compiler, Bytes selector, Compiled& result) {
+  if (Error error = compiler.compile(selector, result); error.code != Code::ok)
+    result.error = std::make_unique<Error>(std::move(error));
+}
+
+std::size_t ChangeAdmitter::compile_runs() {
+  Stopwatch stopwatch(context_.work_clock);
+  std::size_t done = 0, changes = 0;
+  for (Work work = 0; done < runs_.size() && work < kMostWorkOfAPass; ++done) {
+    Run& run = runs_[done];
+    const Session& session = *run.session;
+    const FilterCompiler compiler(session.account);
+    const std::size_t first = changes;
+    for (const ChangePtr& change : to_be_admitted(session).first(run.most)) {
+      if (work >= kMostWorkOfAPass || needs_a_worker(*change)) break;
+      if (!to_free_.empty()) to_free_.pop_back();
+      Compiled& result = results_[changes++];
+      result.cost = cost_of_text(0);
+      result.text_bytes = 0;
+      const LoadMarker::Step step(filters_.load_marker(), &session);
+      if (change->needs_compiling()) compile(compiler, change->selector, result);
+      result.work = stopwatch.lap();
+      work += std::max(result.work, result.cost.work_to_load());
+    }
+    run.results = std::span(results_).subspan(first, changes - first);
+  }
+  to_free_.clear();
+  return done;
+}
+
+void ChangeAdmitter::start_long_selector() {
+  while (!long_selector_ && !with_long_selectors_.empty()) {
+    const SessionRef session = with_long_selectors_.pop();
+    if (!may_compile(*session)) continue;
+    LongSelector& selector = long_selector_.emplace(
+        LongSelector{session, FilterCompiler(session->account), to_be_admitted(*session).front()->selector});
+    selector.job = context_.workers.start(Workers::Priority::background, 1, [&](std::size_t, Worker worker) {
+      const LoadMarker::Step step(filters_.load_marker(worker.index), selector.session.get());
+      Stopwatch stopwatch(worker.clock);
+      compile(selector.compiler, selector.text, selector.result);
+      selector.result.work = stopwatch.lap();
+    });
+  }
+}
+
 /// A tenant pays for what was compiled, even if its session has ended or the change has to wait.
-void ChangeAdmitter::admit(CompileJobs::Batch& batch, int& budget) {
-  using Run = CompileJobs::Run;
-  const auto prefetch_session = [](const Run& run) { run.session->prefetch(); };
-  const auto prefetch_changes = [&](const Run& run) {
-    for_first_changes(batch, run, [](const Change& change, const Compiled& compiled) {
-      prefetch(&change, sizeof change);
-      prefetch_to_write(&compiled, sizeof compiled);
-    });
-  };
-  const auto prefetch_subscriptions = [&](const Run& run) {
-    for_first_changes(batch, run, [&](const Change& change, const Compiled& compiled) {
-      run.session->changes().versions.prefetch(change.id);
-      compiled.filter.prefetch_references();
-      prefetch(compiled.keys.hashes.data());
-    });
+Work ChangeAdmitter::admit(std::span<Run> runs) {
+  const auto for_each_change = [](const Run& run, auto visit) {
+    if (!run.session->is_active()) return;
+    for (std::size_t at = 0; at < run.results.size(); ++at) {
+      const Change& change = *to_be_admitted(*run.session)[at];
+      visit(change, run.results[at], run.session->changes().versions.get(change.id));
+    }
   };
   const auto prefetch_versions = [&](const Run& run) {
-    for_first_changes(batch, run, [&](const Change& change, const Compiled&) {
-      filters_.prefetch(run.session->changes().versions.get(change.id));
-    });
+    for_each_change(run, [&](const Change&, const Compiled&, FilterVersion current) { filters_.prefetch(current); });
   };
   const auto prefetch_counts = [&](const Run& run) {
-    for_first_changes(batch, run, [&](const Change& change, const Compiled& compiled) {
-      if (change.needs_compiling()) filters_.prefetch_counts(compiled, run.session->changes().versions.get(change.id));
+    for_each_change(run, [&](const Change& change, const Compiled& compiled, FilterVersion current) {
+      if (change.needs_compiling()) filters_.prefetch_counts(compiled, current);
     });
   };
-  std::vector<SessionRef> sessions;
-  sessions.reserve(batch.runs().size());
+  Work estimated = 0;
   const auto admit_run = [&](const Run& run) {
-    const std::span<Compiled> results = batch.results_of(run);
-    for (const Compiled& compiled : results)
-      budget -= quotas_.charge_for_loading(*run.session, compiled.cost, compiled.work) + compiled.text_bytes / 256;
-    changes_of(*run.session).is_on_its_way = false;
-    if (!run.session->is_active() || !has_allowance(*run.session)) return;
-    admit(*run.session, results);
-    if (!results.empty()) sessions.push_back(run.session);
+    Session& session = *run.session;
+    for (const Compiled& compiled : run.results) {
+      quotas_.charge_for_loading(session, compiled.cost, compiled.work);
+      estimated += std::max(compiled.cost.work_to_load(), compiled.work);
+    }
+    changes_of(session).is_on_its_way = false;
+    if (session.is_active() && has_allowance(session)) admit(session, run.results);
+    for (Compiled& compiled : run.results) compiled.clear();
   };
-  filters_.prefetch_for_adding(batch.results().size());
-  for_each_pipelined(batch.runs(), prefetch_session, prefetch_changes, prefetch_subscriptions, prefetch_versions,
-                     prefetch_counts, admit_run);
-  if (sessions.empty()) return;
-  if (context_.settings.planted.acknowledge_covered_change_locally) admitted_.push_front({.sessions = sessions});
-  admitted_.push_back({last_fence_, filters_.last_ticket(), std::move(sessions)});
+  std::size_t changes = 0;
+  for (const Run& run : runs) changes += run.results.size();
+  filters_.prefetch_for_adding(changes);
+  for_each_pipelined(runs, prefetch_versions, prefetch_counts, admit_run);
+  filters_.index_queued();
+  for (const auto& [session, work] : filters_.take_overruns()) quotas_.charge_for_loading(*session, {}, work);
   // Otherwise the fence brings the turn for the next step.
-  if (last_fence_ <= upstream_.passed()) context_.clock.wake_at(context_.clock.now);
+  if (changes > 0 && last_fence_ <= upstream_.passed()) context_.clock.wake_at(context_.clock.now);
+  return estimated;
 }
 
 void ChangeAdmitter::admit(Session& session, std::span<Compiled> results) {
-  Session::Changes& changes = changes_of(session);
+  SessionChanges& changes = changes_of(session);
   WEIR_CHECK(changes.admitted + results.size() <= changes.pending.size());
   ReserveAllowance& allowance = session.group->reserve_allowance();
   for (Compiled& compiled : results) {
@@ -150,7 +215,6 @@ void ChangeAdmitter::admit(Session& session, std::span<Compiled> results) {
       changes.is_on_its_way = true;
       break;
     }
-    change.index_ticket = filters_.last_ticket();
     change.is_fit_for_a_full_disk = allowance.lacks_room();
     allowance.charge_change(change.bytes_to_log());
     changes.admitted_bytes += change.bytes_to_log();
@@ -158,6 +222,8 @@ void ChangeAdmitter::admit(Session& session, std::span<Compiled> results) {
     ++context_.telemetry.counters[metric::changes];
     context_.telemetry.timings[metric::change_admitted].record(context_.clock.now - change.arrived);
   }
+  if (context_.settings.planted.acknowledge_covered_change_locally) admitted_.push_front({0, &session});
+  admitted_.push_back({last_fence_, &session});
   queue(session);
 }
 
@@ -168,15 +234,15 @@ bool ChangeAdmitter::admit(Session& session, Change& change, Compiled& compiled)
   last_fence_ = std::max(last_fence_, change.fence);
   if (change.refusal) return true;
 
-  Session::Changes& changes = changes_of(session);
-  const Version current = changes.versions.get(change.id);
+  SessionChanges& changes = changes_of(session);
+  const FilterVersion current = changes.versions.get(change.id);
   const bool exists = current != kNoVersion;
   const auto refuse = [&](Code code, const char* why) {
     change.refuse({code, "subscription " + std::to_string(change.id) + why});
     return true;
   };
   // A change that has waited comes here a second time, when it is no longer an `ensure`.
-  change.has_found_id |= change.op == wire::Op::ensure && exists && session.options.takes_existed;
+  change.has_found_id |= change.op == wire::Op::ensure && exists;
   if (change.op == wire::Op::ensure) change.op = exists ? wire::Op::modify : wire::Op::subscribe;
   if (change.op > wire::Op::unsubscribe) return refuse(Code::invalid_request, " was sent an unknown operation");
   if (change.op == wire::Op::subscribe && exists) return refuse(Code::duplicate_subscription, " already exists");
@@ -227,14 +293,14 @@ bool ChangeAdmitter::admit(Session& session, Change& change, Compiled& compiled)
 /// They wait until the reserve is whole. Otherwise they would take every byte that is freed for the sake of trimming.
 void ChangeAdmitter::do_housekeeping() {
   if (!awaiting_allowance_.empty()) context_.clock.wake_at(context_.clock.now);
-  for (SessionRef& session : std::exchange(awaiting_allowance_, {})) to_admit_.push_back(std::move(session));
+  for (SessionRef& session : std::exchange(awaiting_allowance_, {})) to_admit_.push(std::move(session));
   for (SessionRef& session : std::exchange(awaiting_room_, {})) {
     if (!session->is_active()) continue;
     if (session->group->log().is_disk_nearly_full()) {
       awaiting_room_.push_back(std::move(session));
       continue;
     }
-    to_admit_.push_back(std::move(session));
+    to_admit_.push(std::move(session));
     context_.clock.wake_at(context_.clock.now);
   }
 }

@@ -5,13 +5,14 @@
 #include "base/check.h"
 #include "base/pipelined.h"
 #include "core/cluster/settings.h"
+#include "core/edge/changes/gap_filters.h"
 #include "core/edge/sessions/metrics.h"
 
 namespace weir {
 namespace {
 
 using Phase = FilterTable::Phase;
-using Reminder = Session::Changes::Reminder;
+using Reminder = SessionChanges::Reminder;
 using State = Session::State;
 
 /// Opening so many changes takes about a millisecond.
@@ -23,19 +24,9 @@ constexpr std::size_t kMostChangesInABatch = 256;
 constexpr std::size_t kMostChangesOverlapped = 32;
 /// A batch is logged in one entry, which has to fit in a frame.
 constexpr std::size_t kMostBytesInABatch = 1 << 20;
-/// The first batch of a replay cannot be split.
-constexpr std::size_t kMostBytesOfAReplay = 16 << 20;
 /// A record keeps each refusal until the client has heard it. A batch adds about this many bytes of them at most, and
 /// once the record has as many, the next batch waits for a checkpoint that proves that they were heard.
 constexpr std::size_t kMostRefusalBytes = 16 << 10;
-
-/// The cost of an opening, for its Linger. Changes may wait longer than events, so it is counted dearly. But a client
-/// that gets no checkpoint soon sends its changes by themselves, so a wait beyond about 8 ms saves little.
-std::size_t writes_of_an_opening(std::size_t clients, Duration linger) {
-  constexpr std::size_t kWritesForAClient = 24, kLeastLimit = 100;
-  const std::size_t most_lingers = 8ms / std::max<Duration>(linger, 1us);
-  return std::min(kWritesForAClient * clients, std::max(kLeastLimit, most_lingers * most_lingers));
-}
 
 std::size_t refusal_bytes(const std::string& message) { return sizeof(Refusal) + message.size(); }
 
@@ -56,11 +47,6 @@ bool may_open_another(const Session& session) {
   if (session.is_diverted() || session.changes().may_need_queries) return false;
   return session.state == State::live && !session.is_holding() && session.logged() &&
          session.batch_size() <= kMostChangesOverlapped && session.changes().unheard_refusal_bytes == 0;
-}
-
-/// The round's events follow the answer. Whichever phases it sees, it gives them the ids of the new filters.
-bool may_acknowledge_in_round(const Session& session) {
-  return session.is_direct() && !session.changes().may_need_queries;
 }
 
 /// The count of unheard refusals must not change while a batch is open, so none opens behind a refusal.
@@ -95,13 +81,13 @@ void redirect_those_slow_to_prove(SessionRegistry& sessions, Instant now) {
 }
 
 /// No stream need have a gap at a restore. A group that is newer than the restore has no break either.
-void log_start_of_replay(const Session& session, const WholeRestore& restore) {
+void log_start_of_replay(const Session& session, const Restores& restores) {
   const ExactStart& start = *session.changes().exact_start;
-  const bool spans_it = restore.start != 0 && std::cmp_less(start.time, restore.start);
+  const LogHistory& history = session.group->session_table().history();
+  const std::uint64_t time = std::max<wire::EventTime>(start.time, 0);
+  const bool spans_it = time < restores.timeline_for(history), has_break = time < history.id_of_latest_break();
   session.group->write(SessionTable::ReplayStarted::of(session.number(), start, spans_it));
-  const LogStart* const restart = session.group->session_table().history().after(restore);
-  if (spans_it && !(restart && restart->is_break()))
-    session.group->write(session.group->session_table().note_of_a_stop(session.number()));
+  if (spans_it && !has_break) session.group->write(session.group->session_table().note_of_a_stop(session.number()));
 }
 
 }  // namespace
@@ -113,9 +99,7 @@ ChangeCommitter::ChangeCommitter(Context& context, Network& network, Upstream& u
       network_(network),
       upstream_(upstream),
       sessions_(sessions),
-      dispatcher_(dispatcher),
       filters_(dispatcher.filters()),
-      sweeper_(dispatcher.sweeper()),
       writer_(dispatcher.writer()),
       offsets_(offsets),
       checkpoints_(checkpoints),
@@ -124,11 +108,10 @@ ChangeCommitter::ChangeCommitter(Context& context, Network& network, Upstream& u
       pool_(pool),
       admitter_(admitter),
       queries_(upstream.flows(), network, sessions, dispatcher, checkpoints,
-               std::bind_front(&ChangeCommitter::queue, this)),
-      linger_(context.settings[setting::linger], /*saved_up=*/20) {}
+               std::bind_front(&ChangeCommitter::queue, this)) {}
 
 void ChangeCommitter::start(Session& session, std::uint64_t client_has) {
-  Session::Changes& changes = changes_of(session);
+  SessionChanges& changes = changes_of(session);
   WEIR_CHECK(changes.pending.empty() && changes.versions.empty());
   const Outcomes& outcomes = session.record().outcomes;
   outcomes.answer(network_.output(session.connection->id), session.channel, client_has, outcomes.taken);
@@ -138,24 +121,26 @@ void ChangeCommitter::start(Session& session, std::uint64_t client_has) {
   changes.answered = outcomes.taken;
   changes.client_has = std::min(client_has, outcomes.taken);
   changes.exact_start = session.record().exact_start;
+  if (session.record().is_accepting() && session.record().has_reached_gap) {
+    changes.gap_filters = session.record().gap_filters;
+    return at_gaps_.push_back(&session);
+  }
   changes.may_need_queries = StreamQueries::starts_replay(session, changes.answered);
   // One that starts a replay is live until then, and is opened again afterwards.
   changes.is_owed_caught_up = session.options.wants_caught_up && !changes.may_need_queries;
   if (session.options.conflate > 0s) {
     Diversion& diversion = writer_.divert(session);
-    if (session.options.takes_receipts) diversion.report_spared();
     diversion.resume_interval(context_.clock.now + session.options.conflate_left);
     if (session.logged()) diversion.begin_waiting(session.logged(), session.record().sent_through);
+    // The client drops what its bookmark covers too. But no checkpoint could pass such an update while it is queued.
+    if (session.logged() && !session.record().bookmark.empty())
+      diversion.skip_what_was_handled(session.record().bookmark);
   }
-  // Of the clients of 0.2.0 and earlier, only the gateway's read a bookmark. And no checkpoint could pass what is
-  // queued.
-  const bool ignores_bookmark = !session.options.takes_receipts && session.record().rank == wire::kNoRank;
-  if ((ignores_bookmark || session.options.conflate > 0s) && session.logged() && !session.record().bookmark.empty())
-    writer_.divert(session).skip_what_was_handled(session.record().bookmark);
   if (!session.options.takes_leaves) return;
   for (const auto& [id, snapshot] : session.record().wanting_leaves) {
     writer_.divert(session).set_leaves(id, true);
-    if (snapshot == SessionTable::Snapshot::outdated) changes.reminders[id] = Reminder::owed;
+    if (snapshot == SessionTable::Snapshot::outdated && !session.record().is_accepting())
+      changes.reminders[id] = Reminder::owed;
   }
   tell_of_outdated_snapshots(session);
 }
@@ -164,16 +149,19 @@ void ChangeCommitter::tell_of_outdated_snapshots(Session& session) {
   changes_of(session).is_owed_reminder = false;
   const SessionTable::Session& record = session.record();
   for (auto& [id, reminder] : changes_of(session).reminders) {
-    if (reminder != Reminder::owed || !record.has_outdated_snapshot(id) || !session.options.takes_receipts) continue;
+    if (reminder != Reminder::owed || !record.has_outdated_snapshot(id)) continue;
     reminder = Reminder::sent;
     const Selectors::Iterator stored(record.selectors.run_from(id, 1).records);
     wire::write(network_.output(session.connection->id), wire::SnapshotOutdated{session.channel, id, stored->selector});
   }
 }
 
-/// No event tells us when a replay passes a session's barrier, so the sessions that are behind are polled.
+/// No event tells us when a replay passes a session's barrier, so the sessions that are behind are polled. So are those
+/// at a gap, which need not wait for a fence that is held up.
 void ChangeCommitter::do_housekeeping() {
   redirect_those_slow_to_prove(sessions_, context_.clock.now);
+  std::erase_if(at_gaps_, [](const SessionRef& session) { return !session->is_active(); });
+  std::ranges::copy(at_gaps_, std::back_inserter(to_open_));
   if (!catch_up_.has_waiting() && !catch_up_.has_replay_groups()) return;
   for (const auto& [id, connection] : sessions_.connections())
     for (const auto& [channel, session] : connection.sessions())
@@ -188,7 +176,6 @@ void ChangeCommitter::mark_queues(const SessionRef& marker) {
 // ---- Step 3: open a batch ----
 
 void ChangeCommitter::open_batches() {
-  sweeper_.collect();
   queries_.work();
   has_just_opened_ = false;
   if (admitter_.admitted().empty() && to_open_.empty()) return;
@@ -196,19 +183,18 @@ void ChangeCommitter::open_batches() {
   opened_ = 0;
   has_just_opened_ = take_fenced();
   advance_queued();
-  const std::size_t clients = std::min(opened_, sessions_.connections().size());
   if (!has_just_opened_) return;
-  linger_.on_batch(context_.clock.now,
-                   context_.clock.slowdown * writes_of_an_opening(clients, context_.settings[setting::linger]));
+  // A client's packet and what it brings cost about as much as ten writes.
+  const int clients = std::min(opened_, sessions_.connections().size());
+  next_opening_ =
+      context_.clock.now + context_.clock.wait(std::min(waits::opening, 10 * clients * waits::per_connection));
 }
 
 bool ChangeCommitter::take_fenced() {
   auto& admitted = admitter_.admitted();
   const auto has_fenced = [&] { return !admitted.empty() && admitted.front().fence <= passed_; };
-  if (!has_fenced() || !context_.clock.due(linger_.next())) return false;
-  for (; has_fenced() && filters_.is_indexed(admitted.front().ticket); admitted.pop_front())
-    std::ranges::move(admitted.front().sessions, std::back_inserter(to_open_));
-  if (has_fenced() && !filters_.has_update_under_way()) context_.clock.wake_at(context_.clock.now);
+  if (!has_fenced() || !context_.clock.due(next_opening_)) return false;
+  for (; has_fenced(); admitted.pop_front()) to_open_.push_back(std::move(admitted.front().session));
   return !to_open_.empty();
 }
 
@@ -263,6 +249,7 @@ void ChangeCommitter::advance(Session& session, int& budget) {
   if (session.state == State::live && session.changes().admitted > 0)
     open_batch(session, passed_, offsets_.current(), budget);
   if (session.is_behind()) open_batch_behind(session, budget);
+  if (session.state == State::at_gap && session.changes().admitted > 0) open_batch_at_gap(session, budget);
   close_if_finished(session);
 }
 
@@ -277,47 +264,64 @@ void ChangeCommitter::tell_if_caught_up(Session& session) {
 /// filters. Once its replay has passed its barrier, the batch opens at the offsets that the replay has reached. The
 /// replay goes on meanwhile, as live events would.
 void ChangeCommitter::open_batch_behind(Session& session, int& budget) {
-  const Session::Changes& changes = session.changes();
+  const SessionChanges& changes = session.changes();
   const OffsetVector at = catch_up_.check_barrier(session, changes.admitted ? changes.pending.front()->fence : 0);
-  if (!at || !changes.admitted || !filters_.is_indexed(changes.pending.front()->index_ticket)) return;
+  if (!at || !changes.admitted) return;
   catch_up_.prepare_for_change(session);
   context_.telemetry.notice("change_applied_in_catch_up", session.record().name);
   open_batch(session, session.progress().barrier.fence, at, budget);
 }
 
+/// No event is sent until the session has been opened again, which takes a fence of its own. So none is needed here.
+void ChangeCommitter::open_batch_at_gap(Session& session, int& budget) {
+  const std::span<const ChangePtr> batch = gap_filters::next_batch(session);
+  if (batch.empty()) return;
+  if (Error refusal = gap_filters::check(session, batch); refusal.code != Code::ok)
+    return sessions_.end(session, std::move(refusal), /*refuses_requests=*/true);
+  for (const ChangePtr& change : batch) enter_batch(session, *change);
+  batch.back()->ends_batch = true;
+  budget -= batch.size();
+  checkpoints_.add(session, CheckpointItem::Kind::change_batch, session.logged());
+}
+
+void ChangeCommitter::enter_batch(Session& session, Change& change) {
+  SessionChanges& changes = changes_of(session);
+  const std::uint64_t number = changes.answered + ++batch_size_of(session);
+  // The log does not say what an `ensure` became, so the client must have heard that before it is logged.
+  if (change.has_found_id) {
+    wire::write(network_.output(session.connection->id), wire::Existed{session.channel, number});
+    checkpoints_.insist(*session.connection);
+  }
+  if (change.adds != kNoVersion) filters_.set_phase(change.adds, Phase::entering);
+  if (change.replaces == kNoVersion) return;
+  // A batch is acknowledged all at once, so a version that is both added and replaced within it is never in force.
+  if (filters_.phase(change.replaces) == Phase::entering) {
+    (*std::ranges::find(changes.pending, change.replaces, &Change::adds))->adds = kNoVersion;
+    retire(session, change.replaces);
+    change.replaces = kNoVersion;
+  } else {
+    filters_.set_phase(change.replaces, Phase::leaving);
+  }
+}
+
 void ChangeCommitter::open_batch(Session& session, flow::FenceNumber passed, const OffsetVector& at, int& budget) {
-  Session::Changes& changes = changes_of(session);
-  std::uint16_t& batch_size = batch_size_of(session);
+  SessionChanges& changes = changes_of(session);
+  const std::uint16_t& batch_size = batch_size_of(session);
   const std::size_t open_before = batch_size;
   WEIR_CHECK(open_before <= changes.admitted && changes.admitted <= changes.pending.size());
   WEIR_CHECK(session.state == State::live || session.is_behind());
   std::size_t most = std::min<std::size_t>(changes.admitted, kMostChangesInABatch);
   if (changes.may_need_queries) most = queries_.openable(session, most, passed);
   std::size_t bytes = 0, refused_bytes = 0;
-  bool has_found_id = false;
   const bool is_replay = changes.may_need_queries && StreamQueries::starts_replay(session, changes.answered);
-  const std::size_t most_bytes = is_replay ? kMostBytesOfAReplay : kMostBytesInABatch;
+  const std::size_t most_bytes = is_replay ? wire::kMaxReplayedBytes : kMostBytesInABatch;
   while (batch_size < most && bytes < most_bytes && refused_bytes < kMostRefusalBytes) {
     Change& change = *changes.pending[batch_size];
-    if (change.fence > passed || !filters_.is_indexed(change.index_ticket)) break;
+    if (change.fence > passed) break;
     if (!may_overlap(first_pending(session, open_before), change)) break;
-    ++batch_size;
-    has_found_id |= change.has_found_id;
-    if (change.has_found_id)
-      wire::write(network_.output(session.connection->id),
-                  wire::Existed{session.channel, changes.answered + batch_size});
+    enter_batch(session, change);
     bytes += change.bytes_to_log();
     if (change.refusal) refused_bytes += refusal_bytes(change.refusal->message);
-    if (change.adds != kNoVersion) filters_.set_phase(change.adds, Phase::entering);
-    if (change.replaces == kNoVersion) continue;
-    // A batch is acknowledged all at once, so a version that is both added and replaced within it is never in force.
-    if (filters_.phase(change.replaces) == Phase::entering) {
-      (*std::ranges::find(changes.pending, change.replaces, &Change::adds))->adds = kNoVersion;
-      retire(session, change.replaces);
-      change.replaces = kNoVersion;
-    } else {
-      filters_.set_phase(change.replaces, Phase::leaving);
-    }
   }
   const std::size_t count = batch_size - open_before;
   if (count == 0) return;
@@ -331,11 +335,10 @@ void ChangeCommitter::open_batch(Session& session, flow::FenceNumber passed, con
   if (session.is_diverted()) session.diversion()->end_waiting();
   if (changes.may_need_queries && queries_.begin(session, at, changes.snapshot_filters)) return;
   checkpoints_.add(session, CheckpointItem::Kind::change_batch, at);
-  // The log does not say what an `ensure` became, so the client must have heard that before it is logged.
-  if (has_found_id || must_prove_refusals_heard(session)) checkpoints_.insist(*session.connection);
+  if (must_prove_refusals_heard(session)) checkpoints_.insist(*session.connection);
 }
 
-void ChangeCommitter::retire(Session& session, Version version) {
+void ChangeCommitter::retire(Session& session, FilterVersion version) {
   quotas_.refund_version(session, version);
   filters_.retire(version);
 }
@@ -347,6 +350,9 @@ void ChangeCommitter::close_if_finished(Session& session) {
     return change->wants_snapshot && session.record().has_outdated_snapshot(change->id);
   };
   if (!std::ranges::all_of(session.changes().pending, is_renewal)) return;
+  if (session.is_diverted() && session.diversion()->is_looking_exactly() &&
+      !session.diversion()->may_be_ahead_of_queue())
+    catch_up_.go_back(session);
   // No offsets yet describe all that the client has been sent.
   if (session.progress().is_ahead_of_sent || session.is_looking_ahead()) return;
   OffsetVector last = offsets_.reached(session);
@@ -367,11 +373,13 @@ void ChangeCommitter::close_if_finished(Session& session) {
 /// A session that has met a gap makes no more changes and cannot close, since either answer would say that nothing was
 /// missing. The fence brings every event that was acknowledged by now, and the session ends once it has those.
 void ChangeCommitter::end_after_gap(Session& session) {
-  Session::Changes& changes = changes_of(session);
+  SessionChanges& changes = changes_of(session);
   if (!changes.last_fence) changes.last_fence = upstream_.request_fence();
   OffsetVector last = catch_up_.check_barrier(session, changes.last_fence);
-  if (!last) last = catch_up_.check_streams_in_reach(session, changes.last_fence);
-  if (!last) return;
+  if (!last) {
+    last = catch_up_.check_streams_in_reach(session, changes.last_fence);
+    if (!last || gap_filters::is_short_of_gap(session, *last)) return;
+  }
   sessions_.stop(session);
   checkpoints_.add(session, CheckpointItem::Kind::gap, last);
 }
@@ -379,7 +387,7 @@ void ChangeCommitter::end_after_gap(Session& session) {
 // ---- Step 5: log the batch ----
 
 void ChangeCommitter::log_batch(Session& session, const OffsetVector& offsets) {
-  Session::Changes& changes = changes_of(session);
+  SessionChanges& changes = changes_of(session);
   const std::span<const ChangePtr> batch = batch_from(session, changes.logged);
   SessionGroup& group = *session.group;
   // The client sends the changes again, and they wait to be admitted. An open batch would keep events from being
@@ -391,9 +399,10 @@ void ChangeCommitter::log_batch(Session& session, const OffsetVector& offsets) {
                                                               batch.size());
   std::uint64_t request = changes.answered + changes.logged;
   if (changes.may_need_queries && StreamQueries::starts_replay(session, request))
-    log_start_of_replay(session, StreamQueries::restore_to_heed(session, context_.cluster.membership));
+    log_start_of_replay(session, context_.restores);
   changes.logged += batch.size();
-  Cost cost = session.logged_cost();
+  Cost cost = changes.replaces_stored_filters() ? Cost{} : session.logged_cost();
+  const bool is_sent_again = changes.gap_filters > 0 && gap_filters::begin_logging(session, batch);
   for (const ChangePtr& logged : batch) {
     const Change& change = *logged;
     ++request;
@@ -416,7 +425,13 @@ void ChangeCommitter::log_batch(Session& session, const OffsetVector& offsets) {
     group.write(SessionTable::SnapshotTaken{number, group.session_table().history().id_of_latest_break()});
   group.write_cost(session, cost);
   const std::uint64_t heard = must_prove_refusals_heard(session) ? changes.answered : changes.client_has;
-  group.write(SessionTable::RequestsTaken{number, request, heard, session.has_written_bookmark});
+  const bool keeps_bookmark = session.has_written_bookmark || changes.gap_filters > 0;
+  if (!is_sent_again) group.write(SessionTable::RequestsTaken{number, request, heard, keeps_bookmark});
+  if (request == changes.gap_filters) {
+    group.write(SessionTable::Accepting{number, session.record().accepted_break});
+    group.flush();
+    return sessions_.redirect(session);  // It gets its answers, and then its events, when it is opened again.
+  }
   group.report_when_saved(session);
   group.limit_entry(context_.settings[setting::chunk_bytes]);
 }
@@ -424,25 +439,15 @@ void ChangeCommitter::log_batch(Session& session, const OffsetVector& offsets) {
 // ---- Step 6: acknowledge ----
 
 void ChangeCommitter::on_batches_saved(std::vector<SessionRef> sessions) {
-  for_each_pipelined(
-      sessions, [](const SessionRef& session) { session->prefetch(); },
-      [this](SessionRef& session) {
-        (may_acknowledge_in_round(*session) ? to_acknowledge_ : to_acknowledge_between_rounds_)
-            .push_back(std::move(session));
-      });
+  std::ranges::move(sessions, std::back_inserter(to_acknowledge_));
 }
 
 void ChangeCommitter::acknowledge() {
-  if (!dispatcher_.is_in_round()) acknowledge_indirect();
-  acknowledge(to_acknowledge_);
-}
-
-void ChangeCommitter::acknowledge(std::vector<SessionRef>& sessions) {
   const auto first_of_batch = [](const SessionRef& session) {
     return first_pending(*session, std::min<std::size_t>(session->batch_size(), Session::kChangesPrefetched));
   };
   for_each_pipelined(
-      sessions, [](const SessionRef& session) { session->prefetch(); },
+      to_acknowledge_, [](const SessionRef& session) { session->prefetch(); },
       [](const SessionRef& session) { session->prefetch_pending(); },
       [](const SessionRef& session) { session->prefetch_changes(); },
       [&](const SessionRef& session) {
@@ -455,18 +460,13 @@ void ChangeCommitter::acknowledge(std::vector<SessionRef>& sessions) {
       [&](const SessionRef& session) {
         for (const ChangePtr& change : first_of_batch(session)) filters_.prefetch_for_retiring(change->replaces);
       },
-      [this](const SessionRef& session) {
-        if (dispatcher_.is_in_round() && !may_acknowledge_in_round(*session))
-          to_acknowledge_between_rounds_.push_back(session);
-        else
-          acknowledge(*session);
-      });
-  sessions.clear();
+      [this](const SessionRef& session) { acknowledge(*session); });
+  to_acknowledge_.clear();
 }
 
 void ChangeCommitter::acknowledge(Session& session) {
   if (!session.is_active()) return;
-  Session::Changes& changes = changes_of(session);
+  SessionChanges& changes = changes_of(session);
   const std::size_t count = batch_from(session, 0).size();
   WEIR_CHECK(count <= changes.logged && session.logged());
   batch_size_of(session) -= count;
@@ -498,9 +498,7 @@ void ChangeCommitter::acknowledge(Session& session) {
   if (must_prove_refusals_heard(session)) changes.unheard_refusal_bytes = 0;
   for (const Refusal& refusal : outcomes.refusals) changes.unheard_refusal_bytes += refusal_bytes(refusal.message);
   if (!outcomes.refusals.empty()) checkpoints_.note_refusal(session);
-  if (session.options.takes_receipts)
-    wire::write(network_.output(session.connection->id),
-                wire::Receipt{session.channel, session.group->log().receipt()});
+  wire::write(network_.output(session.connection->id), wire::Receipt{session.channel, session.group->log().receipt()});
   outcomes.answer(network_.output(session.connection->id), session.channel, answered_before, changes.answered);
   changes.pending.erase(changes.pending.begin(), changes.pending.begin() + count);
   refund_saved_removals(session);
@@ -518,7 +516,7 @@ void ChangeCommitter::acknowledge(Session& session) {
 /// A session may stop after any of its admitted changes, and keeps the subscriptions that it has then. So it is charged
 /// for the most that it has at any of those points.
 void ChangeCommitter::refund_saved_removals(Session& session) {
-  Session::Changes& changes = changes_of(session);
+  SessionChanges& changes = changes_of(session);
   if (changes.unsaved_removals == 0) return;
   std::uint32_t still_unsaved = 0;
   for (const ChangePtr& change : first_pending(session, changes.admitted)) {

@@ -1,11 +1,10 @@
 #pragma once
 
-#include "base/linger.h"
 #include "core/edge/catch_up/catch_up.h"
 #include "core/edge/changes/change_admitter.h"
 #include "core/edge/changes/change_pool.h"
 #include "core/edge/changes/stream_queries.h"
-#include "core/edge/delivery/checkpoints.h"
+#include "core/edge/progress/checkpoints.h"
 
 namespace weir {
 
@@ -30,7 +29,7 @@ class ChangeCommitter : ChangeStep {
   void start(Session& session, std::uint64_t client_has);
   /// Queues the session for step 3, if it may have something to do there.
   void queue(Session& session) {
-    const Session::Changes& changes = session.changes();
+    const SessionChanges& changes = session.changes();
     if (changes.admitted > 0 || changes.wants_to_close || changes.is_owed_caught_up || changes.is_owed_reminder ||
         has_met_a_gap(session))
       to_open_.push_back(&session);
@@ -38,10 +37,9 @@ class ChangeCommitter : ChangeStep {
   bool has_batches_to_open() const { return !to_open_.empty(); }
   void open_batches();
   /// Whether batches were opened so lately that the next must wait, though not by the last open_batches().
-  bool is_between_openings() const { return !has_just_opened_ && context_.clock.now < linger_.next(); }
+  bool is_between_openings() const { return !has_just_opened_ && context_.clock.now < next_opening_; }
   void log_batch(Session& session, const OffsetVector& offsets);
   void on_batches_saved(std::vector<SessionRef> sessions);
-  void acknowledge_indirect() { acknowledge(to_acknowledge_between_rounds_); }
   void acknowledge();
   void do_housekeeping();
   /// See ChangePipeline::mark_queues().
@@ -58,24 +56,24 @@ class ChangeCommitter : ChangeStep {
   void advance_queued();
   void advance(Session& session, int& budget);
   void open_batch_behind(Session& session, int& budget);
+  void open_batch_at_gap(Session& session, int& budget);
+  /// Adds the first change that is in no open batch to the one that is being opened.
+  void enter_batch(Session& session, Change& change);
   /// Opens a batch of the changes whose fence is at most `passed`. The session has been sent all it is owed up to `at`.
   void open_batch(Session& session, flow::FenceNumber passed, const OffsetVector& at, int& budget);
   void tell_of_outdated_snapshots(Session& session);
   void tell_if_caught_up(Session& session);
   void close_if_finished(Session& session);
   void end_after_gap(Session& session);
-  void acknowledge(std::vector<SessionRef>& sessions);
   void acknowledge(Session& session);
   void refund_saved_removals(Session& session);
-  void retire(Session& session, Version version);
+  void retire(Session& session, FilterVersion version);
 
   Context& context_;
   Network& network_;
   Upstream& upstream_;
   SessionRegistry& sessions_;
-  const Dispatcher& dispatcher_;
   FilterTable& filters_;
-  FilterSweeper& sweeper_;
   DeliveryWriter& writer_;
   LiveOffsets& offsets_;
   Checkpoints& checkpoints_;
@@ -86,11 +84,12 @@ class ChangeCommitter : ChangeStep {
   StreamQueries queries_;
 
   flow::FenceNumber passed_ = 0;  ///< LiveOffsets::passed(), during open_batches().
-  Linger linger_;
+  Instant next_opening_;
   bool has_just_opened_ = false;
   std::size_t opened_ = 0;  ///< The batches that open_batches() has opened so far.
   std::deque<SessionRef> to_open_;
-  std::vector<SessionRef> to_acknowledge_, to_acknowledge_between_rounds_;
+  std::vector<SessionRef> at_gaps_;
+  std::vector<SessionRef> to_acknowledge_;
 };
 
 }  // namespace weir

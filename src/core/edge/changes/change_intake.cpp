@@ -1,14 +1,11 @@
 #include "core/edge/changes/change_intake.h"
 
 #include "base/pipelined.h"
-#include "core/cluster/settings.h"
 
 namespace weir {
 namespace {
 
 constexpr std::size_t kRequestsTogether = 256;
-/// No tenant is charged for the requests that wait, so they may fill only so many chunks.
-constexpr std::size_t kMostChunksOfRequests = 32;
 
 }  // namespace
 
@@ -24,53 +21,38 @@ void ChangeIntake::receive(ChannelKey channel_key, const wire::Change& request) 
                                  upstream_.last_sent() + 1, static_cast<std::uint32_t>(selector.size()), request.op,
                                  request.wants_snapshot && has_filter, request.wants_leaves && has_filter});
   requests_.append(selector);
-  pacer_.on_arrival();
   // A long selector is counted against its tenant as soon as it arrives.
-  if (CompileJobs::is_long(selector) ||
-      requests_.size() > kMostChunksOfRequests * context_.settings[setting::chunk_bytes])
-    take_all();
-  else if (++received_ == kRequestsTogether)
-    take_due();
+  if (++received_ == kRequestsTogether || ChangeAdmitter::is_long(selector)) take_all();
 }
 
-void ChangeIntake::take_due() {
-  // While the edge floods, a change's fence travels during its wait. Otherwise it follows, and is as late as events.
-  pacer_.update(context_.clock.now, behind_, /*times=*/upstream_.flood_fence() ? 2.5 : 1.5);
-  take(/*is_paced=*/true);
-  if (has_requests()) context_.clock.wake_at(context_.clock.now + 2ms);
-}
-
-void ChangeIntake::take(bool is_paced) {
-  if (received_ > 0 && upstream_.flood_fence()) upstream_.request_fence();
-  received_ = 0;
-  Reader in(requests_.view());
-  for (bool is_due = true; is_due && !in.empty(); taken_.clear()) {
-    while (!in.empty() && taken_.size() < kRequestsTogether) {
-      const auto request = load<Request>(in.rest().data());
-      is_due = !is_paced || pacer_.admits(request.arrived);
-      if (!is_due) break;
-      taken_.push_back({request, in.bytes(sizeof request + request.selector_bytes).substr(sizeof request)});
-    }
-    for (Taken& taken : taken_) taken.session = sessions_.find(taken.request.channel_key);
-    pool_.prefetch(taken_.size());
-    for_each_pipelined(
-        taken_,
-        [](const Taken& taken) {
-          if (taken.session) taken.session->prefetch();
-        },
-        [](const Taken& taken) {
-          if (taken.session) taken.session->prefetch_pending();
-        },
-        [this](const Taken& taken) {
-          if (taken.session && taken.session->is_active()) take(*taken.session, taken.request, taken.selector);
-        });
+void ChangeIntake::take_all() {
+  if (std::exchange(received_, 0) == 0) return;
+  // While the edge floods, a change's fence need not wait until it has been admitted.
+  if (upstream_.flood_fence()) upstream_.request_fence();
+  for (Reader in(requests_.view()); !in.empty();) {
+    const auto request = load<Request>(in.rest().data());
+    taken_.push_back({request, in.bytes(sizeof request + request.selector_bytes).substr(sizeof request)});
   }
-  requests_.consume(requests_.size() - in.rest().size());
-  if (requests_.empty()) requests_.release_spare();
+  for (Taken& taken : taken_) taken.session = sessions_.find(taken.request.channel_key);
+  pool_.prefetch(taken_.size());
+  for_each_pipelined(
+      taken_,
+      [](const Taken& taken) {
+        if (taken.session) taken.session->prefetch();
+      },
+      [](const Taken& taken) {
+        if (taken.session) taken.session->prefetch_pending();
+      },
+      [this](const Taken& taken) {
+        if (taken.session && taken.session->is_active()) take(*taken.session, taken.request, taken.selector);
+      });
+  taken_.clear();
+  requests_.clear();
+  requests_.release_spare();
 }
 
 void ChangeIntake::take(Session& session, const Request& request, Bytes selector) {
-  Session::Changes& changes = changes_of(session);
+  SessionChanges& changes = changes_of(session);
   if (session.state == Session::State::opening || request.number != changes.answered + changes.pending.size() + 1 ||
       request.answered > changes.answered || request.number - request.answered > wire::kMaxUnansweredChanges)
     return sessions_.end(session, {Code::protocol_error, "changes were sent out of turn"});
@@ -84,6 +66,8 @@ void ChangeIntake::take(Session& session, const Request& request, Bytes selector
   change->id = request.id;
   change->wants_snapshot = request.wants_snapshot;
   change->wants_leaves = request.wants_leaves;
+  // A refusal would fail them all, so a rate could keep a large session at its gap for ever.
+  change->is_paid_for = request.number <= changes.gap_filters;
   change->arrived = request.arrived;
   change->fence = request.next_fence;
   change->selector = selector;

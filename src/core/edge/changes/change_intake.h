@@ -1,26 +1,20 @@
 #pragma once
 
 #include "core/edge/changes/change_admitter.h"
-#include "core/edge/changes/change_pacer.h"
 #include "core/edge/changes/change_pool.h"
 
 namespace weir {
 
 /// Step 1 of the ChangePipeline, which owns it. It gathers requests, because several together cost far less than each
-/// alone, and keeps them for as long as the ChangePacer says. It then checks that each is in sequence, and adds it to
-/// its session's pending changes.
+/// alone. It then checks that each is in sequence, and adds it to its session's pending changes.
 class ChangeIntake : ChangeStep {
  public:
   ChangeIntake(Context& context, Upstream& upstream, SessionRegistry& sessions, QuotaKeeper& quotas, ChangePool& pool,
                ChangeAdmitter& admitter);
 
   void receive(ChannelKey channel_key, const wire::Change& request);
-  /// See Edge::behind().
-  void set_behind(Duration behind) { behind_ = behind; }
-  /// These hand gathered requests to their sessions: those that need wait no longer, or all.
-  void take_due();
-  void take_all() { take(/*is_paced=*/false); }
-  bool has_requests() const { return !requests_.empty(); }
+  /// Hands the gathered requests to their sessions.
+  void take_all();
 
  private:
   struct Request {
@@ -39,7 +33,6 @@ class ChangeIntake : ChangeStep {
     Session* session = nullptr;
   };
 
-  void take(bool is_paced);
   void take(Session& session, const Request& request, Bytes selector);
 
   Context& context_;
@@ -48,10 +41,8 @@ class ChangeIntake : ChangeStep {
   QuotaKeeper& quotas_;
   ChangePool& pool_;
   ChangeAdmitter& admitter_;
-  ChangePacer pacer_;
-  Duration behind_{};
   Buffer requests_;           ///< Each is a Request and its selector.
-  std::size_t received_ = 0;  ///< Since any were taken.
+  std::size_t received_ = 0;  ///< How many those are.
   std::vector<Taken> taken_;  ///< Empty between calls.
 };
 

@@ -10,8 +10,8 @@ namespace weir {
 /// A change goes through six steps, and waits in a queue before each of the later ones:
 ///
 ///     1. receive()             It is checked to be in sequence, and joins its session's pending changes.
-///     2. admit()               A worker compiles it. It is then charged for, the summary is widened, and a fence is
-///                              requested. Meanwhile a worker puts the new filter into the index, beside the old one.
+///     2. admit()               It is compiled and charged for, the summary is widened, and a fence is requested. The
+///                              new filter is put into the index, beside the old one.
 ///     3. open_batches()        The fence has passed. The new filter begins to match, and a checkpoint is sent. Events
 ///                              on which the two differ are held from here on.
 ///     4. Checkpoints::confirm  The client confirms that it has handled all that the old filter owed it.
@@ -27,7 +27,7 @@ namespace weir {
 /// ChangeCommitter steps 3, 5 and 6. Steps are milliseconds apart, so each finds all that a change touches out of the
 /// cache. Each therefore takes many changes together, and prefetches for some while it works on others.
 ///
-/// A `budget` counts ordinary filters, and bounds the work of one turn.
+/// Step 2 has most of the work, and takes only SpareTime. That sets the pace of the later steps too.
 class ChangePipeline final : public Checkpoints::Listener, ChangeStep {
  public:
   ChangePipeline(Context& context, Network& network, Upstream& upstream, SessionRegistry& sessions,
@@ -39,7 +39,7 @@ class ChangePipeline final : public Checkpoints::Listener, ChangeStep {
   /// Goes on from the session's record, and repeats the answers after `client_has`, which the client has missed.
   void start(Session& session, std::uint64_t client_has) { committer_.start(session, client_has); }
   /// Has a filter from the session's record indexed. It is in force from then on, unless the session is borrowing.
-  void add_stored_filter(Session& session, wire::SubscriptionId id, CompiledFilter& compiled);
+  FilterVersion add_stored_filter(Session& session, wire::SubscriptionId id, CompiledFilter& compiled);
   /// Closes the session once its changes have been answered and the client has confirmed all that it was sent.
   void close_gracefully(Session& session);
   /// Has all the session's filters retired, and drops its pending changes.
@@ -54,9 +54,8 @@ class ChangePipeline final : public Checkpoints::Listener, ChangeStep {
   /// Acts on the changes and confirmations that have been gathered. Call it before anything that must not overtake
   /// them.
   void take_requests();
-  /// Step 2. If gathered requests have lingered, it takes them first, and appends what they log. `behind` is
-  /// Edge::behind().
-  void admit(int& budget, Duration behind);
+  /// Step 2.
+  void admit(SpareTime& time) { admitter_.work(time); }
   /// Step 3. Every live batch so far must have been delivered.
   void open_batches();
   /// Step 5.
@@ -65,16 +64,16 @@ class ChangePipeline final : public Checkpoints::Listener, ChangeStep {
   }
   /// The batches of these sessions have been saved.
   void on_batches_saved(std::vector<SessionRef> sessions) { committer_.on_batches_saved(std::move(sessions)); }
-  /// Step 6. During a round it leaves out the sessions whose events do not go straight to their connections.
+  /// Step 6.
   void acknowledge() { committer_.acknowledge(); }
-  /// Step 6 for only those sessions, between rounds.
-  void acknowledge_indirect() { committer_.acknowledge_indirect(); }
 
   // ---- Scheduling ----
 
   /// Queues the session for whichever steps it may now be able to take.
   void wake(Session& session);
-  /// Takes back a session that the LoadPacer held on its way to step 2.
+  /// See ChangeAdmitter::awaiting_filters().
+  std::deque<SessionRef>& awaiting_filters() { return admitter_.awaiting_filters(); }
+  /// Takes back one of those, or a session that the LoadPacer held on its way to step 2.
   void resume_admitting(SessionRef session) { admitter_.resume(std::move(session)); }
   /// Routine checkpoints should wait meanwhile, so that their confirmations need no packets of their own.
   bool is_between_openings() const { return committer_.is_between_openings(); }
@@ -86,10 +85,8 @@ class ChangePipeline final : public Checkpoints::Listener, ChangeStep {
 
  private:
   TurnClock& clock_;
-  SessionRegistry& sessions_;
   Dispatcher& dispatcher_;
   Checkpoints& checkpoints_;
-  Linger linger_;
   ChangePool pool_;
   ChangeAdmitter admitter_;
   ChangeIntake intake_;

@@ -18,14 +18,15 @@ struct ChangePipelineTest : ChangesFixture {
 
   /// Takes every step that is possible without a fence passing, the client confirming or the log being saved.
   void work() {
-    int budget = 100;
     changes.acknowledge();
     changes.open_batches();
     changes.take_requests();
-    changes.admit(budget, /*behind=*/0s);
+    spare_time.begin_turn();
+    spare_time.last_until(context.clock.now + until_round);
+    changes.admit(spare_time);
     checkpoints.send(changes);
     sessions.flush_groups();
-    dispatcher.sweep();
+    dispatcher.sweep(for_sweeping);
   }
 
   /// Takes the requests through all the steps, if no event has been delivered that the client must confirm.
@@ -45,6 +46,9 @@ struct ChangePipelineTest : ChangesFixture {
 
   const SessionRef session = add_session("s");
   std::uint64_t requests = 0;
+  SpareTime spare_time{context};
+  Duration until_round = 250us;
+  Work for_sweeping = FilterSweeper::kLeastWork;
 };
 
 TEST_F(ChangePipelineTest, ASessionThatIsCatchingUpChangesItsFilterWithoutLeavingItsReplay) {
@@ -207,6 +211,9 @@ TEST_F(ChangePipelineTest, EnsureSubscribesOrModifiesAsOneRequest) {
   request(Op::ensure, 7, "x = ");
   request(Op::ensure, 8, "x = ");
   complete();
+  EXPECT_THAT(clients.read(kClient), ElementsAre("existed 2", "existed 3", "checkpoint 1"));
+  confirm(1, changes);
+  complete();
   EXPECT_THAT(clients.read(kClient), ElementsAre("refused 3 invalid_filter", "refused 4 invalid_filter"));
   EXPECT_EQ(session->record().selectors.find(7), "x = 2");
   EXPECT_EQ(dispatcher.filters().size(), 1u);
@@ -255,37 +262,107 @@ TEST_F(ChangePipelineTest, AGracefulCloseWaitsForPendingChangesAndStoresTheLastO
   EXPECT_THAT(*log->table.find("s")->cursor, ElementsAre(101));
 }
 
-TEST_F(ChangePipelineTest, SomeFiltersThatAreReplacedInABurstLeaveTheIndexAfterItButMatchNothing) {
-  for (const Op op : {Op::subscribe, Op::modify}) {
-    for (int id = 0; id < 64; ++id) request(op, id, op == Op::modify ? "x = 2" : "x = 1");
-    for (int round = 0; round < 3; ++round) complete();
-    context.clock.is_in_burst = true;
-  }
-  clients.read(kClient);
+TEST_F(ChangePipelineTest, AFewReplacedFiltersWaitForSpareTimeToLeaveTheIndexButMatchNothing) {
+  const auto change = [&](Op op, int count, std::string_view selector) {
+    for (int id = 0; id < count; ++id) request(op, id, selector);
+    for (int round = 0; round < 10; ++round) complete();
+    clients.read(kClient);
+  };
+  for_sweeping = 0;
+  change(Op::subscribe, 256, "x = 0");
+  change(Op::modify, 256, "x = 2");
+  EXPECT_LT(dispatcher.filters().size(), 300u);
+  dispatcher.sweep();
+  change(Op::modify, 4, "x = 1");
+  change(Op::modify, 4, "x = 2");
+  EXPECT_EQ(dispatcher.filters().size(), 264u);
   deliver(1);
   EXPECT_THAT(clients.read(kClient), IsEmpty());
-  EXPECT_EQ(dispatcher.filters().size(), 68u);
-  context.clock.is_in_burst = false;
-  context.clock.now += 1s;
-  work();
-  EXPECT_EQ(dispatcher.filters().size(), 64u);
-  EXPECT_EQ(upstream.summary().members(), 64u);
+  EXPECT_EQ(dispatcher.filters().size(), 256u);
+  EXPECT_EQ(upstream.summary().members(), 256u);
 }
 
-TEST_F(ChangePipelineTest, ASliceOfIndexUpdatesTakesWhatTheLastLeftAndWhatHasComeSince) {
-  FakeWorkClock slow(1ms);  // A slice then has time for three.
-  context.work_clock = &slow;
-  wire::SubscriptionId id = 0;
-  const auto indexed_after_adding = [&](int count) {
-    for (; count > 0; --count) {
-      CompiledFilter stored = compiled_for(nullptr, "x = 1");
-      changes.add_stored_filter(*session, ++id, stored);
+/// A session has more changes waiting than any one turn has time for.
+struct AStormOfChanges : ChangePipelineTest {
+  static constexpr std::string_view kSelector =
+      "x = 1 AND a < 1 AND b < 2 AND c < 3 AND d < 4 AND e IN (1, 2, 3, 4) AND f IN (1, 2, 3, 4, 5, 6, 7, 8) AND g < 5";
+  AStormOfChanges() {
+    for (int id = 0; id < 4000; ++id) request(Op::subscribe, id, kSelector);
+  }
+  /// The estimated time that the next turn gives them.
+  Duration time_in_a_turn() {
+    const std::uint32_t before = session->changes().admitted;
+    work();
+    return (session->changes().admitted - before) * compiled_for(nullptr, kSelector).cost.work_to_load() * 1ns;
+  }
+};
+
+TEST_F(AStormOfChanges, TakesTheTimeUntilTheNextRoundAndAsksForAnotherTurn) {
+  work();
+  until_round = 2ms;
+  context.clock.next_turn = kNever;
+  EXPECT_THAT(time_in_a_turn(), testing::AllOf(testing::Ge(2000us), testing::Le(2300us)));
+  EXPECT_EQ(context.clock.next_turn, context.clock.now);
+}
+
+TEST_F(AStormOfChanges, GetsFromAFifthToHalfOfTheTimeThoughRoundsLeaveNone) {
+  const auto time_in = [this](std::initializer_list<Duration> turns) {
+    Duration given{};
+    for (const Duration turn : turns) {
+      context.clock.now += turn;
+      given += time_in_a_turn();
     }
-    dispatcher.sweep();
-    return dispatcher.filters().size();
+    return given;
   };
-  ASSERT_EQ(indexed_after_adding(4), 3u);
-  EXPECT_EQ(indexed_after_adding(2), 6u);
+  until_round = {};
+  work();
+  EXPECT_THAT(time_in({1ms, 0ms, 2ms}), testing::AllOf(testing::Ge(400us), testing::Le(1000us)));
+  time_in({7ms, 10ms});
+  EXPECT_THAT(time_in({10ms}), testing::AllOf(testing::Ge(1750us), testing::Le(2250us)))
+      << "a long turn does not earn a longer one";
+  time_in({20ms});
+  EXPECT_THAT(time_in({3ms, 0ms, 1ms}), testing::AllOf(testing::Ge(1750us), testing::Le(2250us)));
+}
+
+TEST_F(AStormOfChanges, InAnyNumberOfSessionsHoldsUpNoOtherTenant) {
+  for (const char* name : {"stormy", "calm"}) context.tenants.accounts[name].name = name;
+  const auto subscribe_on = [&](ChannelKey key, std::uint64_t number) {
+    changes.receive(key, {.channel = key.channel, .number = number, .id = std::int64_t(number), .selector = "x = 1"});
+  };
+  for (wire::Channel channel = 2; channel < 1000; ++channel) {
+    add_session(fmt::format("stormy/{}", channel), {kClient, channel});
+    for (std::uint64_t number = 1; number <= 10; ++number) subscribe_on({kClient, channel}, number);
+  }
+  const SessionRef calm = add_session("calm/s", {kOtherClient, 1});
+  work();
+  subscribe_on({kOtherClient, 1}, 1);
+  work();
+  EXPECT_EQ(calm->changes().admitted, 1u);
+}
+
+TEST_F(ChangePipelineTest, ALongSelectorKeepsItsPlaceAmongShortOnesAndMeansNothingInAnUnsubscribe) {
+  const std::string padding(5000, ' ');
+  request(Op::subscribe, 1, "x = 1");
+  request(Op::modify, 1, "x = 2" + padding);
+  request(Op::subscribe, 2, "x = " + padding);
+  request(Op::subscribe, 2, "x = 2");
+  request(Op::unsubscribe, 2, "?" + padding);
+  for (int turn = 0; turn < 3; ++turn) work();
+  complete();
+  deliver(2);
+  EXPECT_THAT(clients.read(kClient), ElementsAre("refused 3 invalid_filter", "answered 5", "event 101 to 1:1"));
+}
+
+TEST_F(ChangePipelineTest, TimeThatIndexingTakesBeyondItsEstimateIsPutDownToItsSession) {
+  FakeWorkClock slow(1ms);
+  context.work_clock = &slow;
+  CompiledFilter stored = compiled_for(nullptr, "x = 1");
+  changes.add_stored_filter(*session, 1, stored);
+  dispatcher.filters().index_queued();
+  const auto overruns = dispatcher.filters().take_overruns();
+  ASSERT_EQ(overruns.size(), 1u);
+  EXPECT_EQ(overruns.front().session, session);
+  EXPECT_GT(overruns.front().work * 1ns, 900us);
 }
 
 TEST_F(ChangePipelineTest, AMarkerIsDroppedOnceEveryQueueHasMoved) {
@@ -306,7 +383,7 @@ TEST_F(ChangePipelineTest, ChangesThatTakeLongerThanEstimatedEndTheTurnAndAreCha
   for (int id = 0; id < 50; ++id) request(Op::unsubscribe, id);
   work();
   EXPECT_EQ(session->changes().admitted, 1u);
-  EXPECT_EQ(tenant.loading.allowed_at(0s), context.clock.now + Account::price_of_work(1'000'000));
+  EXPECT_EQ(tenant.time.allowed_at(0s), context.clock.now + TimeAccount::price_of(1ms));
 }
 
 TEST_F(ChangePipelineTest, ASessionKeepsNoRoomForWhatItNoLongerHas) {

@@ -29,7 +29,7 @@ void ChangePool::recycle(ChangePtr change) {
   spare_.push_back(std::move(change));
 }
 
-void ChangePool::drop(Session::Changes::Pending& pending) {
+void ChangePool::drop(SessionChanges::Pending& pending) {
   if (pending.size() > kMostDroppedAtOnce) dropped_.push_back(std::exchange(pending, {}));
   pending.clear();
   pending.shrink_to_fit();

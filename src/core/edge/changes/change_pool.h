@@ -17,13 +17,13 @@ class ChangePool {
   void recycle(ChangePtr change);
 
   /// Takes all the pending changes of a session. They count against their tenant until they are freed.
-  void drop(Session::Changes::Pending& pending);
+  void drop(SessionChanges::Pending& pending);
   bool has_dropped() const { return !dropped_.empty(); }
   void free_some_dropped();
 
  private:
   std::vector<ChangePtr> spare_;
-  std::vector<Session::Changes::Pending> dropped_;
+  std::vector<SessionChanges::Pending> dropped_;
 };
 
 }  // namespace weir

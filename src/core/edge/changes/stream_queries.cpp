@@ -7,6 +7,8 @@
 
 namespace weir {
 namespace {
+/// About what a row of a snapshot takes to find, check and write, beside its bytes.
+constexpr Duration kTimeOfARow = 1us;
 
 constexpr std::ptrdiff_t kMostTasksOfATenant = 32;
 constexpr std::int64_t kWorkOfRowsInATurn = 500'000, kWorkOfARow = 200;
@@ -22,6 +24,16 @@ constexpr Duration kPatienceWithAStream = 2s;
 const Error kStartIsGone{
     Code::data_lost,
     "the start of the replay is no longer kept (see the setting `keep`), is on a full disk, or is in the future"};
+const Error kIdIsGone{Code::data_lost, "no event with that ID is kept; see the setting `keep`"};
+
+/// Every client reads text such as 09:30 as an ID, since a publisher may be named 09. Unless that event is found, it is
+/// far more likely to be a time that was written wrongly.
+Error reason_for_missing_start(const RequestedOptions& options, const Error& loss) {
+  const std::string& name = options.from_publisher;
+  const bool looks_like_a_time = !name.empty() && name.find_first_not_of("0123456789Tt-+:./_") == name.npos &&
+                                 name.find_last_of("0123456789") == name.size() - 1 && options.from_number < 100;
+  return looks_like_a_time ? Error{Code::invalid_request, std::string(wire::kMalformedStart)} : loss;
+}
 
 bool wants_a_snapshot(const Change& change) { return change.wants_snapshot && change.needs_compiling(); }
 
@@ -43,17 +55,10 @@ bool StreamQueries::has_place_for(const Account* account) const {
 
 bool StreamQueries::has_room_for_a_change(const Session& session) {
   constexpr std::uint64_t kLeastForAReplay = 1 << 20;
-  const Session::Changes& changes = session.changes();
+  const SessionChanges& changes = session.changes();
   return session.group->reserve_allowance().allows_more_than(changes.admitted_bytes) ||
          (starts_replay(session, changes.answered) && changes.admitted < session.options.replayed_changes &&
           changes.admitted_bytes < kLeastForAReplay);
-}
-
-WholeRestore StreamQueries::restore_to_heed(const Session& session, const Membership& membership) {
-  const WholeRestore own = session.group->session_table().history().possible_restore();
-  const WholeRestore unreported = own.start > membership.last_reported_break ? own : WholeRestore{};
-  return std::max({membership.last_restore, membership.suspected_restore, unreported},
-                  [](const WholeRestore& one, const WholeRestore& other) { return one.start < other.start; });
 }
 
 std::size_t StreamQueries::openable(Session& session, std::size_t most, flow::FenceNumber passed) {
@@ -64,7 +69,7 @@ std::size_t StreamQueries::openable(Session& session, std::size_t most, flow::Fe
     if (most < session.options.replayed_changes && has_room_for_a_change(session)) return 0;
     most = std::min<std::size_t>(most, session.options.replayed_changes);
     const Change& last = *pending[most - 1];
-    if (last.fence > passed || !dispatcher_.filters().is_indexed(last.index_ticket)) return 0;
+    if (last.fence > passed) return 0;
   } else {
     while (without_queries < most && !wants_a_snapshot(*pending[without_queries])) ++without_queries;
     if (without_queries == most) return most;
@@ -75,7 +80,7 @@ std::size_t StreamQueries::openable(Session& session, std::size_t most, flow::Fe
 }
 
 bool StreamQueries::begin(Session& session, const OffsetVector& at, std::vector<Filter>& snapshot_filters) {
-  const Session::Changes& changes = session.changes();
+  const SessionChanges& changes = session.changes();
   const bool is_replay = starts_replay(session, changes.answered);
   std::vector<Snapshot> snapshots;
   for (std::size_t index = 0; index < session.batch_size(); ++index) {
@@ -104,7 +109,7 @@ bool StreamQueries::begin(Session& session, const OffsetVector& at, std::vector<
     encode(task.terms, task.terms.size() + terms.size() <= kMostBytesOfTerms ? terms : everything.encoded_terms());
   }
   if (is_replay) {
-    const Session::Options& options = session.options;
+    const RequestedOptions& options = session.options;
     const bool has_id = !options.from_publisher.empty();
     task.stage = has_id ? Stage::seeking_id : Stage::seeking_start;
     task.exact_start = {has_id ? 0 : options.from_time, options.from_publisher, options.from_number, *at};
@@ -182,7 +187,9 @@ bool StreamQueries::client_has_room(Task& task) {
   Context& context = flows_.context;
   const std::size_t most_unread =
       std::min(4 * context.settings[setting::chunk_bytes], context.settings[setting::client_backlog_bytes] / 4);
-  const bool has_room = task.snapshots.empty() || network_.backlog(task.session->connection->id) <= most_unread;
+  const ClientConnection& connection = *task.session->connection;
+  const bool has_room = task.snapshots.empty() ||
+                        (network_.backlog(connection.id) <= most_unread && !connection.backlog().is_client_full);
   changes_of(*task.session).awaits_reader = !has_room;
   if (has_room) {
     task.had_room_at = context.clock.now;
@@ -205,7 +212,8 @@ bool StreamQueries::advance(Task& task, std::int64_t& budget) {
       const bool is_too_old = page && page->answer.is_too_old;
       if (query->has_failed() || is_out_of_reach || is_too_old) {
         if (task.snapshots.empty())
-          refuse_replay(session, kStartIsGone);
+          refuse_replay(session,
+                        task.stream_of_id ? kStartIsGone : reason_for_missing_start(session.options, kStartIsGone));
         else if (is_too_old && put_off_renewals(task))
           return begin_next_stage(task);
         else
@@ -242,7 +250,7 @@ void StreamQueries::restart(const Task& task, bool is_too_old) {
 
 /// The application has not asked for these, and its own changes, which may let it catch up, must not wait behind them.
 bool StreamQueries::put_off_renewals(Task& task) {
-  const Session::Changes& changes = task.session->changes();
+  const SessionChanges& changes = task.session->changes();
   const auto change_of = [&](const Snapshot& snapshot) -> Change& {
     return *changes.pending[snapshot.change - changes.answered - 1];
   };
@@ -265,8 +273,7 @@ void StreamQueries::take_sought_event(Task& task, flow::Stream stream, Query::Pa
   for (Reader in(page.rows.view()); !in.empty();) {
     const EventView event(in.sized_bytes());
     if (session.account && !session.account->entitlement.accepts(event)) continue;
-    const Offset entry = std::max(page.answer.start + 1, page.answer.early_through);  // 0.2.0 gives only the start.
-    if (earlier && !earlier->accept(stream, entry, event)) continue;
+    if (earlier && !earlier->accept(stream, page.answer.early_through, event)) continue;
     task.exact_start.time = std::max(task.exact_start.time, page.answer.time);
     task.stream_of_id = stream;
   }
@@ -284,7 +291,8 @@ void StreamQueries::take_answer(Task& task, flow::Stream stream, const flow::Que
 void StreamQueries::take_rows(Task& task, Query::Page& page, std::int64_t& budget) {
   const Session& session = *task.session;
   // This group may have logged its break for a restore before the stream has heard of that.
-  if (page.answer.may_lack_values || restore_to_heed(session, flows_.context.cluster.membership).start != 0)
+  if (page.answer.may_lack_values ||
+      flows_.context.restores.timeline_for(session.group->session_table().history()) != 0)
     for (Snapshot& snapshot : task.snapshots)
       mark_incomplete(
           task, snapshot,
@@ -313,7 +321,9 @@ void StreamQueries::take_rows(Task& task, Query::Page& page, std::int64_t& budge
     wire::write(network_.output(session.connection->id),
                 wire::SnapshotRow{session.channel, snapshot.change, row.publisher, row.number, row.event});
     ++flows_.context.telemetry.counters[metric::snapshot_rows];
-    if (session.account) session.account->delivered.bytes += row.size();
+    if (!session.account) continue;
+    session.account->delivered.bytes += row.size();
+    session.account->time.spend_on_events(kTimeOfARow + row.size() * 1ns, flows_.context.clock.now);
   }
   page.rows.consume(page.rows.size() - in.rest().size());
 }
@@ -326,7 +336,7 @@ void StreamQueries::mark_incomplete(const Task& task, Snapshot& snapshot, const 
 
 bool StreamQueries::begin_next_stage(Task& task) {
   Session& session = *task.session;
-  Session::Changes& changes = changes_of(session);
+  SessionChanges& changes = changes_of(session);
   if (task.stage == Stage::reading_values || task.stage == Stage::holding_start) {
     checkpoints_.add(session, CheckpointItem::Kind::change_batch,
                      task.snapshots.empty() ? changes.first_batch_at : task.at);
@@ -334,7 +344,7 @@ bool StreamQueries::begin_next_stage(Task& task) {
     return false;
   }
   if (task.stage == Stage::seeking_id && task.exact_start.time == 0) {
-    refuse_replay(session, {Code::data_lost, "no event with that ID is kept; see the setting `keep`"});
+    refuse_replay(session, reason_for_missing_start(session.options, kIdIsGone));
     return false;
   }
   if (task.stage == Stage::seeking_start) {

@@ -3,7 +3,7 @@
 #include <list>
 
 #include "core/edge/changes/change_step.h"
-#include "core/edge/delivery/checkpoints.h"
+#include "core/edge/progress/checkpoints.h"
 #include "core/flow/query.h"
 #include "protocol/source.h"
 
@@ -40,9 +40,6 @@ class StreamQueries : ChangeStep {
   static bool starts_replay(const Session& session, std::uint64_t answered) {
     return answered == 0 && session.options.replayed_changes > 0;
   }
-  /// The latest restore that snapshots and replays must heed. One that is still in question counts, since they may
-  /// finish before the verdict, which brings no new break to a group that has one.
-  static WholeRestore restore_to_heed(const Session& session, const Membership& membership);
   /// Whether the session may have another change admitted before those that it has are saved. A replay's first changes
   /// are saved together, so they get a little room even on a small disk.
   static bool has_room_for_a_change(const Session& session);

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "core/edge/changes/gap_filters.h"
+#include "protocol/client/connection.h"
+
 namespace weir {
 
 void WaitNotices::work() {
@@ -35,6 +38,10 @@ void WaitNotices::find_silent_streams() {
 
 std::string_view WaitNotices::reason_for(const Session& session) const {
   const auto& pending = session.changes().pending;
+  if (session.state == Session::State::at_gap && session.join_fence() <= overdue_fence_ &&
+      session.changes().answered + pending.size() < session.changes().gap_filters &&
+      gap_filters::next_batch(session).empty() && session.changes().admitted == pending.size())
+    return "the rest of the filters that its process is to give with accept_gap";
   const bool has_old_change = !pending.empty() && pending.front()->arrived <= last_pass_began_;
   const bool is_joining = session.state == Session::State::joining || session.is_behind();
   const bool has_old_join =

@@ -1,1 +1,1 @@
-weir_library(edge_opening USES weir_edge_changes weir_edge_backup)
+weir_library(edge_opening USES weir_edge_changes weir_edge_warm_index)

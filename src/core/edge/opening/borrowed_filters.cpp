@@ -25,7 +25,7 @@ std::size_t BorrowedFilters::lend_to(Session& session) {
   // If its load has been logged, the CrashGuard suspects it, and its filters must not be run before they are loaded.
   if (filters.empty() || filters.size() != session.record().selectors.size() || session.earlier_loads()) return 0;
   if (lender->borrowers.empty() && !begin_lending(*lender)) return 0;
-  std::vector<Version>& versions = filters_.borrowed().by_source[lender->source].versions;
+  std::vector<FilterVersion>& versions = filters_.borrowed().by_source[lender->source].versions;
   for (const auto& [id, place] : filters) versions[place.tag] = filters_.add_borrowed(session, id);
   session.borrows_from.edit() = lender->source;
   const std::size_t count = filters.size();
@@ -43,20 +43,29 @@ bool BorrowedFilters::begin_lending(Lender& lender) {
   return true;
 }
 
-void BorrowedFilters::take_back(Session& session) {
-  if (!session.is_borrowing()) return;
+BorrowedFilters::Lender& BorrowedFilters::lender_of(const Session& session) {
   const auto lender = std::ranges::find(lenders_, session.borrows_from(), &Lender::source);
-  WEIR_CHECK(lender != lenders_.end() && lender->borrowers.contains(session.number()));
-  take_back(*lender, session.number());
+  WEIR_CHECK(session.is_borrowing() && lender != lenders_.end());
+  return *lender;
+}
+
+void BorrowedFilters::drop(BorrowedIndexes::Source source, BackupIndex::Place place) {
+  filters_.drop_borrowed(std::exchange(filters_.borrowed().by_source[source].versions[place.tag], kNoVersion));
+}
+
+void BorrowedFilters::take_back(const Session& session, wire::SubscriptionId id) {
+  BackupIndex::Filters& filters = borrower_of(session).filters;
+  drop(session.borrows_from(), filters.at(id));
+  filters.erase(id);
 }
 
 void BorrowedFilters::take_back(Lender& lender, SessionTable::Number number) {
   BorrowedIndexes& indexes = filters_.borrowed();
   const Borrower borrower = std::move(lender.borrowers.extract(number).mapped());
-  for (const auto& [id, place] : borrower.filters)
-    filters_.drop_borrowed(std::exchange(indexes.by_source[lender.source].versions[place.tag], kNoVersion));
+  for (const auto& [id, place] : borrower.filters) drop(lender.source, place);
   borrower.session->borrows_from.edit() = 0;
   if (!lender.borrowers.empty()) return;
+  context_.telemetry.notice("borrowing_ended", context_.cluster.membership.name_of(lender.group));
   summary_.remove(lender.everything);
   indexes.by_source[lender.source] = {};
   indexes.in_use &= ~(1u << std::exchange(lender.source, 0));

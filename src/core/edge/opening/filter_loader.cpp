@@ -1,5 +1,7 @@
 #include "core/edge/opening/filter_loader.h"
 
+#include <boost/container/static_vector.hpp>
+
 #include "base/check.h"
 #include "core/cluster/settings.h"
 
@@ -10,8 +12,8 @@ using State = Session::State;
 
 /// Borrowing so many takes a few milliseconds.
 constexpr std::ptrdiff_t kMostBorrowedInATurn = 131'072;
-/// Loading pauses while the index has this much work waiting, so that changes never wait long behind it.
-constexpr Work kMostBacklogOfIndex = 2'000'000;
+constexpr int kFiltersInASlice = 64;
+constexpr Work kWorkOfASlice = 2000 * kFiltersInASlice;
 constexpr Work kLeastWorkOfABookmarkSlice = 100'000;
 
 /// The session's record is left as it is, so that a broker that does accept the filter can resume it with nothing lost.
@@ -56,6 +58,8 @@ void FilterLoader::start(Session& session, std::uint64_t client_has, bool is_res
   session.group->restore(session);
   session.load_cause.edit() =
       session.group->load_causes().on_load(session.number(), session.account ? session.account->revision : 0);
+  // It is owed nothing, and a client must not get the cluster's excuse by making a session.
+  if (!session.logged()) session.group->load_causes().on_caught_up(session.number());
   changes_.start(session, client_has);
   catch_up_.expect(session, is_resuming);
   session.set_state(State::joining);
@@ -63,48 +67,32 @@ void FilterLoader::start(Session& session, std::uint64_t client_has, bool is_res
   context_.clock.wake_at(context_.clock.now);
 }
 
-void FilterLoader::resume(SessionRef session) {
-  if (session->is_borrowing())
-    borrowers_.push_back({std::move(session), {}});
-  else
-    to_load_.push_back(std::move(session));
-}
-
-bool FilterLoader::has_room_in_index() const { return filters_.backlog_of_index() <= kMostBacklogOfIndex; }
-
-bool FilterLoader::is_borrower_due() const {
-  if (borrowers_.empty()) return false;
-  const auto& [session, load_by] = borrowers_.front();
-  return session->state == State::live || !session->is_active() || context_.clock.due(load_by);
-}
-
-/// The end of an update to the index brings a turn too.
-bool FilterLoader::has_filters_to_load() const {
-  if ((!started_.empty() && !awaits_index_) || (!indexing_.empty() && filters_.is_indexed(indexing_.front().ticket)))
-    return true;
-  return has_room_in_index() && (!to_load_.empty() || is_borrower_due());
-}
-
-void FilterLoader::work(int& budget) {
+void FilterLoader::work() {
   for (const SessionRef& session : borrowed_.work()) sessions_.redirect(*session);
   if (!awaits_index_) try_to_borrow();
-  while (!to_load_.empty() && advance(*to_load_.front(), budget)) to_load_.pop_front();
-  // Only their changes are waiting, so those with the most go first.
-  if (is_borrower_due() && std::exchange(has_new_borrowers_, false))
-    std::ranges::stable_sort(borrowers_, std::greater(),
-                             [](const Borrower& borrower) { return borrower.session->changes().pending.size(); });
-  while (to_load_.empty() && is_borrower_due() && advance(*borrowers_.front().session, budget)) borrowers_.pop_front();
-  finish_indexing();
+  if (borrowed_.is_lending()) upstream_.note_brief_flood();
+  load_some(0);  // A session that has no filters needs no time.
   finish_joining();
   if (context_.clock.housekeeping) join_early_if_held_up();
   if (join_batch_) update_join_batch();
+}
+
+void FilterLoader::load_some(int budget) {
+  while (!to_load_.empty() && advance(*to_load_.front(), budget)) to_load_.pop_front();
+  filters_.index_queued();
+  charge_for_overruns(budget);
+  for (const SessionRef& session : std::exchange(loaded_, {}))
+    if (session->is_active()) finish_loading(*session);
 }
 
 void FilterLoader::try_to_borrow() {
   for (std::ptrdiff_t budget = kMostBorrowedInATurn; !started_.empty() && budget > 0; started_.pop_front()) {
     Session& session = *started_.front();
     if (session.state != State::joining) continue;
-    const std::size_t borrowed = has_bookmark_to_read(session) ? 0 : borrowed_.lend_to(session);
+    const bool may_flood =
+        upstream_.may_flood() && (upstream_.is_flooding_cheap() || !has_lost_its_site(upstream_.flows(), session));
+    const bool may_borrow = may_flood && !has_bookmark_to_read(session) && session.changes().gap_filters == 0;
+    const std::size_t borrowed = may_borrow ? borrowed_.lend_to(session) : 0;
     budget -= borrowed + 1;
     if (borrowed == 0) {
       to_load_.push_back(&session);
@@ -113,8 +101,13 @@ void FilterLoader::try_to_borrow() {
     session.join_fence.edit() = upstream_.request_fence();
     if (!catch_up_.join_early(session)) awaiting_fence_.push_back(&session);
     const Duration heartbeat = context_.settings[setting::heartbeat];
-    borrowers_.push_back({&session, context_.clock.now + context_.settings[setting::heartbeat_timeout]});
-    has_new_borrowers_ = true;
+    session.left_to_load.edit().reset(
+        new LeftToLoad{.filters = borrowed,
+                       .charged = session.logged_cost(),
+                       .logged = session.logged_cost(),
+                       .load_by = context_.clock.now + context_.settings[setting::heartbeat_timeout]});
+    borrowers_.push_back(&session);
+    changes_.wake(session);
     borrowers_start_at_ = std::min(borrowers_start_at_, context_.clock.now + heartbeat / 2);
   }
   if (borrowers_start_at_ == kNever || !started_.empty()) return;
@@ -127,17 +120,12 @@ bool FilterLoader::advance(Session& session, int& budget) {
   if (!session.is_active()) return true;
   const Outcome outcome = load(session, budget);
   if (outcome == Outcome::paced) postpone(session);
-  if (outcome == Outcome::loaded) {
-    // Most sessions that have no filters are new, and need not wait for the filters of others.
-    if (session.changes().versions.empty())
-      finish_loading(session);
-    else
-      indexing_.push_back({&session, filters_.last_ticket()});
-  }
+  if (outcome == Outcome::loaded) loaded_.push_back(&session);
   return outcome != Outcome::out_of_budget;
 }
 
 FilterLoader::Outcome FilterLoader::load(Session& session, int& budget) {
+  if (session.changes().replaces_stored_filters()) return Outcome::loaded;
   if (load_pacer_.must_wait(session, context_.clock.now)) return Outcome::paced;
   while (has_bookmark_to_read(session)) {
     if (budget <= 0) return Outcome::out_of_budget;
@@ -150,25 +138,35 @@ FilterLoader::Outcome FilterLoader::load(Session& session, int& budget) {
   const std::size_t already_loaded = session.changes().versions.size();
   WEIR_CHECK(session.changes().admitted == 0 && already_loaded <= selectors.size());
   FilterCompiler compiler(session.account);
-  CompiledFilter compiled;
   for (auto next = selectors.after(already_loaded); next != selectors.end(); ++next) {
-    if (budget <= 0 || !has_room_in_index()) return Outcome::out_of_budget;
+    if (budget <= 0) return Outcome::out_of_budget;
     if (load_pacer_.must_wait(session, context_.clock.now)) return Outcome::paced;
     compiler.set_shares_entitlement(
         has_outgrown_its_room(session, selectors.size(), context_.settings[setting::memory_limit]));
-    filters_.prepare_to_add();
-    Stopwatch stopwatch(context_.work_clock);
-    const LoadMarker::Step step(filters_.load_marker(), &session);
-    if (const Error error = compiler.compile(next->selector, compiled, SelectorOrigin::stored);
-        error.code != Code::ok) {
-      context_.telemetry.notice("stored_filter_invalid", session.record().name);
-      sessions_.end(session, reason_for_bad_filter(next->id, error));
-      return Outcome::ended;
-    }
-    changes_.add_stored_filter(session, next->id, compiled);
-    budget -= quotas_.charge_for_loading(session, compiled.cost, stopwatch.lap());
+    if (load_filter(session, compiler, *next, budget) == kNoVersion) return Outcome::ended;
   }
   return Outcome::loaded;
+}
+
+FilterVersion FilterLoader::load_filter(Session& session, FilterCompiler& compiler, const Selectors::Item& stored,
+                                        int& budget) {
+  filters_.prepare_to_add();
+  charge_for_overruns(budget);
+  CompiledFilter compiled;
+  Stopwatch stopwatch(context_.work_clock);
+  const LoadMarker::Step step(filters_.load_marker(), &session);
+  if (const Error error = compiler.compile(stored.selector, compiled, SelectorOrigin::stored); error.code != Code::ok) {
+    context_.telemetry.notice("stored_filter_invalid", session.record().name);
+    sessions_.end(session, reason_for_bad_filter(stored.id, error));
+    return kNoVersion;
+  }
+  const FilterVersion version = changes_.add_stored_filter(session, stored.id, compiled);
+  budget -= quotas_.charge_for_loading(session, compiled.cost, stopwatch.lap());
+  return version;
+}
+
+void FilterLoader::charge_for_overruns(int& budget) {
+  for (const auto& [session, work] : filters_.take_overruns()) budget -= quotas_.charge_for_loading(*session, {}, work);
 }
 
 void FilterLoader::postpone(Session& session) {
@@ -177,31 +175,144 @@ void FilterLoader::postpone(Session& session) {
   load_pacer_.hold(&session, context_.clock.now);
 }
 
-void FilterLoader::finish_indexing() {
-  for (; !indexing_.empty() && filters_.is_indexed(indexing_.front().ticket); indexing_.pop_front())
-    indexed_.push_back(std::move(indexing_.front().session));
-  std::erase_if(indexed_, [this](const SessionRef& session) {
-    if (!session->is_active()) return true;
-    if (session->progress().is_within_batch) return false;  // Its replay may be in the middle of a borrowed filter.
-    finish_loading(*session);
-    return true;
-  });
-}
-
 void FilterLoader::finish_loading(Session& session) {
-  if (session.is_borrowing()) {
-    borrowed_.take_back(session);
-    for (const auto& [id, version] : session.changes().versions)
-      filters_.set_phase(version, FilterTable::Phase::steady);
-  } else {
-    request_fence(session);
-  }
+  request_fence(session);
+  if (session.changes().gap_filters > 0) session.set_state(State::at_gap);
   crash_guard_.on_load_ended(session, /*is_finished=*/true);
-  quotas_.on_loaded(session);
-  // The stored cost may differ, since a session's share of the summaries depends on which filters were here before it.
-  session.group->write_cost(session, {session.loaded().bytes + session.summary_share(), session.loaded().work});
+  if (session.changes().replaces_stored_filters()) {
+    quotas_.count_usage();  // The filters that take their place may have their room.
+  } else {
+    quotas_.on_loaded(session);
+    // The stored cost may differ, since a session's share of the summaries depends on which filters were here before
+    // it.
+    session.group->write_cost(session, {session.loaded().bytes + session.summary_share(), session.loaded().work});
+  }
   changes_.wake(session);
 }
+
+// ---- Replacing borrowed filters ----
+
+FilterLoader::Outcome FilterLoader::load_borrowed(Session& session, wire::SubscriptionId& next,
+                                                  wire::SubscriptionId last, auto is_wanted, int& budget) {
+  LeftToLoad& left = *session.left_to_load.edit();
+  FilterCompiler compiler(session.account);
+  Outcome outcome = Outcome::loaded;
+  const auto visit = [&](const Selectors::Item& stored) {
+    if (stored.id > last) return false;
+    if (!is_wanted(stored.id)) return true;
+    if (budget <= 0 || load_pacer_.must_wait(session, context_.clock.now)) {
+      outcome = budget <= 0 ? Outcome::out_of_budget : Outcome::paced;
+      return false;
+    }
+    compiler.set_shares_entitlement(has_outgrown_its_room(session, left.filters + session.changes().versions.size(),
+                                                          context_.settings[setting::memory_limit]));
+    const FilterVersion version = load_filter(session, compiler, stored, budget);
+    if (version == kNoVersion) {
+      outcome = Outcome::ended;
+      return false;
+    }
+    borrowed_.take_back(session, stored.id);
+    --left.filters;
+    left.logged -= filters_.cost_to_log(version);
+    quotas_.on_borrowed_loaded(session, filters_.cost(version), left.charged);
+    return true;
+  };
+  next = session.record().selectors.visit_from(next, visit).value_or(next);
+  return outcome;
+}
+
+FilterLoader::Outcome FilterLoader::load_those_to_change(Session& session, int& budget) {
+  if (session.is_borrowing()) {
+    const SessionChanges& changes = session.changes();
+    const std::size_t end = std::min<std::size_t>(changes.pending.size(), changes.admitted + kFiltersInASlice);
+    const BackupIndex::Filters& lent = borrowed_.lent_to(session);
+    boost::container::static_vector<wire::SubscriptionId, kFiltersInASlice> ids;
+    for (std::size_t at = changes.admitted; at < end; ++at)
+      if (lent.contains(changes.pending[at]->id)) ids.push_back(changes.pending[at]->id);
+    std::ranges::sort(ids);
+    if (!ids.empty()) {
+      const auto is_wanted = [&](wire::SubscriptionId id) { return std::ranges::binary_search(ids, id); };
+      wire::SubscriptionId next = ids.front();
+      const Outcome outcome = load_borrowed(session, next, ids.back(), is_wanted, budget);
+      if (outcome != Outcome::loaded) return outcome;
+    }
+    session.left_to_load.edit()->spared_by_changes = changes.answered + end;
+  }
+  changes_.resume_admitting(&session);
+  context_.clock.wake_at(context_.clock.now);
+  return Outcome::loaded;
+}
+
+/// Just after a takeover the replay, and then the changes that have piled up, need all the time that there is.
+FilterLoader::Outcome FilterLoader::load_the_rest(Session& session, int& budget) {
+  if (context_.clock.now < session.left_to_load()->load_by) return Outcome::paced;
+  const BackupIndex::Filters& lent = borrowed_.lent_to(session);
+  const Outcome outcome = load_borrowed(
+      session, session.left_to_load.edit()->first_id, std::numeric_limits<wire::SubscriptionId>::max(),
+      [&](wire::SubscriptionId id) { return lent.contains(id); }, budget);
+  if (outcome == Outcome::loaded) finish_borrowing(session);
+  return outcome;
+}
+
+void FilterLoader::finish_borrowing(Session& session) {
+  const std::unique_ptr<LeftToLoad> left = std::move(session.left_to_load.edit());
+  WEIR_CHECK(left->filters == 0);
+  borrowed_.take_back(session);
+  quotas_.on_borrowing_ended(session, left->charged);
+  Cost cost = session.logged_cost();
+  cost -= left->logged;
+  session.group->write_cost(session, cost);
+}
+
+/// A replay that is within a batch may be in the middle of a borrowed filter.
+bool FilterLoader::load_slice_of(std::deque<SessionRef>& queue, int budget, auto load_borrower) {
+  constexpr std::size_t kMostVisited = 256;
+  const auto must_wait = [this](const Session& session) {
+    if (!session.is_borrowing()) return false;
+    return session.progress().is_within_batch ||
+           (session.state != State::live && context_.clock.now < session.left_to_load()->load_by);
+  };
+  if (queue.empty()) return false;
+  for (std::size_t visits = std::min(queue.size(), kMostVisited); visits > 0 && budget > 0; --visits) {
+    const SessionRef session = queue.front();
+    Outcome outcome = Outcome::ended;
+    if (session->is_active()) outcome = must_wait(*session) ? Outcome::paced : load_borrower(*session, budget);
+    if (outcome == Outcome::out_of_budget) break;
+    queue.pop_front();
+    if (outcome == Outcome::paced) queue.push_back(session);
+  }
+  filters_.index_queued();
+  charge_for_overruns(budget);
+  // Poll: no event tells us when a session's replay or its tenant's share allows more.
+  if (!queue.empty()) context_.clock.wake_at(context_.clock.now + (budget > 0 ? waits::round : Duration{}));
+  return budget <= 0;
+}
+
+bool FilterLoader::load_for_changes(int budget) {
+  return load_slice_of(changes_.awaiting_filters(), budget, std::bind_front(&FilterLoader::load_those_to_change, this));
+}
+
+bool FilterLoader::replace_borrowed(int budget) {
+  return load_slice_of(borrowers_, budget, std::bind_front(&FilterLoader::load_the_rest, this));
+}
+
+void FilterLoader::load(SpareTime& time) {
+  while (!changes_.awaiting_filters().empty() && time.is_left() && load_for_changes(kFiltersInASlice))
+    time.spend(kWorkOfASlice);
+  while (!to_load_.empty() && time.is_left()) {
+    load_some(kFiltersInASlice);
+    time.spend(kWorkOfASlice);
+    context_.clock.wake_at(context_.clock.now);  // The next turn takes the changes of those that have been loaded.
+  }
+}
+
+bool FilterLoader::replace_borrowed(SpareTime& time) {
+  const bool has_more = replace_borrowed(kFiltersInASlice);
+  if (has_more) time.spend(kWorkOfASlice);
+  return has_more;
+}
+
+// ---- Joining ----
 
 void FilterLoader::request_fence(Session& session) {
   session.join_fence.edit() = upstream_.request_fence();
@@ -221,7 +332,6 @@ void FilterLoader::finish_joining() {
 SessionRef FilterLoader::last_to_join() const {
   if (!started_.empty()) return started_.back();
   if (!to_load_.empty()) return to_load_.back();
-  if (!indexing_.empty() && indexing_.back().session->state == State::joining) return indexing_.back().session;
   return awaiting_fence_.empty() ? nullptr : awaiting_fence_.back();
 }
 

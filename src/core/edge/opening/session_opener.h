@@ -26,8 +26,8 @@ class SessionOpener {
   /// The group must be accepting. The binding matters only for a name that the group does not know. A request on a
   /// channel that is in use is ignored.
   void open(LogId group, ChannelKey channel_key, const wire::Open& open, NameBinding binding);
-  /// Logs a break at the group's start after that restore, unless it has one there already.
-  void note_restore(SessionGroup& group, const WholeRestore& restore);
+  /// If the timeline is new to the group, this makes its latest start a break. See Restores.
+  void enter_timeline(SessionGroup& group, std::uint64_t timeline);
 
  private:
   /// An Open that has been saved.

@@ -37,17 +37,18 @@ struct OpeningTest : ChangesFixture {
 
   /// A request without a claim is given the present one.
   SessionRef open(ConnectionId connection, wire::Open request, SessionOpener::NameBinding binding = {}) {
-    request.name = "s";
+    if (request.name.empty()) request.name = "s";
     if (request.claim == wire::kNoClaim) request.claim = present_claim();
     opener.open(FakeGroupLog::kId, {connection, 1}, request, binding);
     return sessions.find({connection, 1});
   }
 
   void load(int budget = 100) {
-    loader.work(budget);
+    loader.work();
+    loader.load_some(budget);
+    loader.replace_borrowed(budget);
     dispatcher.sweep();
-    int nothing = 0;
-    loader.work(nothing);
+    loader.work();
     sessions.flush_groups();
   }
 
@@ -82,10 +83,31 @@ TEST_F(OpeningTest, ANewSessionIsOpenedOnceTheLogIsSavedAndIsLiveAfterAFence) {
   EXPECT_EQ(session->state, State::live);
 }
 
+TEST_F(OpeningTest, SessionsThatOnlyResumeShareOneEntryAndWaitForIt) {
+  const std::string names[] = {"a", "b", "c"};
+  for (const std::string& name : names) {
+    const SessionRef session = open(kClient, {.name = name, .instance = 1, .claim = wire::kUnclaimed});
+    save();
+    sessions.remove(*session);
+  }
+  clients.read(kClient);
+  const Offset before = log->head();
+  for (std::uint64_t at = 0; const std::string& name : names) {
+    const wire::Claim claim = log->table.find(name)->holder().claim();
+    open(ConnectionId{++at}, {.name = name, .instance = 1, .resuming = true, .claim = claim});
+  }
+  sessions.flush_groups();
+  EXPECT_EQ(log->head(), before + 1);
+  EXPECT_THAT(clients.read(kClient), IsEmpty());
+  save();
+  EXPECT_THAT(clients.read(kClient), ElementsAre("opened after 0"));
+}
+
 /// The backup's index has these of the session's two filters.
 struct AWarmTakeover : OpeningTest {
   SessionRef resume(const std::vector<std::string>& indexed) {
     store({"x = 1", "x = 2"});
+    group->write(SessionTable::FilterCost{1, stored_cost});
     auto index = std::make_unique<BackupIndex>();
     index->follow(1, "s", nullptr);
     Buffer notes;
@@ -95,7 +117,7 @@ struct AWarmTakeover : OpeningTest {
     index->set_due(indexed.size());
     index->read(notes.view(), /*most=*/1'000'000, {marker});
     loader.on_leading(group->id(), std::move(index));
-    const SessionRef session = open(kClient, {.instance = 1, .resuming = true, .answered = 2});
+    SessionRef session = open(kClient, {.instance = 1, .resuming = true, .answered = 2});
     save();
     load(/*budget=*/0);
     state_before_fence = session->state;
@@ -108,7 +130,28 @@ struct AWarmTakeover : OpeningTest {
     return session;
   }
 
+  /// Takes a change through all its steps. No event may have been delivered that the client must confirm.
+  void change(wire::Op op, wire::SubscriptionId id, std::string_view selector = {}) {
+    changes.receive({kClient, 1}, {.channel = 1, .number = ++requests, .op = op, .id = id, .selector = selector});
+    changes.take_requests();
+    for (int step = 0; step < 4; ++step) {
+      changes.acknowledge();
+      changes.open_batches();
+      spare_time.begin_turn();
+      spare_time.last_until(context.clock.now + 1ms);
+      changes.admit(spare_time);
+      loader.load(spare_time);
+      checkpoints.send(changes);
+      save();
+      pass_fences();
+    }
+    dispatcher.sweep();
+  }
+
   State state_before_fence = State::opening;
+  Cost stored_cost;
+  std::uint64_t requests = 2;
+  SpareTime spare_time{context};
 };
 
 TEST_F(AWarmTakeover, BeginsTheReplayBeforeTheFenceHasPassedAnywhere) {
@@ -119,6 +162,7 @@ TEST_F(AWarmTakeover, BeginsTheReplayBeforeTheFenceHasPassedAnywhere) {
 TEST_F(AWarmTakeover, DeliversEachEventOnceBeforeWhileAndAfterTheFiltersAreLoaded) {
   const SessionRef session = resume({"x = 1", "x = 2"});
   ASSERT_EQ(session->state, State::live);
+  context.clock.now += 1s;
   for (const int loaded : {0, 1, 2}) {
     EXPECT_EQ(dispatcher.filters().size(), loaded);
     EXPECT_EQ(session->is_loaded(), loaded == 2);
@@ -128,6 +172,63 @@ TEST_F(AWarmTakeover, DeliversEachEventOnceBeforeWhileAndAfterTheFiltersAreLoade
     load(/*budget=*/1);
   }
   EXPECT_EQ(upstream.summary().members(), 2u) << "the edge no longer asks for every event";
+}
+
+TEST_F(AWarmTakeover, LoadsOnlyTheFilterThatAChangeConcernsBeforeItAnswers) {
+  const SessionRef session = resume({"x = 1", "x = 2"});
+  change(wire::Op::modify, 1, "x = 3");
+  EXPECT_THAT(clients.read(kClient), testing::Contains("answered 3"));
+  ASSERT_EQ(session->left_to_load()->filters, 1u);
+  for (const bool is_loaded : {false, true}) {
+    EXPECT_EQ(session->is_loaded(), is_loaded);
+    for (const int x : {1, 2, 3}) deliver(x);
+    EXPECT_THAT(clients.read(kClient),
+                ElementsAre(fmt::format("event {} to 1:0", head - 2), fmt::format("event {} to 1:1", head)));
+    context.clock.now += 1s;
+    load();
+  }
+}
+
+TEST_F(AWarmTakeover, ReplaysABorrowerUnderItsLoadedFiltersToo) {
+  const SessionRef session = resume({"x = 1", "x = 2"});
+  change(wire::Op::modify, 1, "x = 3");
+  clients.read(kClient);
+  catch_up.fall_behind(*session, offsets.current());
+  for (const int x : {1, 2, 3}) deliver(x);
+  catch_up.start_replays();
+  catch_up.work();
+  ASSERT_TRUE(session->is_borrowing());
+  EXPECT_THAT(clients.read(kClient),
+              ElementsAre(fmt::format("event {} to 1:0", head - 2), fmt::format("event {} to 1:1", head)));
+}
+
+/// The stored cost may be that of another cost model.
+struct AWarmTakeoverOfATenant : AWarmTakeover, testing::WithParamInterface<std::uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(, AWarmTakeoverOfATenant, testing::Values(1, 1'000'000));
+
+TEST_P(AWarmTakeoverOfATenant, CountsExactlyWhatItsSessionHasThoughThatChangesWhileItBorrows) {
+  const Account& account = context.tenants.accounts["s"];
+  stored_cost = {GetParam(), GetParam()};
+  const SessionRef session = resume({"x = 1", "x = 2"});
+  quotas.count_usage();
+  const auto expect_exact = [&](std::uint64_t subscriptions) {
+    const Usage kept = account.here;
+    quotas.count_usage();
+    EXPECT_EQ(kept, account.here);
+    EXPECT_EQ(kept.subscriptions, subscriptions);
+  };
+  change(wire::Op::unsubscribe, 1);
+  expect_exact(1);
+  change(wire::Op::subscribe, 5, "x IN (5, 7, 9)");
+  expect_exact(2);
+  ASSERT_TRUE(session->is_borrowing());
+
+  context.clock.now += 1s;
+  load();
+  ASSERT_TRUE(session->is_loaded());
+  expect_exact(2);
+  const Cost loaded{session->loaded().bytes + session->summary_share(), session->loaded().work};
+  EXPECT_EQ(session->record().cost, loaded);
 }
 
 TEST_F(AWarmTakeover, LendsNothingToASessionOfWhichItLacksAFilter) {
@@ -203,6 +304,7 @@ TEST_F(OpeningTest, NewsOfALaterTakeoverRedirectsTheGroupsSessionsAtOnce) {
   open(kClient, {.instance = 1});
   EXPECT_TRUE(group->is_accepting());
   takeovers.note(group->id(), 11);
+  fencing.stop_deposed_groups();
   EXPECT_THAT(clients.read(kClient), ElementsAre("redirect"));
   EXPECT_FALSE(group->is_accepting());
 }

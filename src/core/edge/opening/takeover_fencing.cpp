@@ -3,8 +3,10 @@
 namespace weir {
 
 TakeoverFencing::TakeoverFencing(Takeovers& takeovers, Upstream& upstream, SessionRegistry& sessions)
-    : takeovers_(takeovers), upstream_(upstream), sessions_(sessions) {
-  takeovers_.on_change = std::bind_front(&TakeoverFencing::stop_if_deposed, this);
+    : takeovers_(takeovers), upstream_(upstream), sessions_(sessions) {}
+
+void TakeoverFencing::stop_deposed_groups() {
+  takeovers_.read_since(seen_, [this](LogId group, std::uint64_t) { stop_if_deposed(group); });
 }
 
 void TakeoverFencing::on_leading(SessionGroup& group) {
@@ -27,7 +29,6 @@ void TakeoverFencing::do_housekeeping() {
     if (are_predecessors_fenced(group)) group.log().note_predecessors_fenced();
 }
 
-/// This cannot wait for the edge's turn, since the very next frame may bring events that are delivered at once.
 void TakeoverFencing::stop_if_deposed(LogId log) {
   const auto found = sessions_.groups().find(log);
   if (found == sessions_.groups().end()) return;

@@ -21,6 +21,8 @@ class TakeoverFencing {
   TakeoverFencing(const TakeoverFencing&) = delete;
 
   void on_leading(SessionGroup& group);
+  /// Call it after peers' frames have been read, and before any of their events is delivered.
+  void stop_deposed_groups();
   /// Tells the logs whose predecessors are fenced, so that a handover can say so.
   void do_housekeeping();
   /// Whether the group's earlier primaries will deliver nothing that is published from now on.
@@ -32,6 +34,7 @@ class TakeoverFencing {
   Takeovers& takeovers_;
   Upstream& upstream_;
   SessionRegistry& sessions_;
+  Takeovers::Generation seen_ = 0;
 };
 
 }  // namespace weir

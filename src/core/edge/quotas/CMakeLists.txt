@@ -1,1 +1,1 @@
-weir_library(edge_quotas USES weir_edge_delivery)
+weir_library(edge_quotas USES weir_edge_filters TEST_USES weir_edge_progress)

@@ -22,13 +22,18 @@ inline int share_of_turn(Work work) {
 /// than the estimates assume. A filter that is too large for a turn cannot be divided, so its tenant rests afterwards,
 /// whatever credit it has. Another tenant's change takes several turns, and would otherwise meet one such filter in
 /// each.
+///
+/// A session holds the streams back while it waits here. So a load that Retention finds overdue has only the share of
+/// each turn to keep to.
 class LoadPacer {
  public:
   void charge(const Session& session, Work work, SharedTime& shared_time, Instant now) {
     if (!session.account || !session.account->has_time_quota()) return;
-    shared_time.charge(*session.account, &Account::loading, work * 1ns, now);
-    if (session.load_cause() == LoadCause::cluster && !session.is_loaded())
-      session.account->reloading_until = session.account->loading.allowed_at();
+    if (!is_overdue(session)) {
+      shared_time.charge(session.account->time, work * 1ns, now);
+      if (session.load_cause() == LoadCause::cluster && !session.is_loaded())
+        session.account->reloading_until = session.account->time.allowed_at();
+    }
     if (turn_ != now) work_in_turn_.clear();
     turn_ = now;
     work_in_turn_[session.account] += work;
@@ -39,7 +44,7 @@ class LoadPacer {
 
   bool must_wait(const Session& session, Instant now) const {
     if (!session.account) return false;
-    if (session.account->loading.allowed_at() > now) return true;
+    if (allowed_at(session) > now) return true;
     if (!rests_.empty() && rests_.contains(session.account)) return true;
     const auto work = work_in_turn_.find(session.account);
     return turn_ == now && work != work_in_turn_.end() && work->second >= kMostWorkInATurn;
@@ -47,9 +52,8 @@ class LoadPacer {
 
   /// Keeps a session for which must_wait() is true, until release() returns it.
   void hold(SessionRef session, Instant now) {
-    const Instant allowed_at = session->account->loading.allowed_at();
-    if (allowed_at > now)
-      next_release_ = std::min(next_release_, allowed_at + kLeastWait);
+    if (allowed_at(*session) > now)
+      next_release_ = std::min(next_release_, allowed_at(*session) + kLeastWait);
     else if (!rests_.contains(session->account))
       next_release_ = std::min(next_release_, now);
     waiting_.push_back(std::move(session));
@@ -79,12 +83,17 @@ class LoadPacer {
     Instant until = kNever;
   };
 
+  static bool is_overdue(const Session& session) { return session.is_load_overdue() && !session.is_loaded(); }
+  static Instant allowed_at(const Session& session) {
+    return is_overdue(session) ? Instant{} : session.account->time.allowed_at();
+  }
+
   void time_rests(Instant now) {
     for (auto& [account, rest] : rests_)
       if (rest.until == kNever && now != turn_) rest.until = now + rest.length;
     std::erase_if(rests_, [&](const auto& entry) {
       // A tenant that is out of time has to wait that long anyway.
-      return entry.second.until <= std::max(now, entry.first->loading.allowed_at());
+      return entry.second.until <= std::max(now, entry.first->time.allowed_at());
     });
     for (const auto& [account, rest] : rests_)
       next_release_ = std::min(next_release_, rest.until == kNever ? now : rest.until);

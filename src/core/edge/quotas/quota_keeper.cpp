@@ -9,13 +9,19 @@ constexpr std::size_t kOrdinarySelectorBytes = 4096;
 
 /// `session` is null if no client has it open. One that has stopped has retired its filters, but its record has them.
 Usage usage_of(const SessionTable::Session& record, const Session* session) {
-  const bool is_loaded = session && session->is_loaded() && session->is_active();
-  const Cost cost = is_loaded ? session->loaded() : record.cost;
-  return {.sessions = 1,
-          .subscriptions = is_loaded ? session->changes().versions.size() + session->changes().unsaved_removals
-                                     : record.selectors.size(),
-          .filter_bytes = cost.bytes,
-          .filter_work = cost.work};
+  Cost cost = record.cost;
+  std::size_t subscriptions = 0;
+  if (session && session->has_its_filters() && session->is_active()) {
+    cost = session->loaded();
+    subscriptions = session->changes().versions.size() + session->changes().unsaved_removals;
+    if (const auto& left = session->left_to_load()) {
+      cost += left->charged;
+      subscriptions += left->filters;
+    }
+  } else {
+    subscriptions = record.selectors.size();
+  }
+  return {.sessions = 1, .subscriptions = subscriptions, .filter_bytes = cost.bytes, .filter_work = cost.work};
 }
 
 Error too_many_forms(const Account& account) {
@@ -77,10 +83,17 @@ void QuotaKeeper::count_usage() {
 }
 
 Error QuotaKeeper::check_room(const Account& account, const Resource& resource, std::uint64_t more) {
-  const auto has_room = [&] { return context_.tenants.accounts.has_room(account, resource, more, context_.clock.now); };
+  const auto has_room = [&] { return context_.tenants.accounts.has_room(account, resource, more); };
   const bool may_have_fallen = sessions_.turnover() != turnover_at_count_;
   if (!has_room() && may_have_fallen && counted_at_ < context_.clock.now) count_usage();
   return has_room() ? Error{} : account.refusal(resource);
+}
+
+Error QuotaKeeper::check_room(Account& account, const Change& change, const Resource& resource, std::uint64_t more) {
+  Error error = check_room(account, resource, more);
+  if (error.code != Code::ok && context_.tenants.accounts.awaits_census(account, resource, more, change.arrived))
+    return {Code::unavailable, "the other brokers' counts may be out of date"};
+  return error;
 }
 
 /// A session that is away holds only its record. One that is being loaded counts in full already, so that
@@ -142,30 +155,31 @@ bool QuotaKeeper::has_room_to_store(const Account* account) {
   return has_room();
 }
 
-bool QuotaKeeper::takes_more_bytes(const Account* account, const CompiledFilter& compiled, Version replaces) const {
+bool QuotaKeeper::takes_more_bytes(const Account* account, const CompiledFilter& compiled,
+                                   FilterVersion replaces) const {
   const std::int64_t before = replaces == kNoVersion ? 0 : filters_.cost(replaces).bytes;
   return std::int64_t(compiled.cost.bytes) + filters_.growth_of_summaries(account, compiled, replaces) > before;
 }
 
-std::uint32_t QuotaKeeper::growth_of_record(Bytes selector, Version replaces) const {
+std::uint32_t QuotaKeeper::growth_of_record(Bytes selector, FilterVersion replaces) const {
   constexpr std::uint32_t kBytesOfIdAndLength = 4;
   if (replaces == kNoVersion) return kBytesOfIdAndLength + selector.size();
   return selector.size() - std::min<std::size_t>(selector.size(), filters_[replaces].text_bytes);
 }
 
-bool QuotaKeeper::lacks_disk_room(const Session& session, const CompiledFilter& compiled, Version replaces) const {
+bool QuotaKeeper::lacks_disk_room(const Session& session, const CompiledFilter& compiled,
+                                  FilterVersion replaces) const {
   return session.group->reserve_allowance().lacks_room() && takes_more_bytes(session.account, compiled, replaces);
 }
 
 /// A client that never confirms could pile up versions of one subscription. Beyond the quota they count as pending.
-Error QuotaKeeper::check_bytes(Account& account, Change& change, const CompiledFilter& compiled, Version replaces,
+Error QuotaKeeper::check_bytes(Account& account, Change& change, const CompiledFilter& compiled, FilterVersion replaces,
                                std::uint64_t& to_reserve) {
   const Accounts& accounts = context_.tenants.accounts;
   const std::uint64_t bytes = compiled.cost.bytes;
   const std::uint64_t at_most =
       bytes + KeyCounts::most_growth(compiled.keys) + filters_.forms().growth(account, compiled.form, compiled.filter);
-  if (accounts.has_room(account, kFilterBytes, at_most, context_.clock.now) &&
-      accounts.is_reserved(account, kFilterBytes, at_most))
+  if (accounts.has_room(account, kFilterBytes, at_most) && accounts.is_reserved(account, kFilterBytes, at_most))
     return {};
   const std::int64_t in_summaries = filters_.growth_of_summaries(&account, compiled, replaces);
   const std::uint64_t growth = bytes + std::max<std::int64_t>(in_summaries, 0);
@@ -177,7 +191,7 @@ Error QuotaKeeper::check_bytes(Account& account, Change& change, const CompiledF
                                  account.pending_bytes + bytes <= context_.most_pending_bytes() / 2;
   if (takes_more_bytes(&account, compiled, replaces) || (piles_up && no_room.code == Code::ok && !skips_reservation)) {
     to_reserve = growth;
-    return no_room;
+    return check_room(account, change, kFilterBytes, growth);
   }
   if (!piles_up) return {};
   if (account.pending_bytes + bytes > context_.most_pending_bytes()) return no_room;
@@ -186,7 +200,8 @@ Error QuotaKeeper::check_bytes(Account& account, Change& change, const CompiledF
 }
 
 /// A modify that raises no cost is allowed whatever the quota, since that is how a tenant gets back within it.
-Error QuotaKeeper::charge(const Session& session, Change& change, const CompiledFilter& compiled, Version replaces) {
+Error QuotaKeeper::charge(const Session& session, Change& change, const CompiledFilter& compiled,
+                          FilterVersion replaces) {
   const Cost cost = compiled.cost;
   const bool is_new = replaces == kNoVersion;
   const bool takes_more_work = cost.work > (is_new ? 0 : filters_.cost(replaces).work);
@@ -200,7 +215,7 @@ Error QuotaKeeper::charge(const Session& session, Change& change, const Compiled
   // Changes are saved in order, so a new subscription can take the place of one that its own session is removing.
   const bool is_one_more = is_new && session.changes().unsaved_removals == 0;
   if (is_one_more)
-    if (Error error = check_room(account, kSubscriptions, 1); error.code != Code::ok) return error;
+    if (Error error = check_room(account, change, kSubscriptions, 1); error.code != Code::ok) return error;
   if (account.has_time_quota() && !filters_.forms().has_room(account, compiled.form)) return too_many_forms(account);
   if (account.has_time_quota() && !filters_.forms().has_room_for_expressions(account, compiled.form, compiled.filter))
     return too_many_expressions(account);
@@ -208,7 +223,7 @@ Error QuotaKeeper::charge(const Session& session, Change& change, const Compiled
   if (Error error = check_bytes(account, change, compiled, replaces, more.filter_bytes); error.code != Code::ok)
     return error;
   if (takes_more_work)
-    if (Error error = check_room(account, kFilterWork, cost.work); error.code != Code::ok) return error;
+    if (Error error = check_room(account, change, kFilterWork, cost.work); error.code != Code::ok) return error;
   const std::uint32_t record_growth = growth_of_record(change.selector, replaces);
   if (record_growth > 0 && !has_room_to_store(&account)) return too_much_stored(account);
   bool is_reserved = true;
@@ -218,7 +233,7 @@ Error QuotaKeeper::charge(const Session& session, Change& change, const Compiled
   // The broker has asked for such a one, and stops asking when it has been made.
   const auto& reminders = session.changes().reminders;
   const bool is_owed = change.is_renewal && change.wants_snapshot && reminders.contains(change.id) &&
-                       reminders.at(change.id) == Session::Changes::Reminder::sent &&
+                       reminders.at(change.id) == SessionChanges::Reminder::sent &&
                        session.record().has_outdated_snapshot(change.id) &&
                        filters_.phase(replaces) == FilterTable::Phase::steady &&
                        Selectors::Iterator(session.record().selectors.run_from(change.id, 1).records)->selector ==
@@ -261,7 +276,7 @@ void QuotaKeeper::refund_subscription(const Session& session) {
   context_.tenants.accounts.has_unreported_usage = true;
 }
 
-void QuotaKeeper::refund_version(const Session& session, Version version) {
+void QuotaKeeper::refund_version(const Session& session, FilterVersion version) {
   if (!session.account) return;
   const Cost cost = filters_.cost(version);
   session.account->here.filter_bytes -= cost.bytes;
@@ -275,6 +290,21 @@ int QuotaKeeper::charge_for_loading(const Session& session, Cost cost, Work meas
   Accounts& accounts = context_.tenants.accounts;
   if (accounts.has_several_in_use) load_pacer_.charge(session, work, accounts.shared_time, context_.clock.now);
   return share_of_turn(std::max(cost.work_to_load(), measured));
+}
+
+/// The filter may have been stored by a broker with another cost model, and its removal will refund what it costs here.
+void QuotaKeeper::on_borrowed_loaded(const Session& session, Cost cost, Cost& charged) {
+  const Cost covered{std::min(cost.bytes, charged.bytes), std::min(cost.work, charged.work)};
+  charged -= covered;
+  cost -= covered;
+  if (session.account) session.account->here += {.filter_bytes = cost.bytes, .filter_work = cost.work};
+}
+
+void QuotaKeeper::on_borrowing_ended(const Session& session, Cost charged) {
+  if (!session.account) return;
+  session.account->here.filter_bytes -= charged.bytes;
+  session.account->here.filter_work -= charged.work;
+  context_.tenants.accounts.has_unreported_usage = true;
 }
 
 /// The stored cost is that of the filters plus the session's share of summary entries. KeyCounts has now charged for

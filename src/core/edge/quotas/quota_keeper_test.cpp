@@ -8,7 +8,7 @@ namespace {
 using testing::IsEmpty;
 
 struct QuotaKeeperTest : DeliveryFixture {
-  Error charge(std::string_view selector, Version replaces = kNoVersion) {
+  Error charge(std::string_view selector, FilterVersion replaces = kNoVersion) {
     Change change;
     return quotas.charge(*session, change, compiled_for(&account, selector), replaces);
   }
@@ -29,14 +29,14 @@ TEST_F(QuotaKeeperTest, RefusesASubscriptionBeyondTheQuotaUntilOneIsRefunded) {
 }
 
 TEST_F(QuotaKeeperTest, ATenantBeyondItsQuotaMayStillModifyAFilterToACheaperOne) {
-  const Version version = add_filter(*session, 7, "x IN (1, 3, 5, 7)");
+  const FilterVersion version = add_filter(*session, 7, "x IN (1, 3, 5, 7)");
   account.tenant.quotas.most.filter_bytes = 1;
   EXPECT_EQ(charge("x IN (1, 3, 5, 7, 9, 11, 13)", version).code, Code::quota_exceeded);
   EXPECT_EQ(charge("x IN (1, 3)", version).code, Code::ok);
 }
 
 TEST_F(QuotaKeeperTest, UnconfirmedVersionsPileUpOnlyInRoomThatIsReserved) {
-  const Version steady = add_filter(*session, 7, "x = 1"), unconfirmed = add_filter(*session, 8, "x = 1");
+  const FilterVersion steady = add_filter(*session, 7, "x = 1"), unconfirmed = add_filter(*session, 8, "x = 1");
   dispatcher.filters().set_phase(unconfirmed, FilterTable::Phase::entering);
   account.tenant.quotas.most.filter_bytes = 1'000'000;
   context.tenants.accounts.needs_reservations = true;
@@ -50,7 +50,7 @@ TEST_F(QuotaKeeperTest, UnconfirmedVersionsPileUpOnlyInRoomThatIsReserved) {
 }
 
 TEST_F(QuotaKeeperTest, WhileTheBrokerIsShortUnconfirmedVersionsCountAsPendingAndDoNotWait) {
-  const Version unconfirmed = add_filter(*session, 8, "x = 1");
+  const FilterVersion unconfirmed = add_filter(*session, 8, "x = 1");
   dispatcher.filters().set_phase(unconfirmed, FilterTable::Phase::entering);
   account.tenant.quotas.most.filter_bytes = 1'000'000;
   context.tenants.accounts.needs_reservations = true;

@@ -1,1 +1,1 @@
-weir_library(edge_retention USES weir_edge_delivery)
+weir_library(edge_retention USES weir_edge_rounds TEST_USES weir_edge_progress)

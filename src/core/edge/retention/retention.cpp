@@ -33,12 +33,24 @@ std::uint64_t entries_between(const OffsetVector& cursor, const Offsets& edge) {
   return entries;
 }
 
+bool has_excuse_for_loading(const Session& session, Instant since) {
+  return (session.state == Session::State::joining && session.load_cause() != LoadCause::client) ||
+         session.account->reloading_until > since;
+}
+
 /// If the group is ever restored from a backup, this tells which events its sessions' filters are good for.
-void log_as_settled(SessionGroup& group, Offsets through) {
-  if (group.log().is_disk_nearly_full() || group.log().is_congested()) return;
+bool log_as_settled(SessionGroup& group, Offsets through) {
+  if (group.log().is_disk_nearly_full() || group.log().is_congested()) return false;
   const std::uint64_t start = group.session_table().history().latest_id();
   const OffsetVector logged = group.session_table().settled_through(start);
-  if (!logged || is_short_of(*logged, through)) group.write(SessionTable::Settled{start, std::move(through)});
+  if (logged && !is_short_of(*logged, through)) return false;
+  group.write(SessionTable::Settled{start, std::move(through)});
+  return true;
+}
+
+bool has_pending_changes(const SessionGroup& group, const SessionTable::Session& record) {
+  const Session* session = group.attached(record.number);
+  return session && !session->changes().pending.empty();
 }
 
 /// Limits how far a later process of a conflating session has to look ahead. A fence must have passed since we began to
@@ -73,15 +85,11 @@ void Retention::on_shortage(flow::Stream stream, const Shortage& shortage) {
 OffsetVector Retention::needed_from(const SessionGroup& group, const SessionTable::Session& record) {
   const Session* session = group.attached(record.number);
   // The stored filters are consulted only for a session that is not open, since reading them after each change is slow.
-  if (!session || session->state == Session::State::opening) return record.selectors.empty() ? nullptr : record.cursor;
+  if (!session || session->state == Session::State::opening) return record.is_owed_events() ? record.cursor : nullptr;
   // A session's first change batch holds the watermark back from when it opens. Otherwise the streams could be trimmed
   // beyond the offsets with which it is later saved.
   WEIR_CHECK(session->logged() || !session->batch_size() || session->changes().first_batch_at);
   return session->logged() ? record.cursor : session->changes().first_batch_at;
-}
-
-void Retention::note_unread(ConnectionId id) {
-  if (ClientConnection* connection = sessions_.find(id)) connection->unread_at.edit() = context_.clock.now;
 }
 
 void Retention::work() {
@@ -121,9 +129,29 @@ void Retention::continue_reviews() {
       group.flush();  // This brings the session table up to date.
       if (std::exchange(state.is_review_due, false)) begin_review(group, state);
       reviewed += continue_review(group, state, std::max(usual, group.session_table().sessions().size() / kMostSlices));
+      group.flush();
     }
     if (state.is_review_due || state.review) return context_.clock.wake_at(context_.clock.now + 1ms);
   }
+}
+
+bool Retention::settle_all() {
+  bool has_logged = false;
+  for (auto& [id, group] : sessions_.groups()) {
+    if (!group.is_accepting()) continue;
+    group.flush();  // This brings the session table up to date.
+    Offsets settled = *offsets_.current();
+    bool is_any_behind = false;
+    for (const auto& [number, record] : group.session_table().sessions()) {
+      const OffsetVector needed = needed_from(group, record);
+      if (!needed) continue;
+      if (has_pending_changes(group, record)) lower(settled, *needed);
+      is_any_behind |= is_short_of(*needed, settled);
+    }
+    if (is_any_behind) has_logged |= log_as_settled(group, std::move(settled));
+    group.flush();
+  }
+  return has_logged;
 }
 
 void Retention::begin_reviews(const OffsetVector& edge) {
@@ -271,9 +299,25 @@ void Retention::charge(SessionGroup& group, GroupState& state, const SessionTabl
   round.lag = round.unconfirmed ? history_.lag_of(*needed) : Duration{};
   session_state.needed = needed;
   if (is_served && round.unsent == 0) session_state.shed_for = {};
+  if (session) limit_excused_wait(*group.attached(number), round, limit, session_state);
   session_state.timer.add(round);
   WEIR_CHECK(round.was_at_fault || session_state.timer.proven() == Duration{});
   if (session_state.timer.proven() >= limit) sessions_.end_permanently(group, record, Code::session_expired);
+}
+
+/// A tenant can make its filters take as long to load as it likes, and its session holds the streams back meanwhile.
+/// A wait that counts ends the session at its limit. One that is excused must end there too, so the load then goes on
+/// at full speed. Neither the wait nor the excuse is given again until the stored offsets have caught up.
+void Retention::limit_excused_wait(Session& session, const FaultTimer::Round& round, Duration limit,
+                                   SessionState& session_state) {
+  if (session.state == Session::State::live && round.lag < limit) {
+    session_state.excused_load = {};
+    session.group->load_causes().on_caught_up(session.number());
+  }
+  if (session.state != Session::State::joining || !session.account) return;
+  if (!has_excuse_for_loading(session, context_.clock.now - round.length)) return;
+  session_state.excused_load += round.length;
+  session.is_load_overdue.edit() = session_state.excused_load >= limit;
 }
 
 /// Such a session can never be resumed, so no events are kept for it. A temporary one is left to its time limit, which
@@ -294,24 +338,29 @@ bool Retention::has_outlived_its_owner(const SessionTable::Session& record, Sess
 }
 
 bool Retention::is_waiting_for_client(const Session& session, Instant began) const {
-  if (session.changes().awaits_reader) return true;
+  if (session.state == Session::State::at_gap) return true;
   // No checkpoint passes a conflation queue. So long an interval is refused, unless the limit was lowered later.
   if (session.is_diverted() && session.options.conflate > time_limit_for(session.account, context_.settings))
     return true;
   const ClientConnection& connection = *session.connection;
-  // One burst can overfill any connection, so a backlog counts only if there has lately been one for most of the time.
   const ClientConnection::Backlog& backlog = connection.backlog();
-  if (backlog.backed_up_at >= began && backlog.unread_time > context_.settings[setting::watermark_interval] / 2)
-    return true;
+  // One burst can overfill any connection, so a backlog counts only if there has lately been one for most of the time.
+  const bool has_lasted = backlog.unread_time > context_.settings[setting::watermark_interval] / 2;
+  const bool was_backed_up = backlog.backed_up_at >= began;
+  // If its socket has room for the backlog, the client is waiting for an edge that is slow to write. So are the
+  // checkpoints and the rows of snapshots in that backlog.
+  if ((was_backed_up || has_lasted) && !backlog.is_client_full && network_.backlog(connection.id) > 0 &&
+      network_.is_writable(connection.id))
+    return false;
+  if (session.changes().awaits_reader || (was_backed_up && has_lasted)) return true;
   if (connection.checkpoints().unconfirmed.empty()) return false;
   // A replay stands still while a change batch is open, so a long run of batches, each confirmed a little late, also
   // counts as waiting for the client.
   const Duration input_delay = network_.input_delay(connection.id);
-  const bool is_being_read = connection.unread_at() < began && input_delay < context_.settings[setting::heartbeat];
+  const bool is_being_read = input_delay < context_.settings[setting::heartbeat];
   if (session.is_behind() && session.batch_size() && is_being_read) return true;
-  // While we were not reading the connection, its confirmation may have been waiting in it.
-  const Instant since = std::max(connection.checkpoints().unconfirmed.front().sent_at, connection.unread_at());
-  return context_.clock.now - input_delay - since >=
+  // Its confirmation may be waiting for its turn to be read.
+  return context_.clock.now - input_delay - connection.checkpoints().unconfirmed.front().sent_at >=
          context_.settings[setting::watermark_interval] + context_.settings[setting::heartbeat_timeout];
 }
 
@@ -322,12 +371,10 @@ bool Retention::is_waiting_for_client(const Session& session, Instant began) con
 bool Retention::is_waiting_for_its_share(const Session& session, Instant began, SessionState& session_state) const {
   const bool is_joining = session.state == Session::State::joining;
   const bool holds_back = is_joining || (session.batch_size() && (session.is_behind() || !session.logged()));
-  if (!session.account || !holds_back) return false;
-  if ((is_joining && session.load_cause() != LoadCause::client) || session.account->reloading_until > began)
-    return false;
-  const TimeMeter& limiter = session.account->loading;
-  if (limiter.allowed_at() <= began) return false;
-  session_state.rounds_waited += 1 / limiter.slowdown;
+  if (!session.account || !holds_back || has_excuse_for_loading(session, began)) return false;
+  const TimeAccount& time = session.account->time;
+  if (time.allowed_at() <= began) return false;
+  session_state.rounds_waited += 1 / time.slowdown();
   if (session_state.rounds_waited < 1) return false;
   session_state.rounds_waited -= 1;
   return true;
@@ -350,7 +397,7 @@ bool Retention::is_kept_out(const SessionTable::Session& record, SessionState& s
   if (is_suspect) session_state.suspect_for += round_length;
 
   const Account* const account = context_.tenants.accounts.owner_of(record.name);
-  if (account && account->is_in_quarantine()) return true;
+  if (account && (account->is_in_quarantine() || context_.tenants.awaits_confirmation(*account))) return true;
   const LoadShedder::Shed* shed = context_.tenants.shedder.find(tenant_of(account));
   const bool is_shed =
       shed && shed->cause == LoadShedder::Cause::memory && session_state.shed_for < kLongestExcuseForShedding;
@@ -368,7 +415,7 @@ bool Retention::make_room(SessionGroup& group, Review& review, const SessionTabl
   const OffsetVector cursor = needed_from(group, record);
   const Offsets& needed = *cursor;
   Session* session = group.attached(record.number);
-  const bool is_owed_nothing = session && record.selectors.empty() && !session->batch_size();
+  const bool is_owed_nothing = session && !record.is_owed_events() && !session->batch_size();
   std::optional<Risk> risk;
   for (const auto& [stream, report] : shortages_) {
     if (stream >= needed.size()) continue;
@@ -388,8 +435,7 @@ void Retention::hold_back_watermark(SessionGroup& group, GroupState& state, cons
   const OffsetVector needed = needed_from(group, record);
   if (!needed) return;
   earlier_times_.want(*needed);
-  if (const Session* session = group.attached(record.number); session && !session->changes().pending.empty())
-    lower(state.review->settled, *needed);
+  if (has_pending_changes(group, record)) lower(state.review->settled, *needed);
   const bool is_serving = !state.round.is_disrupted && state.served_for > Duration{};
   const auto session_state =
       is_serving && !shortages_.empty() ? state.sessions.find(record.number) : state.sessions.end();

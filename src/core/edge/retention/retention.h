@@ -1,11 +1,11 @@
 #pragma once
 
 #include "core/cluster/findings.h"
-#include "core/edge/delivery/live_offsets.h"
 #include "core/edge/opening/quarantine.h"
 #include "core/edge/retention/earlier_times.h"
 #include "core/edge/retention/fault_timer.h"
 #include "core/edge/retention/lag_history.h"
+#include "core/edge/rounds/live_offsets.h"
 #include "core/edge/sessions/session_registry.h"
 
 namespace weir {
@@ -29,12 +29,13 @@ class Retention {
 
   void on_shortage(flow::Stream stream, const Shortage& shortage);
   void forget(LogId group) { groups_.erase(group); }
-  /// The broker is not reading from the connection just now, so its sessions are not to blame for confirming late.
-  void note_unread(ConnectionId connection);
   /// Call it at every round of housekeeping. Every live batch so far must have been delivered.
   void work();
   /// Goes on with the reviews that work() has begun, since a large group's takes several turns. The same applies.
   void continue_reviews();
+  /// Logs at once what the next reviews would have settled, since the broker is stopping and may be backed up. The same
+  /// applies. Returns whether it logged anything.
+  bool settle_all();
 
   /// How long ago, roughly, the streams were where that cursor is.
   Duration lag_of(const OffsetVector& cursor) const {
@@ -56,6 +57,7 @@ class Retention {
     Duration suspect_for{};     ///< For how long it has been away while opening it would have put it in quarantine.
     Duration shed_for{};        ///< For how long its tenant has been unloaded for memory, since it last kept up.
     Duration ended_for{};       ///< For how long a temporary one has been only a tombstone.
+    Duration excused_load{};    ///< For how long it has been loaded with an excuse, since it last kept up.
     /// The part of a round for which it has waited for its tenant's share of time, and has not been charged yet.
     double rounds_waited = 0;
     /// The process that its name ends with, if any, and when the name was first read here.
@@ -108,6 +110,8 @@ class Retention {
   void finish_review(SessionGroup& group, GroupState& state);
   void end_round(SessionGroup& group, GroupState& state);
   void charge(SessionGroup& group, GroupState& state, const SessionTable::Session& record);
+  void limit_excused_wait(Session& session, const FaultTimer::Round& round, Duration limit,
+                          SessionState& session_state);
   bool has_outlived_its_entitlement(const SessionTable::Session& record) const;
   bool has_outlived_its_owner(const SessionTable::Session& record, SessionState& session_state);
   bool is_waiting_for_client(const Session& session, Instant began) const;

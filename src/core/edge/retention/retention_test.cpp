@@ -103,7 +103,7 @@ TEST_F(RetentionTest, DoesNotYetDeleteTheTemporarySessionsOfABrokerThatStaysDead
   context.cluster.membership.members.emplace_back().name = "a2";
   add_absent_session("~sub" + owner_suffix("a2", 1));
   run_for(60s);
-  EXPECTED_TO_FAIL(EXPECT_EQ(erased.size(), 1u));
+  EXPECTED_TO_FAIL(EXPECT_EQ(erased.size(), 1u), "Which is: 0");
 }
 
 TEST_F(RetentionTest, ANewEntitlementEndsAnAbsentSessionWithoutWaitingForItsClient) {
@@ -182,7 +182,7 @@ TEST_F(RetentionTest, TimeForWhichASessionWaitsForItsOwnTenantsShareIsCharged) {
   session->set_state(Session::State::joining);
   run_for(60s);
   EXPECT_EQ(fate_of("acme/desk"), Code::ok) << "the broker is merely slow";
-  account.loading.charge(1h, context.clock.now);
+  account.time.charge(1h, context.clock.now);
   run_for(30s);
   EXPECT_EQ(fate_of("acme/desk"), Code::session_expired);
 }
@@ -209,10 +209,10 @@ TEST_F(RetentionTest, ASessionThatWouldLoadWithinItsLimitAtAQuietBrokerOutlastsI
   group->write_offsets(*session, offsets.current());
   session->set_state(Session::State::joining);
   for (int rival = 0; rival < 30; ++rival)
-    accounts.shared_time.charge(accounts[std::to_string(rival)], &Account::loading, 1s, context.clock.now);
-  accounts.shared_time.charge(account, &Account::loading, 1s, context.clock.now);
-  ASSERT_GT(account.loading.allowed_at(), context.clock.now + 60s);
-  run_for(account.loading.allowed_at() - context.clock.now);
+    accounts.shared_time.charge(accounts[std::to_string(rival)].time, 1s, context.clock.now);
+  accounts.shared_time.charge(account.time, 1s, context.clock.now);
+  ASSERT_GT(account.time.allowed_at(), context.clock.now + 60s);
+  run_for(account.time.allowed_at() - context.clock.now);
   EXPECT_EQ(fate_of("acme/desk"), Code::ok);
 }
 
@@ -225,9 +225,9 @@ TEST_F(RetentionTest, TimeForWhichASessionWaitsBecauseOtherTenantsAreBusyIsCharg
   group->write_offsets(*session, offsets.current());
   session->set_state(Session::State::joining);
   for (int rival = 0; rival < 30; ++rival)
-    accounts.shared_time.charge(accounts[std::to_string(rival)], &Account::loading, 1s, context.clock.now);
-  accounts.shared_time.charge(account, &Account::loading, 10s, context.clock.now);
-  ASSERT_GT(account.loading.allowed_at(), context.clock.now + 150s) << "it has a quarter of its usual share";
+    accounts.shared_time.charge(accounts[std::to_string(rival)].time, 1s, context.clock.now);
+  accounts.shared_time.charge(account.time, 10s, context.clock.now);
+  ASSERT_GT(account.time.allowed_at(), context.clock.now + 150s) << "it has a quarter of its usual share";
   run_for(60s);
   EXPECT_EQ(fate_of("acme/desk"), Code::ok);
   run_for(20s);
@@ -243,10 +243,10 @@ TEST_F(RetentionTest, BusyTenantsStillStretchEachOthersTimeLimits) {
   group->write_offsets(*session, offsets.current());
   session->set_state(Session::State::joining);
   for (int rival = 0; rival < 30; ++rival)
-    accounts.shared_time.charge(accounts[std::to_string(rival)], &Account::loading, 1s, context.clock.now);
-  accounts.shared_time.charge(account, &Account::loading, 10s, context.clock.now);
+    accounts.shared_time.charge(accounts[std::to_string(rival)].time, 1s, context.clock.now);
+  accounts.shared_time.charge(account.time, 10s, context.clock.now);
   run_for(30s);
-  EXPECTED_TO_FAIL(EXPECT_EQ(fate_of("acme/desk"), Code::session_expired));
+  EXPECTED_TO_FAIL(EXPECT_EQ(fate_of("acme/desk"), Code::session_expired), "<00>");
 }
 
 TEST_F(RetentionTest, ASessionIsNotBlamedWhileItsTenantIsInQuarantine) {
@@ -290,6 +290,28 @@ TEST_F(RetentionTest, ASessionIsNotBlamedWhileItsConfirmationMayBeWaitingToBeRea
   EXPECT_EQ(fate_of("present"), Code::session_expired);
 }
 
+TEST_F(RetentionTest, ASessionIsNotBlamedWhileItsCheckpointOrSnapshotWaitsForTheEdgeToWrite) {
+  context.settings[setting::session_limit] = 10s;
+  const SessionRef session = add_session("present");
+  group->write(SessionTable::FilterPut{session->number(), 7, "x = 0"});
+  group->write_offsets(*session, offsets.current());
+  add_filter(*session, 7, "x = 0");
+  save();
+  run_for(1s);
+  as_owner(session->connection->checkpoints).unconfirmed.emplace_back().sent_at = context.clock.now;
+  as_owner(session->connection->backlog).unread_time = context.settings[setting::watermark_interval];
+  clients.unread[kClient] = 1000;
+  clients.have_sockets_room = true;
+  for (const bool awaits_reader : {false, true}) {
+    as_owner(session->changes).awaits_reader = awaits_reader;
+    run_for(30s);
+    ASSERT_EQ(fate_of("present"), Code::ok);
+  }
+  clients.have_sockets_room = false;
+  run_for(30s);
+  EXPECT_EQ(fate_of("present"), Code::session_expired);
+}
+
 TEST_F(RetentionTest, ALoadThatTheClientHasNotCausedIsNeverCharged) {
   context.settings[setting::session_limit] = 15s;
   Account& account = context.tenants.accounts["acme"];
@@ -297,7 +319,7 @@ TEST_F(RetentionTest, ALoadThatTheClientHasNotCausedIsNeverCharged) {
   group->write(SessionTable::FilterPut{session->number(), 7, "x > 0"});
   group->write_offsets(*session, offsets.current());
   session->set_state(Session::State::joining);
-  account.loading.charge(1h, context.clock.now);
+  account.time.charge(1h, context.clock.now);
   for (const LoadCause cause : {LoadCause::cluster, LoadCause::lost_connection}) {
     as_owner(session->load_cause) = cause;
     run_for(60s);

@@ -3,13 +3,13 @@
 #include <memory>
 
 #include "core/edge/sessions/compiled_filter.h"
-#include "protocol/client_messages.h"
+#include "protocol/client/changes.h"
 
 namespace weir {
 
 /// One version of one subscription's filter, as the FilterTable numbers them.
-using Version = std::uint32_t;
-inline constexpr Version kNoVersion = ~0u;
+using FilterVersion = std::uint32_t;
+inline constexpr FilterVersion kNoVersion = ~0u;
 
 /// A change on its way from the client's request to its acknowledgement. Only the broker's thread touches it. Each step
 /// finds it out of the cache, so it is kept to two lines.
@@ -32,8 +32,7 @@ struct alignas(64) Change {
   std::uint64_t fence = 0;
 
   // These are known once it has been admitted.
-  std::uint64_t index_ticket = 0;  ///< It must also wait for this. See IndexUpdater.
-  Version adds = kNoVersion, replaces = kNoVersion;
+  FilterVersion adds = kNoVersion, replaces = kNoVersion;
   Cost cost_growth;  ///< What it adds to the cost in the session's record. A fall wraps around.
 
   void refuse(Error why) { refusal = std::make_unique<const Error>(std::move(why)); }

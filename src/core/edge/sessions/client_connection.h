@@ -9,7 +9,6 @@ namespace weir {
 
 class Backlogs;
 class PositionSender;
-class Retention;
 class SessionRegistry;
 
 /// What the client's confirmation of a checkpoint will prove about one session.
@@ -46,6 +45,7 @@ struct alignas(64) ClientConnection {
     Duration unread_time{};
     Instant seen_at;
     bool was_seen_empty = true;
+    bool is_client_full = false;  ///< See wire::Confirm::is_full.
     std::chrono::duration<float> since_empty{};
   };
 
@@ -73,14 +73,12 @@ struct alignas(64) ClientConnection {
   OwnedBy<DeliveryWriter, Output> output;
   OwnedBy<Backlogs, Backlog> backlog;
 
-  const std::uint32_t slot;  ///< A small number that no other connection has while this one exists.
-  bool wants_sources = false, takes_positions = false, takes_long_positions = false;  ///< See wire::Open.
+  const std::uint32_t slot;    ///< A small number that no other connection has while this one exists.
+  bool wants_sources = false;  ///< See wire::Open.
   OwnedBy<PositionSender, std::uint32_t> bytes_at_position;  ///< What `bytes_since_routine` was at the last Position.
   OwnedBy<PositionSender, Instant> next_position;            ///< From then on any delivery is worth a Position.
   OwnedBy<SessionRegistry, boost::container::flat_map<wire::Channel, SessionRef>> sessions;
   OwnedBy<Checkpoints, CheckpointQueue> checkpoints;
-  /// When the broker was last seen not to be reading from the connection.
-  OwnedBy<Retention, Instant> unread_at{Instant::min()};
   /// When a round last had no room for all of its events.
   OwnedBy<DeliveryWriter, Instant> cut_short_at{Instant::min()};
 };

@@ -64,7 +64,7 @@ bool ConflationQueue::read_key(const Update& update) {
 void ConflationQueue::drop_obsolete(const Update& later, Places& of_key) {
   std::erase_if(of_key, [&](std::list<Update>::iterator earlier) {
     if (!has_key(*earlier, key_) || is_end_of_another_key(*earlier, later) || !supersede(*earlier, later)) return false;
-    earlier->is_spared = later.reports_spared && wire::series_of(earlier->number) != wire::series_of(later.number);
+    earlier->is_spared = wire::series_of(earlier->number) != wire::series_of(later.number);
     if (earlier->is_spared) return true;
     bytes_ -= bytes_of_update(*earlier);
     updates_.erase(earlier);

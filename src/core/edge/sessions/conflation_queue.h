@@ -5,7 +5,7 @@
 #include <set>
 
 #include "base/keyed_hash.h"
-#include "protocol/client_messages.h"
+#include "protocol/client/frames.h"
 
 namespace weir {
 
@@ -17,7 +17,6 @@ struct Update {
   std::string event;                      ///< For a leave, the value that was replaced.
   std::vector<wire::SubscriptionId> ids;  ///< Ascending.
   std::uint32_t stream = 0;               ///< It is known only for an update that a replay has brought.
-  bool reports_spared = false;            ///< An update of another series that it replaces stays, as `is_spared`.
   /// Only its ID is sent. A bookmark has a mark for each series, so that of its replacement would not cover it.
   bool is_spared = false;
 };

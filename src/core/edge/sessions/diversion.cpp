@@ -41,11 +41,10 @@ void Diversion::read_ids(Reader& in, Ids& ids) {
   for (wire::SubscriptionId& id : ids) decode(in, id);
 }
 
-void Diversion::set_leaves(wire::SubscriptionId id, bool are_wanted) {
-  if (are_wanted)
-    wanting_leaves_.insert(id);
-  else
-    wanting_leaves_.erase(id);
+void Diversion::prefetch_for_leave(Bytes recipient) const {
+  Reader in(recipient);
+  in.varint();
+  if (in.varint() > 0) wanting_leaves_.prefetch(unzigzag(in.varint()));
 }
 
 void Diversion::skip_what_was_handled(Bytes bookmark) {
@@ -113,7 +112,7 @@ bool Diversion::is_wanted(wire::Source source, std::uint64_t number, Ids& ids) {
   if (source.kind() == wire::Source::Kind::replaced) {
     const bool has_new_value = last_value_.number == number && std::ranges::equal(last_value_.publisher, publisher);
     const auto is_not_told = [&](wire::SubscriptionId id) {
-      return (has_new_value && std::ranges::binary_search(last_value_.ids, id)) || !wanting_leaves_.contains(id);
+      return (has_new_value && std::ranges::binary_search(last_value_.ids, id)) || !wanting_leaves_.get(id);
     };
     ids.erase(std::remove_if(ids.begin(), ids.end(), is_not_told), ids.end());
     return !ids.empty();
@@ -132,7 +131,7 @@ bool Diversion::passes(const wire::SplitPublication& event, Bytes recipient, Key
   Ids ids;
   read_ids(in, ids);
   const wire::Source source(event.publisher);
-  if (!is_wanted(source, event.number, ids) || was_handled(source, event.number)) return false;
+  if (!is_wanted(source, event.number, ids)) return false;
   if (source.kind() != wire::Source::Kind::replaced) return true;
   wire::write(out, wire::Left{channel_, event.publisher, event.number, keys.of(event), {ids.begin(), ids.end()}});
   return false;
@@ -142,10 +141,9 @@ bool Diversion::passes(const wire::SplitPublication& event, Bytes recipient, Key
 void Diversion::take(const wire::DeltaDecoder& event, Ids& ids, Bytes frames, Buffer& out) {
   const wire::Source source(event.publisher);
   const bool is_leave = source.kind() == wire::Source::Kind::replaced;
-  if (!is_wanted(source, event.number, ids) || (conflate_ == 0s && was_handled(source, event.number))) return;
+  if (!is_wanted(source, event.number, ids)) return;
   if (conflate_ == 0s && !is_leave) return out.append(frames);
-  Update update{is_leave,       std::string(event.publisher), event.number, {}, {ids.begin(), ids.end()}, stream_,
-                reports_spared_};
+  Update update{is_leave, std::string(event.publisher), event.number, {}, {ids.begin(), ids.end()}, stream_};
   update.event.reserve(event.shape.size() + event.values.size());
   update.event.append(event.shape).append(event.values);
   if (conflate_ == 0s) return write(update, out);
@@ -192,8 +190,8 @@ void Diversion::flush(Buffer& out, Instant now, OffsetVector reached, const std:
 }
 
 /// Each such flush puts off the next timed one, so these may be the only offsets that a busy session ever gets.
-void Diversion::note_early_flush() {
-  has_flushed_early_ = true;
+void Diversion::note_early_flush(bool is_exact) {
+  has_flushed_early_ = !is_exact;
   if (!is_waiting()) flushed_ = taken_;
 }
 
@@ -232,7 +230,10 @@ bool Diversion::may_be_outdated_at(const Offsets& reached) const {
          });
 }
 
-void Diversion::look_ahead(OffsetVector reached) { looking_from_ = std::move(reached); }
+void Diversion::look_ahead(OffsetVector reached, bool is_exact) {
+  looking_from_ = std::move(reached);
+  is_look_exact_ = is_exact;
+}
 
 void Diversion::give_back(std::vector<bool> streams) {
   streams.flip();

@@ -1,14 +1,15 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
-#include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
 
 #include "base/keyed_hash.h"
+#include "base/probed_map.h"
 #include "base/time.h"
 #include "core/edge/sessions/conflation_queue.h"
 #include "core/edge/sessions/offset_vector.h"
 #include "core/tenant/memory_reservation.h"
+#include "protocol/client/deliveries.h"
 #include "protocol/delta_encoding.h"
 #include "protocol/source.h"
 
@@ -39,20 +40,17 @@ class KeyOfLeave {
 class Diversion {
  public:
   /// `conflate` is zero if the session does not. What is queued is added to `tenants_bytes`.
-  Diversion(wire::Channel channel, Duration conflate, std::uint64_t& tenants_bytes)
-      : channel_(channel), conflate_(conflate), tenants_bytes_(tenants_bytes) {}
+  /// It keeps `census` only so that whoever gave it can tell how many there are.
+  Diversion(wire::Channel channel, Duration conflate, std::uint64_t& tenants_bytes, std::shared_ptr<void> census = {})
+      : channel_(channel), conflate_(conflate), tenants_bytes_(tenants_bytes), census_(std::move(census)) {}
 
-  /// The client is to be told of the updates that it is spared and its bookmark would not cover. See wire::Left.
-  void report_spared() { reports_spared_ = true; }
-  void set_leaves(wire::SubscriptionId id, bool are_wanted);
-  /// Drops the events and leaves that the bookmark covers. Only one slice of it is read here. The session must be sent
-  /// nothing until read_slice_of_bookmark() has read the rest.
+  void set_leaves(wire::SubscriptionId id, bool are_wanted) { wanting_leaves_.set(id, are_wanted); }
+  /// For a session that conflates: drops the events and leaves that the bookmark covers. Only one slice of it is read
+  /// here. The session must be sent nothing until read_slice_of_bookmark() has read the rest.
   void skip_what_was_handled(Bytes bookmark);
   bool has_bookmark_to_read() const { return !unread_bookmark_.empty(); }
   void read_slice_of_bookmark();
-  bool is_needed() const {
-    return conflate_ > 0s || !wanting_leaves_.empty() || !handled_.empty() || has_bookmark_to_read();
-  }
+  bool is_needed() const { return conflate_ > 0s || !wanting_leaves_.empty(); }
 
   /// Takes frames of deliveries, each with one event for this session alone. Writes what need not be queued.
   /// `stream` is that of the events, and matters only while it is waiting.
@@ -62,6 +60,11 @@ class Diversion {
   /// Takes one event of a session that does not conflate, with the session's part of a delivery. Returns true if that
   /// is to be sent as it is. Otherwise it writes the leave that it makes, if any.
   bool passes(const wire::SplitPublication& event, Bytes recipient, KeyOfLeave& keys, Buffer& out);
+  /// These fetch what that needs. The second is for a leave, and reads what the first has fetched.
+  void prefetch() const {
+    prefetch_to_write(this, reinterpret_cast<const char*>(&wanting_leaves_ + 1) - reinterpret_cast<const char*>(this));
+  }
+  void prefetch_for_leave(Bytes recipient) const;
 
   std::size_t queued_bytes() const { return queue_.bytes(); }
   /// When what is queued may be sent.
@@ -84,14 +87,16 @@ class Diversion {
   void note_opened_by(std::size_t stream, Offset offset) { opened_at_[stream] = std::min(opened_at_[stream], offset); }
   std::vector<bool> streams_waiting_at(const Offsets& reached) const;
   void end_waiting() { opened_at_ = {}; }
-  /// Its full queue has just been sent, perhaps in the middle of an entry.
-  void note_early_flush();
+  /// Its full queue has just been sent. Unless that `is_exact`, it may have been in the middle of an entry.
+  void note_early_flush(bool is_exact);
   /// Whether the client may have events beyond the offsets that lie before the queue.
   bool may_be_ahead_of_queue() const { return has_flushed_early_; }
 
   /// Whether an earlier process may have had a later value than one that is queued.
   bool may_be_outdated_at(const Offsets& reached) const;
-  void look_ahead(OffsetVector reached);
+  /// If it `is_exact`, nothing beyond `reached` has been sent or is queued.
+  void look_ahead(OffsetVector reached, bool is_exact);
+  bool is_looking_exactly() const { return looking_from_ && is_look_exact_; }
   /// Where the replay must go back to. Null unless it is looking ahead.
   const OffsetVector& looking_from() const { return looking_from_; }
   OffsetVector end_looking() { return std::exchange(looking_from_, nullptr); }
@@ -102,6 +107,8 @@ class Diversion {
 
   /// The offsets for a routine checkpoint, which must not pass a queued event. Null if there are no new ones.
   OffsetVector take_confirmable(OffsetVector reached);
+
+  bool awaits_end_of_entries = false;  ///< See DeliveryWriter::on_entries_replayed().
 
  private:
   using Ids = boost::container::small_vector<wire::SubscriptionId, 4>;
@@ -118,15 +125,16 @@ class Diversion {
 
   const wire::Channel channel_;
   const Duration conflate_;
-  bool reports_spared_ = false, has_flushed_early_ = false;
+  bool has_flushed_early_ = false, is_look_exact_ = false;
   struct {
     std::uint64_t number = 0;
     Ids ids;
     boost::container::small_vector<char, 32> publisher;
   } last_value_;  ///< Every delivery writes it, so it lies within this object.
-  boost::unordered_flat_set<wire::SubscriptionId, KeyedHash> wanting_leaves_;
+  ProbedMap<wire::SubscriptionId, KeyedHash, false> wanting_leaves_;
 
   std::uint64_t& tenants_bytes_;
+  const std::shared_ptr<void> census_;
   std::uint32_t stream_ = 0;
   ConflationQueue queue_;
   MemoryReservation reservation_;

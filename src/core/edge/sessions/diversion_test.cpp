@@ -3,31 +3,39 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "protocol/client_messages.h"
-
 namespace weir {
 namespace {
 
 using Kind = wire::Source::Kind;
 
 struct DiversionTest : testing::Test {
+  void take(Bytes publisher, std::uint64_t number, Kind kind) {
+    std::string source;
+    wire::Source::write(source, publisher, 1, kind, kind == Kind::unkeyed ? Bytes() : Bytes("\0", 1));
+    Event event;
+    event.set("key", 1);
+    Buffer frame, out;
+    const std::size_t start = wire::begin_frame(frame, wire::ClientType::deliveries);
+    wire::DeltaEncoder::write_alone(frame, {source, number, event.bytes()});
+    frame.append_varint(1);
+    encode(frame, std::vector<wire::SubscriptionId>{7});
+    frame.append_varint(0);
+    wire::end_frame(frame, start, wire::ClientType::deliveries);
+    diversion.take(frame.view(), 0, out);
+  }
+  std::string flush() {
+    Buffer out;
+    diversion.flush(out, {}, nullptr);
+    return std::string(out.view());
+  }
   /// Whether the event is sent to subscription 7, or its leave is.
   bool sends(Bytes publisher, std::uint64_t number, Kind kind = Kind::unkeyed) {
-    std::string source;
-    Buffer recipient, leave;
-    recipient.append_varint(1);
-    encode(recipient, std::vector<wire::SubscriptionId>{7});
-    const Event event;
-    wire::SplitPublication publication;
-    publication.publisher = wire::Source::write(source, publisher, 1, kind);
-    publication.number = number;
-    publication.shape = event.bytes();
-    return diversion.passes(publication, recipient.view(), keys, leave) || !leave.empty();
+    take(publisher, number, kind);
+    return !flush().empty();
   }
 
   std::uint64_t tenants_bytes = 0;
-  KeyOfLeave keys;
-  Diversion diversion{1, {}, tenants_bytes};
+  Diversion diversion{1, 1s, tenants_bytes};
 };
 
 TEST_F(DiversionTest, SkipsExactlyWhatABookmarkCovers) {
@@ -42,24 +50,13 @@ TEST_F(DiversionTest, SkipsExactlyWhatABookmarkCovers) {
 
 TEST_F(DiversionTest, AValueThatWasHandledStillReplacesOneOfAnOlderSeries) {
   constexpr std::uint64_t kOfALaterSeries = std::uint64_t{1} << wire::kBitsWithinSeries | 1;
-  Diversion conflating(1, 1s, tenants_bytes);
-  conflating.skip_what_was_handled(fmt::format("p:{}\n", kOfALaterSeries));
-  Event event;
-  event.set("key", 1);
+  diversion.skip_what_was_handled(fmt::format("p:{}\n", kOfALaterSeries));
+  take("p", 1, Kind::value);
+  take("p", kOfALaterSeries, Kind::value);
   std::string source;
-  wire::Source::write(source, "p", 1, Kind::value, Bytes("\0", 1));
-  Buffer out;
-  for (const std::uint64_t number : {std::uint64_t{1}, kOfALaterSeries}) {
-    Buffer frame;
-    const std::size_t start = wire::begin_frame(frame, wire::ClientType::deliveries);
-    wire::DeltaEncoder::write_alone(frame, {source, number, event.bytes()});
-    frame.append_varint(1);
-    encode(frame, std::vector<wire::SubscriptionId>{7});
-    frame.append_varint(0);
-    wire::end_frame(frame, start, wire::ClientType::deliveries);
-    conflating.take(frame.view(), 0, out);
-    EXPECT_EQ(conflating.queued_bytes() > 0, number == 1);
-  }
+  Buffer only_its_id;
+  wire::write(only_its_id, wire::Left{1, wire::Source::write(source, "p", 1, Kind::value, Bytes("\0", 1)), 1});
+  EXPECT_EQ(flush(), only_its_id.view());
 }
 
 TEST_F(DiversionTest, ReadsALongBookmarkInSlices) {

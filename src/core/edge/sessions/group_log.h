@@ -20,6 +20,7 @@ class GroupLog {
   // These are as in Replica.
   virtual Bytes receipt() const { return {}; }
   virtual std::optional<LogPosition> read_receipt(Bytes) const { return std::nullopt; }
+  virtual bool is_of_another_branch(Bytes /*receipt*/) const { return false; }
   virtual void note_predecessors_fenced() const {}
   virtual bool can_append() const = 0;
   virtual bool is_stuck_without_backup() const = 0;
@@ -49,6 +50,7 @@ class ReplicatedGroupLog final : public GroupLog {
   Offset saved() const override { return replica_.local_log().saved(); }
   Bytes receipt() const override { return replica_.receipt(); }
   std::optional<LogPosition> read_receipt(Bytes receipt) const override { return replica_.read_receipt(receipt); }
+  bool is_of_another_branch(Bytes receipt) const override { return replica_.is_of_another_branch(receipt); }
   void note_predecessors_fenced() const override { replica_.note_predecessors_fenced(); }
   bool can_append() const override { return replica_.can_append(); }
   bool is_stuck_without_backup() const override { return replica_.is_stuck_without_backup(); }

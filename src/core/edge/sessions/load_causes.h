@@ -14,8 +14,8 @@ enum class LoadCause : std::uint8_t {
 };
 
 /// Remembers enough of each session's last stay with one primary to tell the cause of its next load. A SessionGroup
-/// owns it. An excuse lasts until the session has caught up, but for only a few loads, so that a client cannot hold the
-/// streams back for ever by reconnecting.
+/// owns it. An excuse lasts until the session's stored offsets have caught up, but for only a few loads, so that a
+/// client cannot hold the streams back for ever by reconnecting. Retention bounds how long those loads may wait.
 class LoadCauses {
  public:
   LoadCause on_load(SessionTable::Number number, std::uint64_t tenant_revision) {

@@ -7,6 +7,9 @@ namespace weir::metric {
 inline const Counter events_pulled({"events_pulled", "Events that arrived at this edge."});
 inline const Counter events_wanted({"events_wanted", "Events that arrived at this edge and matched a filter."});
 inline const Counter events_replayed({"events_replayed", "Events matched again for sessions that were behind."});
+inline const Counter checks({"checks",
+                             "Times that the index could not rule a filter out, and checked it against an event."});
+inline const Counter matches({"matches", "Times that a filter accepted an event."});
 inline const Counter positions_used(
     {"positions_used", "Sessions that resumed from their client's position, beyond their logged offsets."});
 inline const Counter deliveries({"deliveries", "Events handed to a session."});

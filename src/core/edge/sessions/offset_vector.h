@@ -25,7 +25,8 @@ inline void prefetch_references(const OffsetVector& offsets) {
 /// Stands in a session's offsets for a stream that has lost events which the session may have been owed. It is beyond
 /// every event, so the session is sent nothing from after the gap. It is never logged, but older records may have it.
 inline constexpr Offset kStoppedAtGap = std::numeric_limits<Offset>::max();
-/// The same for a stream that has lost nothing, but whose next events may fall under a change that has been lost.
+/// The same for a stream that has lost nothing, but whose next events may fall under a change that has been lost, or
+/// follow events that another stream has lost.
 inline constexpr Offset kStoppedInDoubt = kStoppedAtGap - 1;
 
 inline bool is_stop(Offset offset) { return offset >= kStoppedInDoubt; }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/client_messages.h"
+#include "protocol/client/frames.h"
 
 namespace weir {
 
@@ -13,6 +13,12 @@ struct alignas(16) Route {
   std::uint32_t connection : 31 = 0;  ///< ClientConnection::slot
   bool is_direct : 1 = false;         ///< A copy of Session::is_direct().
   wire::Channel channel = 0;
+};
+
+/// The AddressTable's part of a Session.
+struct Addressing {
+  Route* route = nullptr;  ///< It has one while it has `versions` that are not retired.
+  std::uint32_t number = 0, versions = 0;
 };
 
 }  // namespace weir

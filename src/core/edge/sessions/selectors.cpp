@@ -164,6 +164,12 @@ std::size_t Selectors::size() const {
   return count;
 }
 
+bool Selectors::empty() const {
+  for (const Block& block : blocks_)
+    if (block.count > block.removals) return false;
+  return size() == 0;
+}
+
 std::size_t Selectors::bytes_held() const {
   std::size_t bytes = blocks_.capacity() * sizeof(Block);
   for (const Block& block : blocks_) bytes += block.capacity;

@@ -7,7 +7,7 @@
 #include <span>
 
 #include "base/prefetch.h"
-#include "protocol/client_messages.h"
+#include "protocol/client/frames.h"
 
 namespace weir {
 
@@ -65,7 +65,8 @@ class Selectors {
   std::size_t bytes_held() const;
   /// Drops the text of filters that have been removed or replaced.
   void release_spare() { compact(); }
-  bool empty() const { return size() == 0; }
+  /// It is asked at every change, so it rewrites no block unless every subscription may have been removed.
+  bool empty() const;
   /// Takes time in proportion to size().
   std::optional<Bytes> find(wire::SubscriptionId id) const;
   Iterator begin() const { return Iterator(compact()); }

@@ -49,6 +49,7 @@ TEST(Selectors, ReadAsAMapWouldWheneverTheyAreRead) {
         selectors.remove(id), expected.erase(id);
       else
         selectors.put(id, expected[id] = std::string(random() % 200, 'a' + step % 26));
+      ASSERT_EQ(selectors.empty(), expected.empty());
       if (step % changes_between_reads) continue;
       std::vector<std::pair<const wire::SubscriptionId, std::string>> read;
       for (const auto& [held, selector] : selectors) read.emplace_back(held, selector);
@@ -78,6 +79,17 @@ TEST(Selectors, SoDoThoseOfASessionThatNeedsManyBlocks) {
     ASSERT_TRUE(std::ranges::equal(read, expected));
     ASSERT_EQ(selectors.size(), expected.size());
   }
+}
+
+TEST(Selectors, SayWhetherTheyAreEmptyWithoutRewritingTheirText) {
+  Selectors selectors;
+  for (int id = 0; id < 100; ++id) selectors.put(id, "old");
+  const Bytes first = selectors.begin()->selector;
+  selectors.put(0, "new");
+  EXPECT_FALSE(selectors.empty());
+  EXPECT_EQ(first, "old");  // A rewrite would have put the new text in its place.
+  for (int id = 0; id < 100; ++id) selectors.remove(id);
+  EXPECT_TRUE(selectors.empty());
 }
 
 /// A tenant's share for records counts this memory, so one that has filled its share must be able to make room.

@@ -13,15 +13,25 @@ SessionGroup::SessionGroup(std::unique_ptr<GroupLog> log, OnChangeBatchesSaved o
       session_table_(log_->session_table()),
       on_change_batches_saved_(std::move(on_change_batches_saved)) {}
 
-void SessionGroup::write_offsets(Session& session, const OffsetVector& offsets, Bytes bookmark) {
-  WEIR_CHECK(offsets && session.number() != 0 && session.group == this);
+void SessionGroup::write_offsets(SessionTable::Number number, const OffsetVector& offsets, Bytes bookmark) {
   if (last_offsets_ != offsets) {
     last_offsets_ = offsets;
     write(SessionTable::CurrentOffsets{*offsets});
   }
-  write(SessionTable::OffsetsReached{session.number(), bookmark});
+  write(SessionTable::OffsetsReached{number, bookmark});
+}
+
+void SessionGroup::write_offsets(Session& session, const OffsetVector& offsets, Bytes bookmark) {
+  WEIR_CHECK(offsets && session.number() != 0 && session.group == this);
+  write_offsets(session.number(), offsets, bookmark);
   session.logged.edit() = offsets;
   if (session.unlogged()) session.unlogged.edit() = nullptr;
+}
+
+void SessionGroup::write_progress(Session& session, const OffsetVector& offsets) {
+  const bool had_news = has_news_;
+  write_offsets(session, offsets);
+  has_news_ = had_news;
 }
 
 void SessionGroup::write_cost(Session& session, Cost cost) {
@@ -48,6 +58,7 @@ void SessionGroup::end_entry() {
   };
   log_->append(entry_.view(), std::move(on_saved));
   entry_.clear();
+  has_news_ = false;
   change_batches_.reserve(2 * batches);
   last_offsets_ = nullptr;
 }
@@ -69,7 +80,7 @@ void SessionGroup::restore(Session& session) {
   session.logged_cost.edit() = record.cost;
   // A session without filters is owed nothing, and the streams may have been trimmed beyond its stored offsets. It
   // therefore starts as a new one does.
-  if (!record.selectors.empty()) session.logged.edit() = record.cursor;
+  if (record.is_owed_events()) session.logged.edit() = record.cursor;
 }
 
 void SessionGroup::detach(Session& session) {

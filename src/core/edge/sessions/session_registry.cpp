@@ -1,5 +1,7 @@
 #include "core/edge/sessions/session_registry.h"
 
+#include <fmt/format.h>
+
 #include "base/check.h"
 
 namespace weir {
@@ -11,7 +13,7 @@ Error end_reason(Code code) {
     case Code::session_expired:
       return {code,
               "the session was away or behind for longer than its time limit, or than the disks had room for, "
-              "and has missed events; delete it to start afresh"};
+              "and may have missed events; delete it to start afresh"};
     case Code::data_lost:
       return {code, "both copies of a log that the session needs were lost; delete it to start afresh"};
     case Code::entitlement_changed:
@@ -29,24 +31,51 @@ Error end_reason(Code code) {
   }
 }
 
+namespace {
+
+constexpr std::string_view kHowToAccept =
+    "open it with accept_gap (weir sub --accept-gap [FILTER...], or accept-gap:true in STOMP). Filters that are given "
+    "with that replace the stored ones from the gap on";
+
 Error gap_reason(const Offsets& sent) {
   std::string streams;
   for (std::size_t stream = 0; stream < sent.size(); ++stream)
     if (sent[stream] == kStoppedAtGap)
       streams += (streams.empty() ? ", all from the publishers of stream-" : ", stream-") + std::to_string(stream);
   return {Code::data_lost,
-          "both copies of some events that the session may have been owed were lost" + streams +
-              "; to go on after them with the same filters, open it with accept_gap (weir sub "
-              "--accept-gap, or accept-gap:true in STOMP); after a restore it may lack changes to them, so check them"};
+          fmt::format("both copies of some events that the session may have been owed were lost{}; after a restore it "
+                      "may lack others too, and changes to its filters. To go on, {}",
+                      streams, kHowToAccept)};
 }
 
 Error doubt_reason() {
+  return {Code::data_lost,
+          fmt::format("saved entries have been lost, so the session may lack some events, and some changes to its "
+                      "filters. To go on, {}",
+                      kHowToAccept)};
+}
+
+Error filters_needed_reason(std::string_view cause) {
   return {
       Code::data_lost,
-      "saved entries have been lost, so the session may lack some changes to its filters, and after a restore some "
-      "events; to go on "
-      "with the filters that it has, open it with accept_gap (weir sub --accept-gap, or accept-gap:true in STOMP), and "
-      "check them"};
+      fmt::format("saved entries have been lost, so the session may lack some events. Its stored filters cannot be "
+                  "kept, because {}. To go on, open it with accept_gap and give all its filters with that (weir sub "
+                  "--accept-gap FILTER..., gap_filters in the libraries, or accept-gap:true in STOMP)",
+                  cause)};
+}
+
+}  // namespace
+
+bool needs_filters(const SessionTable& table, const SessionTable::Session& record) {
+  return record.needs_filters || table.history().voids_filters_since(record.sure_since);
+}
+
+Error stop_reason(const SessionTable& table, const SessionTable::Session& record, bool lacks_changes,
+                  const Offsets& sent) {
+  if (record.needs_filters) return filters_needed_reason("an acknowledged change to them was lost, or left half done");
+  if (needs_filters(table, record))
+    return filters_needed_reason("its log was recovered from an older copy with --empty");
+  return lacks_changes || table.is_in_doubt(record) ? doubt_reason() : gap_reason(sent);
 }
 
 SessionRegistry::SessionRegistry(Tenancy& tenants, Telemetry& telemetry, Network& network, OnStopping on_stopping,
@@ -185,22 +214,21 @@ void SessionRegistry::stop_at_gap(Session& session, const OffsetVector& beyond) 
   SessionGroup& group = *session.group;
   // Nobody resumes a temporary session, and an older record may not say where its gap ends.
   if (is_temporary(session.name) || has_gap(beyond)) return end_permanently(group, session.record(), Code::data_lost);
-  telemetry_.notice(name_of(Code::data_lost), session.name);
   group.write_offsets(session, beyond);
-  group.write(group.session_table().note_of_a_stop(session.number()));
   const Offsets& sent = *session.progress().sent;
   const SessionTable::Session& record = session.record();
+  if (record.is_accepting() && std::ranges::count(sent, kStoppedAtGap) == 0) {
+    group.write(SessionTable::Accepting{record.number, record.accepted_break, record.gap_filters,
+                                        /*has_reached_gap=*/true});
+    return redirect(session);
+  }
+  telemetry_.notice(name_of(Code::data_lost), session.name);
+  group.write(group.session_table().note_of_a_stop(session.number()));
   Offsets read_since = record.read_since ? *record.read_since : *beyond;
   for (std::size_t stream = 0; stream < sent.size(); ++stream)
     if (sent[stream] == kStoppedAtGap) read_since[stream] = (*beyond)[stream];
   group.write(SessionTable::ReadSince::at(session.number(), std::move(read_since)));
-  Error why = gap_reason(sent);
-  if (group.session_table().is_in_doubt(record)) {
-    why = doubt_reason();
-    if (std::ranges::count(sent, kStoppedAtGap) > 0)
-      why.message += "; some events that it may have been owed are lost too";
-  }
-  end(session, std::move(why));
+  end(session, stop_reason(group.session_table(), record, /*lacks_changes=*/false, sent));
 }
 
 void SessionRegistry::give_up(SessionGroup& group, const SessionTable::Session& record) {

@@ -6,9 +6,23 @@
 
 namespace weir {
 namespace {
+
 constexpr Duration kTimeToReadAByte = 4ns;
-/// If the workers are too busy, the broker's thread does not let more than this pile up.
-constexpr std::size_t kMostUnreadBytes = 128 << 10;
+/// A job takes this many times the least that is worth a worker, so that it finds most records in the cache.
+constexpr int kLeastPartsInAJob = 4;
+/// If the workers are too busy, the broker's thread does not let more than this pile up. It takes a millisecond or two.
+constexpr std::size_t kMostUnreadBytes = 512 << 10;
+
+bool may_alter_outline(Bytes notes) {
+  using enum SessionTable::Note;
+  for (Bytes note; wire::split_frame(notes, note, notes.size()) == wire::Split::frame;) {
+    const auto type = static_cast<SessionTable::Note>(note[0]);
+    if (type == session_opened || type == ended || type == erased) return true;
+    if (type == started || type == timeline_entered || type == streams_at_break) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 std::size_t SessionTable::Session::bytes_held() const {
@@ -40,9 +54,10 @@ void SessionTable::apply(const SessionOpened& note) {
   last_found_ = &session;
   ++turnover_;
   session.is_stopped_at_gap = false;
+  session.gap_filters = 0;
   if (std::exchange(session.entitlement, note.entitlement) != note.entitlement)
     for (auto& [id, snapshot] : session.wanting_leaves)
-      if (snapshot == Snapshot::current) snapshot = Snapshot::outdated;
+      if (snapshot != Snapshot::none) snapshot = Snapshot::outdated;
   std::erase_if(session.widening_points, [&](const WideningPoint& point) { return point.version >= note.entitlement; });
   session.claim = note.claim;
   session.rank = note.rank;
@@ -91,8 +106,45 @@ void SessionTable::apply(Session& session, const ReadSince& note) {
   session.read_since = offset_vector_at(std::move(offsets));
 }
 
+void SessionTable::apply(Session& session, const StoppedAtGap& note) {
+  session.is_stopped_at_gap = true;
+  session.lacks_changes = note.lacks_changes;
+  session.told_in = note.told_in;
+  session.needs_filters |= note.needs_filters;
+  session.gap_filters = 0;
+}
+
+void SessionTable::apply(Session& session, const Accepting& note) {
+  session.accepted_break = note.accepted_break;
+  session.gap_filters = note.gap_filters;
+  session.has_reached_gap = note.has_reached_gap;
+  session.is_stopped_at_gap = session.is_accepting();
+  if (session.is_accepting()) return;
+  session.needs_filters = false;
+  session.sure_since = std::max(session.sure_since, session.told_in);
+}
+
+void SessionTable::apply(Session& session, const FiltersDropped&) {
+  session.selectors = {};
+  session.wanting_leaves.clear();
+}
+
+const Offsets* SessionTable::accepted_through(const Session& session) const {
+  const bool has_accepted = session.accepted_break != 0 && session.accepted_break == current().streams_at_break_.start;
+  return has_accepted ? &streams_at_break_.offsets : nullptr;
+}
+
+/// Holes may lie before the last Settled note, which then proves nothing.
+Offsets SessionTable::sure_through(const Session& session) const {
+  Offsets sure = *session.cursor;
+  const OffsetVector settled = settled_through(session.sure_since);
+  if (settled && history().loss_since(session.sure_since) != LogStart::Loss::holes) raise(sure, *settled);
+  return sure;
+}
+
 void SessionTable::apply(Session& session, const SnapshotTaken& note) {
   session.sure_since = std::min(session.sure_since, note.known_break);
+  session.accepted_break = 0;
   if (session.cursor) session.read_since = offset_vector_at(Offsets(session.cursor->size()));
 }
 
@@ -155,16 +207,12 @@ void SessionTable::apply(Session& session, const Ended& note) {
   session.ended = note.code;
   session.cursor = session.read_since = nullptr;
   session.outcomes = {};
-  session.selectors = {};
-  session.wanting_leaves.clear();
+  apply(session, FiltersDropped{});
   std::string().swap(session.bookmark);
   session.cost = {};
 }
 
 void SessionTable::apply(Session& session, const Erased&) {
-  constexpr std::size_t kMostErased = 1000;
-  if (erased_.size() == kMostErased) erased_.pop_front();
-  erased_.push_back(session.instance);
   ++turnover_;
   last_found_ = nullptr;
   by_number_.erase(session.number);
@@ -213,6 +261,7 @@ const SessionTable& SessionTable::current() const {
   SessionTable& self = const_cast<SessionTable&>(*this);
   self.finish_job();
   if (!unread_.empty()) self.read_and_clear(self.unread_);
+  self.is_outline_stale_ = false;
   return *this;
 }
 
@@ -220,7 +269,7 @@ void SessionTable::read_and_clear(Buffer& notes) {
   prefetch_sessions(notes.view());
   read(notes.view());
   WEIR_CHECK(by_number_.size() == sessions_.size());
-  if (notes.capacity() > 2 * kMostUnreadBytes)
+  if (notes.capacity() > kMostUnreadBytes / 2)
     notes.release();
   else
     notes.clear();
@@ -234,12 +283,24 @@ void SessionTable::finish_job() {
 }
 
 void SessionTable::work(Workers& workers) {
-  if (unread_.size() * kTimeToReadAByte < workers.least_part() || (job_ && !job_->is_done())) return;
+  if (unread_.size() * kTimeToReadAByte < kLeastPartsInAJob * workers.least_part()) return;
+  start_job(workers, Workers::Priority::background, /*compacts=*/false);
+}
+
+void SessionTable::compact(Workers& workers) {
+  if (bytes_when_compacted_ != bytes_applied_) start_job(workers, Workers::Priority::live, /*compacts=*/true);
+}
+
+void SessionTable::start_job(Workers& workers, Workers::Priority priority, bool compacts) {
+  if (job_ && !job_->is_done()) return;
   finish_job();
   std::swap(unread_, being_read_);
-  job_ = workers.start(Workers::Priority::background, 1, [this](std::size_t, Worker) {
+  if (compacts) bytes_when_compacted_ = bytes_applied_;
+  job_ = workers.start(priority, 1, [this, compacts](std::size_t, Worker) {
     try {
       read_and_clear(being_read_);
+      if (!compacts) return;
+      for (auto& [number, session] : sessions_) session.selectors.release_spare();
     } catch (const UnreadableRecord&) {
       failure_ = std::current_exception();
     }
@@ -278,6 +339,7 @@ bool SessionTable::adds_a_name(Bytes entry) const {
 void SessionTable::apply(Offset, Bytes entry) {
   if (const std::shared_ptr<Tap> tap = tap_.lock()) tap->entries.append(entry);
   unread_.append(entry);
+  is_outline_stale_ = is_outline_stale_ || may_alter_outline(entry);
   bytes_applied_ += entry.size();
   if (unread_.size() > kMostUnreadBytes) current();
 }
@@ -309,7 +371,11 @@ void SessionTable::restate(Buffer& out, const Session& session) {
   if (!session.unfinished_loads.empty())
     wire::write(out, LoadAttempts{number, session.unfinished_loads, session.are_loads_blamed});
   if (session.reported_by) wire::write(out, CrashReported{number, true, *session.reported_by});
-  if (session.is_stopped_at_gap) wire::write(out, StoppedAtGap{number, session.lacks_changes, session.told_in});
+  if (session.accepted_break != 0) wire::write(out, Accepting{number, session.accepted_break});
+  if (session.is_stopped_at_gap)
+    wire::write(out, StoppedAtGap{number, session.lacks_changes, session.told_in, session.needs_filters});
+  if (session.is_accepting())
+    wire::write(out, Accepting{number, session.accepted_break, session.gap_filters, session.has_reached_gap});
   for (const auto& [version, until] : session.widening_points) wire::write(out, Widened{number, version, until});
   if (session.exact_start) wire::write(out, ReplayStarted::of(number, *session.exact_start));
   if (session.sent_through) wire::write(out, SentThrough{number, *session.sent_through, session.has_holder_left});
@@ -332,7 +398,7 @@ std::optional<wire::SubscriptionId> SessionTable::restate_filters(Buffer& out, c
 }
 
 OffsetVector SessionTable::settled_through(std::uint64_t start) const {
-  const std::vector<LogStart>& starts = history().starts();
+  const std::vector<LogStart>& starts = current().history_.starts();
   const auto next_break =
       std::ranges::find_if(starts, [start](const LogStart& later) { return later.id > start && later.is_break(); });
   const auto end = next_break == starts.end() ? settled_.end() : settled_.lower_bound(next_break->id);
@@ -341,10 +407,12 @@ OffsetVector SessionTable::settled_through(std::uint64_t start) const {
 
 bool SessionTable::write_snapshot_part(Buffer& out, Cursor& cursor) const {
   constexpr std::size_t kSessions = 8, kBytes = 32 << 10;
+  current();
   if (cursor.number == 0) {
     for (const LogStart& start : history().starts()) wire::write(out, Started{start});
     for (const auto& [start, through] : settled_) wire::write(out, Settled{start, *through});
-    if (last_restore_ != 0) wire::write(out, RestoreNoted{last_restore_});
+    if (history().timeline() != 0) wire::write(out, TimelineEntered{history().timeline()});
+    if (streams_at_break_.start != 0) wire::write(out, streams_at_break_);
     for (const ReplayRefused& refused : refused_replays_) wire::write(out, refused);
   }
   auto next = sessions().lower_bound(cursor.number);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <deque>
 #include <exception>
 #include <map>
 #include <set>
@@ -24,14 +23,16 @@ namespace weir {
 /// effect together, and a snapshot is the notes that would rebuild the table.
 ///
 /// Entries are small, and by the time one arrives all that it touches has left the cache. They are therefore queued,
-/// and a worker applies many at a time. Whoever reads the table waits for that, and applies the rest. A record is up to
-/// date when it is returned, and must not be read after the next work().
+/// and a worker applies many at a time. Whoever reads a record waits for that, and applies the rest. A record is up to
+/// date when it is returned, and must not be read after the next work(). Changes and progress do not alter the table's
+/// *outline*, which is its history and which sessions it has, so asking for that applies none of them.
 class SessionTable : public StateMachine {
  public:
   using Number = std::uint32_t;
 
   /// Whether a subscription has had a snapshot, and whether its tenant's entitlement has been widened since.
-  enum class Snapshot : std::uint8_t { none, current, outdated };
+  /// Version 0.2.0 did not record that, and 0.3.0 wrote `none` alike. So a widening outdates an `unknown` one too.
+  enum class Snapshot : std::uint8_t { unknown, current, outdated, none };
 
   struct Session {
     // The fields that a change touches come first, so that they can be prefetched together.
@@ -47,8 +48,12 @@ class SessionTable : public StateMachine {
     std::uint64_t entitlement = 0;   ///< The version of its tenant's entitlement under which it was made.
     Code ended = Code::ok;           ///< If not ok, this is a tombstone, kept so that its client is told of the loss.
     bool is_stopped_at_gap = false;  ///< `cursor` is beyond lost events, which its next process must accept.
-    bool lacks_changes = false;      ///< See StoppedAtGap.
-    bool are_loads_blamed = false;   ///< See LoadAttempts.
+    bool lacks_changes = false;      ///< This and the next are as in StoppedAtGap.
+    bool needs_filters = false;
+    bool has_reached_gap = false;  ///< This and the next two are as in Accepting.
+    std::uint32_t gap_filters = 0;
+    std::uint64_t accepted_break = 0;
+    bool are_loads_blamed = false;  ///< See LoadAttempts.
     /// The brokers that have begun to load it since that last succeeded, and are not known to have survived.
     std::vector<Incarnation> unfinished_loads;
     std::optional<Incarnation> reported_by;  ///< The broker that has crashed or hung in one of its filters.
@@ -77,6 +82,10 @@ class SessionTable : public StateMachine {
       const auto found = wanting_leaves.find(id);
       return found != wanting_leaves.end() && found->second == Snapshot::outdated;
     }
+    /// Whether the process that opened it last is accepting its gap, and has yet to give some of its filters.
+    bool is_accepting() const { return gap_filters > 0; }
+    /// One that is stopped may yet be given filters that apply from its offsets.
+    bool is_owed_events() const { return cursor && (!selectors.empty() || is_stopped_at_gap); }
     NameHolder holder() const { return {instance, claim, rank}; }
   };
 
@@ -98,8 +107,11 @@ class SessionTable : public StateMachine {
     started = 50,
     read_since,
     settled,
-    restore_noted,
+    timeline_entered,
     snapshot_taken,
+    accepting = 60,
+    filters_dropped,
+    streams_at_break,
     filter_cost = 32,
     load_attempts,
     crash_reported,
@@ -126,11 +138,11 @@ class SessionTable : public StateMachine {
     static constexpr int kFieldNumbers[] = {1};
     LogStart start;
   };
-  /// The group has logged any break that this WholeRestore calls for. Its later starts have nothing to do with that.
-  struct RestoreNoted {
-    static constexpr auto kType = Note::restore_noted;
+  /// See LogHistory::timeline(). The group has logged any break that it calls for.
+  struct TimelineEntered {
+    static constexpr auto kType = Note::timeline_entered;
     static constexpr int kFieldNumbers[] = {1};
-    std::uint64_t start;
+    std::uint64_t timeline;
   };
   /// A snapshot rests on all that the streams have ever saved, so any loss that is found later concerns the session.
   struct SnapshotTaken {
@@ -177,13 +189,14 @@ class SessionTable : public StateMachine {
     Bytes selector;
     bool keeps_leaves = false;
   };
-  /// It holds until the filter is removed, or put without `keeps_leaves`. Snapshot::none undoes no earlier snapshot.
+  /// It holds until the filter is removed, or put without `keeps_leaves`. Only `current` and `outdated` replace each
+  /// other, since a subscription is owed its snapshots for as long as it keeps its leaves.
   struct LeavesWanted {
     static constexpr auto kType = Note::leaves_wanted;
     static constexpr int kFieldNumbers[] = {1, 2, 3};
     Number session;
     wire::SubscriptionId id;
-    Snapshot snapshot = Snapshot::none;
+    Snapshot snapshot = Snapshot::unknown;
   };
   /// See Session::sent_through.
   struct SentThrough {
@@ -280,10 +293,34 @@ class SessionTable : public StateMachine {
   /// It holds until the session is next opened.
   struct StoppedAtGap {
     static constexpr auto kType = Note::stopped_at_gap;
-    static constexpr int kFieldNumbers[] = {1, 2, 3};
+    static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
     Number session;
-    bool lacks_changes = false;  ///< A process has shown that the record is out of date.
+    bool lacks_changes = false;  ///< The record may be out of date.
     std::uint64_t told_in = 0;   ///< The log's latest start. Accepting the gap covers no later break.
+    bool needs_filters = false;  ///< Its filters are known not to be its last. That holds until the gap is accepted.
+  };
+  /// The process that has just opened the session accepts its gap. See opening/gap_acceptance.h.
+  struct Accepting {
+    static constexpr auto kType = Note::accepting;
+    static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
+    Number session;
+    std::uint64_t accepted_break = 0;  ///< See accepted_through().
+    /// The session stays stopped until so many of the process's changes are logged. Zero ends the stop.
+    std::uint32_t gap_filters = 0;
+    bool has_reached_gap = false;  ///< It has had the events that its stored filters are sure to have been owed.
+  };
+  /// Does what a FilterRemoved for each of the session's filters would.
+  struct FiltersDropped {
+    static constexpr auto kType = Note::filters_dropped;
+    static constexpr int kFieldNumbers[] = {1};
+    Number session;
+  };
+  /// Where the streams were when a fence first passed after the group's latest break.
+  struct StreamsAtBreak {
+    static constexpr auto kType = Note::streams_at_break;
+    static constexpr int kFieldNumbers[] = {1, 2};
+    std::uint64_t start = 0;
+    Offsets offsets = {};
   };
   /// See WideningPoint. It is dropped if the session is opened under that version again.
   struct Widened {
@@ -295,6 +332,7 @@ class SessionTable : public StateMachine {
   };
 
   const std::map<Number, Session>& sessions() const { return current().sessions_; }
+  std::size_t size() const { return outline().sessions_.size(); }
   const std::map<std::string_view, Session*>& by_name() const { return current().by_name_; }
   const Session& at(Number number) const { return *current().by_number_.at(number); }
   const Session* find(std::string_view name) const;
@@ -304,12 +342,16 @@ class SessionTable : public StateMachine {
   bool is_in_doubt(const Session& session) const {
     return history().loss_since(session.sure_since) != LogStart::Loss::none;
   }
-  StoppedAtGap note_of_a_stop(Number session, bool lacks_changes = false) const {
-    return {session, lacks_changes, history().latest_id()};
+  StoppedAtGap note_of_a_stop(Number session, bool lacks_changes = false, bool needs_filters = false) const {
+    return {session, lacks_changes, history().latest_id(), needs_filters};
   }
-  /// Whether one of the last few records to be erased was of that process. Snapshots do not keep this.
-  bool has_lately_erased(std::uint64_t instance) const { return std::ranges::count(current().erased_, instance) > 0; }
-  bool has_noted(const WholeRestore& restore) const { return current().last_restore_ >= restore.start; }
+  /// Whether StreamsAtBreak has been logged for the latest break, if there is one.
+  bool knows_streams_at_break() const { return outline().streams_at_break_.start == history_.id_of_latest_break(); }
+  /// A session that is told of its group's break is told that it may lack any earlier event. Once it has accepted that,
+  /// no loss up to these offsets stops it. Null if it has not.
+  const Offsets* accepted_through(const Session& session) const;
+  /// The offsets up to which a session in doubt cannot have lost a change. They are never below its own.
+  Offsets sure_through(const Session& session) const;
   /// See ReplayRefused.
   std::optional<Code> refusal_of_replay(std::uint64_t instance) const;
   /// The offsets up to which no break since that start can have taken a change. Null if none are known.
@@ -318,8 +360,10 @@ class SessionTable : public StateMachine {
   /// another. If there is no such number, it is the lowest that is free. It is never zero.
   Number unused_number() const;
   /// How often a session has been opened, ended or erased.
-  std::uint64_t turnover() const { return current().turnover_; }
+  std::uint64_t turnover() const { return outline().turnover_; }
   std::uint64_t bytes_applied() const { return bytes_applied_; }
+  /// How many of those wait for a worker or a reader.
+  std::size_t bytes_queued() const { return unread_.size(); }
 
   /// Writes some of the session's filters, from the id `first` on. Returns the id to go on from, if any are left.
   static std::optional<wire::SubscriptionId> restate_filters(Buffer& out, const Session& session,
@@ -342,7 +386,9 @@ class SessionTable : public StateMachine {
   bool adds_a_name(Bytes entry) const override;
   void apply(Offset, Bytes entry) override;
   void work(Workers& workers) override;
-  const LogHistory& history() const override { return current().history_; }
+  /// Has a worker compact every session's selectors, since a new primary begins by counting them.
+  void compact(Workers& workers);
+  const LogHistory& history() const override { return outline().history_; }
   std::string entry_for_start(const LogStart& start) const override;
   bool write_snapshot_part(Buffer& out, Cursor& cursor) const override;
   void write_snapshot_entry(Buffer& out, Offset, Bytes entry) const override { out.append(entry); }
@@ -350,14 +396,17 @@ class SessionTable : public StateMachine {
   std::size_t divide_snapshot(Bytes parts, std::size_t bytes) const override;
 
  private:
-  using Notes = wire::NoteReader<OffsetsReached, FilterPut, RequestsTaken, CurrentOffsets, FilterRemoved, FilterCost,
-                                 ReplayStarted, SentThrough, SessionOpened, Started, Settled, ReadSince, Refused, Ended,
-                                 Erased, LoadAttempts, CrashReported, StoppedAtGap, FilterRun, LeavesWanted, Widened,
-                                 RestoreNoted, SnapshotTaken, ReplayRefused>;
+  using Notes =
+      wire::NoteReader<OffsetsReached, FilterPut, RequestsTaken, CurrentOffsets, FilterRemoved, FilterCost,
+                       ReplayStarted, SentThrough, SessionOpened, Started, Settled, ReadSince, Refused, Ended, Erased,
+                       LoadAttempts, CrashReported, StoppedAtGap, FilterRun, LeavesWanted, Widened, TimelineEntered,
+                       SnapshotTaken, ReplayRefused, Accepting, FiltersDropped, StreamsAtBreak>;
 
   /// Writes the notes that rebuild all of a session except its filters.
   static void restate(Buffer& out, const Session& session);
   const SessionTable& current() const;
+  const SessionTable& outline() const { return is_outline_stale_ ? current() : *this; }
+  void start_job(Workers& workers, Workers::Priority priority, bool compacts);
   void finish_job();
   void read_and_clear(Buffer& notes);
   void read(Bytes notes);
@@ -366,8 +415,9 @@ class SessionTable : public StateMachine {
   void apply(const SessionOpened& note);
   void apply(const Started& note) { history_.note(note.start); }
   void apply(const Settled& note) { settled_[note.start] = offset_vector_at(note.through); }
-  void apply(const RestoreNoted& note) { last_restore_ = std::max(last_restore_, note.start); }
+  void apply(const TimelineEntered& note) { history_.enter(note.timeline); }
   void apply(const ReplayRefused& note);
+  void apply(const StreamsAtBreak& note) { streams_at_break_ = note; }
   void apply(const CurrentOffsets& note) { at_ = offset_vector_at(note.offset_vector); }
   template <class AboutOne>
   void apply(const AboutOne& note);
@@ -381,8 +431,9 @@ class SessionTable : public StateMachine {
     forget_leaves(session, note.id);
   }
   void apply(Session& session, const LeavesWanted& note) {
-    Snapshot& snapshot = session.wanting_leaves[note.id];
-    if (note.snapshot != Snapshot::none) snapshot = note.snapshot;
+    Snapshot& snapshot = session.wanting_leaves.try_emplace(note.id, Snapshot::none).first->second;
+    if (snapshot == Snapshot::none || note.snapshot == Snapshot::current || note.snapshot == Snapshot::outdated)
+      snapshot = note.snapshot;
     has_had_leaves_ = true;
   }
   void forget_leaves(Session& session, wire::SubscriptionId id) const {
@@ -401,11 +452,9 @@ class SessionTable : public StateMachine {
   void apply(Session& session, const CrashReported& note) {
     session.reported_by = note.is_reported ? std::optional(note.by) : std::nullopt;
   }
-  void apply(Session& session, const StoppedAtGap& note) {
-    session.is_stopped_at_gap = true;
-    session.lacks_changes = note.lacks_changes;
-    session.told_in = note.told_in;
-  }
+  static void apply(Session& session, const StoppedAtGap& note);
+  static void apply(Session& session, const Accepting& note);
+  static void apply(Session& session, const FiltersDropped&);
   static void apply(Session& session, const SnapshotTaken& note);
   static void apply(Session& session, const ReadSince& note);
   void apply(Session& session, const Widened& note);
@@ -414,17 +463,17 @@ class SessionTable : public StateMachine {
 
   Buffer unread_;
   std::weak_ptr<Tap> tap_;
-  std::uint64_t bytes_applied_ = 0;
+  std::uint64_t bytes_applied_ = 0, bytes_when_compacted_ = 0;
+  bool is_outline_stale_ = false;  ///< A note that may alter it has come since the last current().
 
-  // A job has these to itself.
+  // A job has these to itself, except for the outline if that is not stale.
   std::map<Number, Session> sessions_;
   std::map<std::string_view, Session*> by_name_;
   boost::unordered_flat_map<Number, Session*> by_number_;  ///< Every note looks here, and a tree is too slow.
   OffsetVector at_;
   std::map<std::uint64_t, OffsetVector> settled_;  ///< The last Settled note after each start.
-  std::uint64_t last_restore_ = 0;                 ///< See RestoreNoted.
-  std::deque<std::uint64_t> erased_;               ///< See has_lately_erased().
   std::vector<ReplayRefused> refused_replays_;     ///< The oldest first.
+  StreamsAtBreak streams_at_break_;
   std::uint64_t turnover_ = 0;
   Number highest_number_ = 0;
   Session* last_found_ = nullptr;  ///< Most notes are about the same session as the one before.

@@ -33,6 +33,42 @@ TEST(SessionTable, ShowsEveryEntryToWhoeverLooks) {
   EXPECT_EQ(restored.at(1).selectors.find(5), "x = 2");
 }
 
+TEST(SessionTable, CanBeCompactedByAWorker) {
+  SessionTable table;
+  table.apply(1, entry(SessionTable::SessionOpened{1, "a", 7}, SessionTable::FilterPut{1, 5, std::string(999, 'x')}));
+  table.apply(2, entry(SessionTable::FilterPut{1, 5, "x = 1"}));
+  table.compact(InlineWorkers::without_a_clock());
+  EXPECT_EQ(table.bytes_queued(), 0u);
+  EXPECT_LT(table.at(1).selectors.bytes_held(), 999u);
+  EXPECT_EQ(table.at(1).selectors.find(5), "x = 1");
+}
+
+/// The broker asks for the history in every turn.
+TEST(SessionTable, ShowsItsOutlineWithoutApplyingChangesOrProgress) {
+  SessionTable table;
+  table.apply(1, entry(SessionTable::SessionOpened{1, "a", 7}, SessionTable::SessionOpened{2, "b", 7}));
+  EXPECT_EQ(table.size(), 2u);
+  const std::string change = entry(SessionTable::CurrentOffsets{{3, 4}}, SessionTable::OffsetsReached{1},
+                                   SessionTable::FilterPut{1, 5, "x = 1"}, SessionTable::RequestsTaken{1, 1, 0});
+  table.apply(2, change);
+  EXPECT_EQ(table.history().timeline(), 0u);
+  EXPECT_EQ(table.turnover(), 2u);
+  EXPECT_EQ(table.size(), 2u);
+  EXPECT_TRUE(table.knows_streams_at_break());
+  EXPECT_EQ(table.bytes_queued(), change.size());
+
+  table.apply(3, change + entry(SessionTable::TimelineEntered{9}));
+  EXPECT_EQ(table.history().timeline(), 9u);
+  table.apply(4, table.entry_for_start({.id = 12}));
+  EXPECT_EQ(table.history().latest_id(), 12u);
+  table.apply(5, entry(SessionTable::Ended{1, Code::session_expired}));
+  EXPECT_EQ(table.turnover(), 3u);
+  table.apply(6, entry(SessionTable::Erased{2}));
+  EXPECT_EQ(table.size(), 1u);
+  table.apply(7, entry(SessionTable::StreamsAtBreak{5}));
+  EXPECT_FALSE(table.knows_streams_at_break());
+}
+
 TEST(SessionTable, TellsAnEntryThatMakesASessionFromOneThatReopensIt) {
   SessionTable table;
   const std::string made = entry(SessionTable::SessionOpened{1, "a", 7, 20});

@@ -7,9 +7,10 @@ void SubscriptionLister::list(ChannelKey channel_key, wire::SubscriptionId first
   Session* session = sessions_.find(channel_key);
   if (!session || !session->is_active() || session->state == Session::State::opening) return;
   // Such a session is otherwise told once it has had its events, but its filters may not be those that were answered.
-  if (SessionGroup& group = *session->group; group.session_table().is_in_doubt(session->record())) {
+  SessionGroup& group = *session->group;
+  if (group.session_table().is_in_doubt(session->record()) && !session->record().is_accepting()) {
     group.write(group.session_table().note_of_a_stop(session->number(), /*lacks_changes=*/true));
-    return sessions_.end(*session, doubt_reason());
+    return sessions_.end(*session, stop_reason(group.session_table(), session->record()));
   }
   wire::Listed page{channel_key.channel};
   std::size_t bytes = served_.insert(channel_key).second ? 0 : kBytesInAPage;

@@ -68,7 +68,9 @@ DiskHealth DiskMonitor::health() const {
 
 bool DiskMonitor::wants_test_write() const {
   // After an overdue request the disk is kept busy, or an idle one that crawls would never add up enough to be slow.
-  const Duration spacing = overdue_ > Duration{} ? slow_disk_ / 4 : kBetweenTestWrites * slow_disk_;
+  // The same goes for a flush that the PaceMonitor may hold against it.
+  const bool is_in_doubt = overdue_ > Duration{} || flushes_.previous >= slow_disk_ / 2;
+  const Duration spacing = is_in_doubt ? slow_disk_ / 4 : kBetweenTestWrites * slow_disk_;
   return flushes_.current == 0 && flushes_.idle >= spacing;
 }
 

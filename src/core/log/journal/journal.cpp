@@ -14,8 +14,6 @@ namespace weir {
 
 void Journal::load(const std::function<void(const Record&, Location)>& found) {
   WEIR_CHECK(written_ == 0);
-  events_linger_ = Linger(context_.settings[setting::linger]);
-  linger_ = Linger(context_.settings[setting::linger], /*saved_up=*/60);
   for (const std::uint64_t segment : disk_.segments()) {
     segment_ = segment;
     live_records_[segment] = 0;
@@ -223,10 +221,8 @@ void Journal::work() {
 }
 
 void Journal::begin_flush() {
-  constexpr std::size_t kWritesForEvents = 1, kWritesForOthers = 64;
-  if (!context_.clock.due((events_written_ > requested_ ? events_linger_ : linger_).next())) return;
-  events_linger_.on_batch(context_.clock.now, context_.clock.slowdown * kWritesForEvents);
-  linger_.on_batch(context_.clock.now, context_.clock.slowdown * kWritesForOthers);
+  // A backup does not keep events for its own tick, since they have waited for their primary's.
+  if (events_written_ <= requested_ && !context_.clock.is_hurrying() && !context_.clock.at_tick()) return;
   pass_to_disk();
   requested_ = written_;
   disk_.flush(requested_);

@@ -6,7 +6,6 @@
 #include <set>
 #include <span>
 
-#include "base/linger.h"
 #include "core/cluster/context.h"
 #include "core/cluster/settings.h"
 #include "core/log/journal/disk_monitor.h"
@@ -79,6 +78,8 @@ class Journal {
 
   Mark written() const { return written_; }
   Mark flushed() const { return flushed_; }
+  /// Whether this process has.
+  bool has_flushed_anything() const { return bytes_flushed_ > 0; }
   bool is_flushed(Location location) const { return end_of(location) <= flushed_; }
   /// Whether a power cut could keep a small record that is written now, and yet lose the one that ends at `mark`.
   /// Within a segment that does no harm, because a restart knows which records follow a missing one.
@@ -162,7 +163,6 @@ class Journal {
   Instant flush_began_;
   Mark events_written_ = 0;  ///< Where the last entry of a stream ends.
   /// Events wait less for a flush than anything else does.
-  Linger events_linger_{Duration{}}, linger_{Duration{}};
   std::map<std::uint64_t, std::uint64_t> live_records_;  ///< By segment.
   std::map<std::uint64_t, Mark> replaced_at_;            ///< By segment: where what replaces its released records ends.
   std::deque<std::pair<std::uint64_t, Mark>> awaiting_removal_;  ///< Segments, each with the flush that it waits for.

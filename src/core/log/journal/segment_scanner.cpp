@@ -68,7 +68,7 @@ std::uint64_t SegmentScanner::examine(std::uint64_t byte_offset, std::uint64_t e
         bad && (bad->remains.are_fields_certain || bad->remains.was_written_whole || bad->has_every_sector);
     if (!is_explained && is_ruined(at, end)) ruins_.push_back(at);
     if (!bad) break;
-    if (bad->is_entry) bad_entries_.push_back(*bad);
+    (bad->is_entry ? bad_entries_ : other_bad_records_).push_back(*bad);
     note_extent(byte_offset, bad->remains.at.length);
     byte_offset += bad->remains.at.length;
     if (is_erased && !is_explained) break;  // Its flush never ended, so nothing after it was acknowledged.
@@ -106,6 +106,14 @@ std::vector<Remains> SegmentScanner::remains(std::uint64_t segment_bytes) const 
         entry.has_every_sector && !may_have_old_contents_ && (entry.was_file_erased || would_show_old_contents);
   for (const Location& at : ruins_) all.push_back({.was_written_whole = true, .at = at});
   return all;
+}
+
+bool SegmentScanner::has_found_damage() const {
+  const auto is_damaged = [this](const BadRecord& bad) {
+    return bad.remains.was_written_whole || (bad.has_every_sector && bad.was_file_erased && !may_have_old_contents_);
+  };
+  return !ruins_.empty() || std::ranges::any_of(bad_entries_, is_damaged) ||
+         std::ranges::any_of(other_bad_records_, is_damaged);
 }
 
 std::optional<Record> SegmentScanner::record_at(std::uint64_t byte_offset) {
@@ -152,7 +160,7 @@ Bytes SegmentScanner::view(std::uint64_t byte_offset, std::uint64_t length) {
 
 std::string SegmentScanner::read(std::uint64_t byte_offset, std::uint64_t length) {
   if (byte_offset >= kLastByteOffset) return {};
-  auto bytes = disk_.read(at_.segment, byte_offset, std::min(length, kLastByteOffset - byte_offset));
+  auto bytes = read_(at_.segment, byte_offset, std::min(length, kLastByteOffset - byte_offset));
   if (!bytes) throw DiskError(fmt::format("journal segment {} cannot be read", at_.segment));
   return std::move(*bytes);
 }

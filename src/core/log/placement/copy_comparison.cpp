@@ -45,8 +45,20 @@ void CopyComparison::send_copy_report(Link link) {
   if (ours.withdrawn())
     return peers_.send(link, CopyReport{storage_.id(), placement_, 0, ours.withdrawn(), false, 0, ours.history_bytes(),
                                         0, report_question()});
-  peers_.send(link, CopyReport{storage_.id(), placement_, ours.head(), ours.saved(), ours.is_complete(),
-                               ours.furthest(), ours.history_bytes(), ours.spoiled_at_most(), report_question()});
+  peers_.send(link,
+              CopyReport{storage_.id(), placement_, ours.head(), ours.saved(), ours.is_complete(), ours.furthest(),
+                         ours.history_bytes(), ours.spoiled_at_most(), report_question(), storage_.is_sealed()});
+}
+
+/// Every acknowledged entry reached both disks, so one holder with its seal intact vouches for the log. One that lacks
+/// saved entries, as with an empty disk, vouches for nothing, and whatever it is given has its partner's seal.
+void CopyComparison::compare_seals(const CopyReport& theirs) {
+  const Offset saved = std::max({placement_.saved, theirs.saved, local_log_.saved(), kFirstEntry});
+  if (!theirs.is_sealed && local_log_.furthest() < saved) storage_.break_seal();
+  // Each side raises its furthest() to the other's, so only what was on our own disk shows that it is no older.
+  const bool has_nothing_more =
+      std::max(theirs.furthest, theirs.spoiled) <= std::max(local_log_.head(), furthest_on_disk_);
+  if (theirs.is_sealed && saved <= theirs.furthest && has_nothing_more) storage_.mend_seal();
 }
 
 bool CopyComparison::may_fill_a_hole_from(BrokerId partner) const {
@@ -60,7 +72,9 @@ void CopyComparison::compare_with(Link from, const CopyReport& theirs) {
   if (state_.is_leading() || state_.follower() || !placement_.names(self)) return;
   copy_.note_saved_by_partner(theirs.saved);
   if (auto* taking_over = state_.get_if<TakingOver>()) taking_over->partner_restarted = true;
-  if (state_.is_trusted() || !local_log_.is_complete()) return;
+  if (state_.is_trusted()) return;
+  compare_seals(theirs);
+  if (!local_log_.is_complete()) return;
   // The recovery was ordered in the belief that the partner's copy was gone. To go on with it would destroy that copy.
   if (copy_.has_unfinished_recovery()) return;
 
@@ -75,6 +89,7 @@ void CopyComparison::compare_with(Link from, const CopyReport& theirs) {
   // Both holders have restarted. Every acknowledged entry reached both disks, so the longer copy has them all, unless
   // both disks have gone back. Only the saved mark can show that. Each side makes this comparison for itself.
   if (!copy_.refresh_saved_mark(peers_.incarnation_on(peers_.reach_by_any_path(from.peer)))) return;
+  compare_seals(theirs);  // Our head may have advanced.
   const bool goes_further = !theirs.complete || local_log_.head() > theirs.head ||
                             (local_log_.head() == theirs.head && placement_.primary == self);
   const bool has_all_saved = local_log_.head() >= std::max({placement_.saved, placement_.recovery.saved,
@@ -96,6 +111,8 @@ void CopyComparison::compare_with(Link from, const CopyReport& theirs) {
                                  context_.listing.emptied_in > generation_of(placement_.revision);
   }
   state_.are_names_in_doubt = context_.names_listed_in > 0;
+  if (!storage_.is_sealed())
+    state_.notice("restored_from_a_copy", "no holder has its original files, so clients are told");
   state_.notice("recovered_from_disk");
 }
 

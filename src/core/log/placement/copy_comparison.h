@@ -24,6 +24,7 @@ class CopyComparison {
   std::uint64_t report_question() const {
     return static_cast<std::uint64_t>(state_.changed_at.time_since_epoch().count());
   }
+  void compare_seals(const replication::CopyReport& theirs);
   bool may_fill_a_hole_from(BrokerId partner) const;
   bool is_last_entry_spoiled_on_both(const replication::CopyReport& theirs) const;
 
@@ -36,6 +37,7 @@ class CopyComparison {
   LocalLog& local_log_;
   Context& context_;
   Peers& peers_;
+  const Offset furthest_on_disk_ = local_log_.furthest();  ///< When this broker started.
 };
 
 }  // namespace weir

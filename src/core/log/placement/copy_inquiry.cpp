@@ -45,7 +45,8 @@ bool CopyInquiry::confirms(const CopyState& ours) const {
   return answers_.size() + 1 == context_.cluster.membership.members.size() && std::ranges::any_of(answers_, is_partner);
 }
 
-bool CopyInquiry::shows_nothing_beyond(const CopyState& ours, const Placement& placement) const {
+bool CopyInquiry::shows_nothing_beyond(const CopyState& ours, const Placement& placement,
+                                       const Salvage& salvage) const {
   const Membership& membership = context_.cluster.membership;
   std::map<BrokerId, CopyState> copies = answers_;
   copies[context_.cluster.self] = ours;
@@ -57,7 +58,8 @@ bool CopyInquiry::shows_nothing_beyond(const CopyState& ours, const Placement& p
     // A restart finds what has not been overwritten of a copy that was discarded.
     if (!placement.names(entry.first) && copy.head < copy.saved) return false;
     return copy.is_working || copy.is_fetching || copy.is_recoverable ||
-           std::max({copy.head, copy.saved, copy.newest}) > ours.head;
+           std::max({salvage.unless_known_abandoned(copy.head), salvage.unless_known_abandoned(copy.newest),
+                     copy.saved}) > ours.head;
   });
 }
 

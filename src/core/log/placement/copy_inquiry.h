@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "core/log/placement/salvage.h"
 #include "core/log/replication/messages.h"
 #include "core/log/storage/replica_storage.h"
 #include "weir/error.h"
@@ -23,7 +24,9 @@ class CopyInquiry {
   /// Returns an error if going on from our own copy, or from nothing if `empty` is set, would give up a better one.
   Error judge(const replication::CopyState& ours, bool empty) const;
   /// Whether every broker has answered, the log can go on from no copy in the usual way, and none has more than ours.
-  bool shows_nothing_beyond(const replication::CopyState& ours, const Placement& placement) const;
+  /// Entries that `salvage` knows to have been abandoned do not count.
+  bool shows_nothing_beyond(const replication::CopyState& ours, const Placement& placement,
+                            const Salvage& salvage) const;
   /// Whether the copies alone show that the log never went on without ours: every broker has answered, and another has
   /// a whole copy of the same epoch.
   bool confirms(const replication::CopyState& ours) const;

@@ -137,13 +137,14 @@ Link HolderSelector::first_replacement(const std::vector<BrokerId>& candidates, 
   const auto drawback = [this](BrokerId broker) {
     const DiskHealth disk = peers_.gossip().disk_of(broker);
     return std::tuple(disk.is_slow() ? 1 + std::uint64_t{disk.latency_ms} : 0, is_too_small(broker),
-                      peers_.gossip().is_full(broker));
+                      peers_.gossip().is_full(broker), peers_.gossip().gives_up(broker, log_));
   };
   return passed_over.empty() ? Link{} : peers_.reach(std::ranges::min(passed_over, {}, drawback));
 }
 
 BrokerId HolderSelector::find_faster_than(BrokerId slow, BrokerId except) {
-  if (!peers_.gossip().disk_of(slow).is_slow()) return kNoBroker;
+  const bool is_disk_slow = peers_.gossip().disk_of(slow).is_slow();
+  if (!is_disk_slow && !peers_.gossip().gives_up(slow, log_)) return kNoBroker;
   std::vector<BrokerId> candidates = holders();
   // holders() leaves out draining brokers, but one of those is better than a disk that hangs.
   for (std::uint32_t id = 0; id < context_.cluster.membership.members.size(); ++id)
@@ -157,6 +158,8 @@ BrokerId HolderSelector::find_faster_than(BrokerId slow, BrokerId except) {
     (shares_our_domain(candidate) ? in_our_domain : elsewhere).push_back(candidate);
   }
   if (const BrokerId faster = first_faster_than(slow, elsewhere); faster != kNoBroker) return faster;
+  // A holder that merely lags still keeps a copy, which is worth more than speed.
+  if (!is_disk_slow && !shares_our_domain(slow)) return kNoBroker;
 
   // As after a crash, both copies go in one domain only when no other domain will do, now or in a moment.
   const auto may_yet_do = [this](BrokerId candidate) {
@@ -211,8 +214,7 @@ BrokerId HolderSelector::find_roomier() {
   for (const BrokerId holder : holders()) {
     if (placement_.names(holder) || (shares_our_domain(holder) && !may_share)) continue;
     if (was_passed_over(holder, context_.clock.now)) continue;
-    if (!reach_as_partner(holder) || !peers_.detector().is_steady(holder) ||
-        !peers_.gossip().disk_of(holder).is_healthy())
+    if (!reach_as_partner(holder) || !peers_.detector().is_steady(holder) || !peers_.gossip().is_fit_for(holder, log_))
       continue;
     if (!is_too_small(holder)) return holder;
     // A former holder that lacks only a little may use its reserve for that.
@@ -250,12 +252,16 @@ bool HolderSelector::can_reach_a_domain_besides(BrokerId broker) {
 }
 
 bool HolderSelector::is_last_resort(BrokerId broker) const {
-  return peers_.gossip().is_full(broker) || !peers_.gossip().disk_of(broker).is_healthy();
+  return peers_.gossip().is_full(broker) || !peers_.gossip().is_fit_for(broker, log_);
 }
 
 bool HolderSelector::is_worth_leaving(BrokerId holder, BrokerId candidate) const {
-  return weir::is_worth_leaving(peers_.gossip().disk_of(holder), peers_.gossip().disk_of(candidate),
-                                context_.settings[setting::slow_disk]);
+  const PeerGossip& gossip = peers_.gossip();
+  if (weir::is_worth_leaving(gossip.disk_of(holder), gossip.disk_of(candidate), context_.settings[setting::slow_disk]))
+    return true;
+  // A holder that lags still works, so it is left only for a broker that has no drawback at all.
+  return gossip.gives_up(holder, log_) && !is_last_resort(candidate) && !gossip.pace_of(candidate).gives_up_streams() &&
+         !context_.cluster.membership[candidate].draining;
 }
 
 bool HolderSelector::is_draining_a_holder() const {

@@ -8,7 +8,7 @@
 
 namespace weir {
 
-/// Chooses the broker that takes a holder's place when that holder has died or its disk is slow. A Replica owns it.
+/// Chooses the broker that takes a holder's place when that holder has died or is slow. A Replica owns it.
 ///
 /// It only gives advice, so no choice that it makes can lose data. Asking about a broker may dial that broker, and so
 /// most methods are not const.
@@ -62,9 +62,9 @@ class HolderSelector {
   }
   /// Whether some broker that may hold the log, and is not in that one's domain, is up or has yet to be found down.
   bool can_reach_a_domain_besides(BrokerId broker);
-  /// Whether that broker's disk is full, or is or has lately been slow.
+  /// Whether that broker's disk is full, or it is or has lately been slow.
   bool is_last_resort(BrokerId broker) const;
-  /// Whether the holder's disk is slow, and the candidate's is much faster.
+  /// Whether the holder or its disk is slow, and the candidate is much faster.
   bool is_worth_leaving(BrokerId holder, BrokerId candidate) const;
   /// Whether the primary or the backup has been told to drain.
   bool is_draining_a_holder() const;

@@ -106,7 +106,7 @@ MovePlanner::RoomNeeded MovePlanner::room_needed() const {
 bool MovePlanner::fits_in_reserve_of(BrokerId broker) const {
   constexpr std::uint64_t kShareOfReserve = 64;
   if (context_.clock.now < next_try_of_reserve_) return false;
-  return !selector_.shares_our_domain(broker) && peers_.gossip().disk_of(broker).is_healthy() &&
+  return !selector_.shares_our_domain(broker) && peers_.gossip().is_fit_for(broker, storage_.id()) &&
          storage_.local_log().bytes() <= context_.settings[setting::disk_reserve_bytes] / kShareOfReserve;
 }
 
@@ -154,7 +154,7 @@ std::vector<BrokerId> MovePlanner::best_holders() {
     }
     return best;
   };
-  const auto is_healthy = [this](BrokerId holder) { return peers_.gossip().disk_of(holder).is_healthy(); };
+  const auto is_healthy = [this](BrokerId holder) { return peers_.gossip().is_fit_for(holder, storage_.id()); };
   std::optional<RoomNeeded> needed;  // It is costly, and a log that is on its best holders never needs it.
   const auto has_room_for = [&](BrokerId holder, bool is_ample) {
     if (placement_.names(holder)) return peers_.gossip().spare_bytes(holder) > 0;
@@ -191,7 +191,7 @@ std::vector<BrokerId> MovePlanner::best_holders() {
 }
 
 bool MovePlanner::is_fit_to_lead(BrokerId backup) const {
-  return peers_.gossip().disk_of(backup).is_healthy() ||
+  return peers_.gossip().is_fit_for(backup, storage_.id()) ||
          (selector_.is_draining_a_holder() && !selector_.is_worth_leaving(backup, context_.cluster.self));
 }
 

@@ -44,7 +44,7 @@ class MovePlanner {
   bool must_wait(Instant changed_at, Instant wanted_since) const;
   /// Whether the backup has the room, the disk and the steady link that a planned handover needs.
   bool is_backup_ready_to_lead() const;
-  /// Whether a planned handover may go to this backup, as far as the speed of its disk goes.
+  /// Whether a planned handover may go to this backup, as far as its speed and its disk's go.
   bool is_fit_to_lead(BrokerId backup) const;
   /// Call it when a `make_way` step has begun.
   void on_making_way();

@@ -82,10 +82,10 @@ void PlacementChange::watch_transferee() {
   drop_learner();
 }
 
-/// Drops a learner whose disk has turned out to be slow, unless no better one is available.
+/// Drops a learner that has turned out to be slow, unless no better one is available.
 void PlacementChange::replace_slow_learner() {
   const BrokerId broker = learner();
-  if (state_.is_evacuating() || peers_.gossip().disk_of(broker).is_healthy()) return;
+  if (state_.is_evacuating() || peers_.gossip().is_fit_for(broker, storage_.id())) return;
   if (state_.backup()) {
     // This is a planned move, which can wait. Only a drain is worth going on with.
     if (!selector_.is_draining_a_holder() || selector_.is_worth_leaving(broker, context_.cluster.self)) drop_learner();
@@ -287,19 +287,23 @@ LogStart PlacementChange::next_start(const Placement& next) const {
   const std::uint64_t logged = history.latest_id();
   // A start that our copy lacks passes on what was known of it.
   LogStart start = placement_.start.id > logged ? placement_.start : LogStart{};
-  if (start.id != 0 && !start.is_lone && !start.is_afresh)
-    start.lost = {start.id, start.last_seen, placement_.started_after};
+  if (start.id != 0 && !start.is_lone && !start.is_afresh) start.lost = {start.id, placement_.started_after};
+  const Restores& restores = context_.restores;
+  const bool was_to_begin_a_timeline = start.is_break() && !start.is_lone && start.id > restores.timeline();
+  if (!start.is_break()) start.names_kept_from = restores.names_kept_from(storage_.id());
   const std::uint64_t now = std::max<std::int64_t>(context_.read_time_of_day() / 1ns, 0);
-  start.id = LogStart::id_above(std::max({now, logged, placement_.start.id}) + next.replication_id % kRandomRange,
-                                context_.cluster.membership.relocations);
+  start.id = std::max({now, logged, placement_.start.id, restores.latest_known_break()}) + 1 +
+             next.replication_id % kRandomRange;
   start.is_afresh |= next.reset_count > placement_.reset_count;
+  start.voids_filters |= placement_.recovery.is_pending && placement_.recovery.voids_filters;
   if (const auto* taking_over = state_.get_if<TakingOver>()) start.loss = std::max(start.loss, taking_over->loss);
+  if (!storage_.is_sealed()) start.loss = std::max(start.loss, LogStart::Loss::since_backup);
   // A stream has seen its own start, and a group the one that it was numbered after.
   const std::uint64_t number = history.starts().empty() ? 0 : history.starts().back().number;
   const std::uint64_t seen = number == 0 || context_.cluster.membership.is_stream(storage_.id()) ? number : number - 1;
   start.last_seen = std::max({seen, placement_.last_seen, copy_.last_seen_by_mark()});
   start.number = std::max(start.last_seen, placements_.highest_start_number()) + 1;
-  start.is_lone = peers_.gossip().has_a_stream_run_since(start.last_seen);
+  start.is_lone = !was_to_begin_a_timeline && peers_.gossip().has_a_stream_run_since(start.last_seen);
   return start;
 }
 

@@ -96,11 +96,14 @@ Error Recovery::objection_to(UnrecordedOrder& waiting) {
   Placement awaited = placement_;
   for (BrokerId* holder : {&awaited.primary, &awaited.backup})
     if (is_operators && !waiting.copies.copies_elsewhere().contains(*holder)) *holder = kNoBroker;
+  // If nothing later is left anywhere, the copy is the log as it once was. Its last entries were then saved or under
+  // way, so only proof that the log went on without them counts against it.
+  const Offset head = local_log_.head();
+  const bool is_an_earlier_state =
+      copy_.is_whole() && (head == local_log_.saved() || salvage.unless_known_abandoned(head) == head);
   const auto is_all_that_is_left = [&] {
-    return state_.is<Waiting>() &&
-           (copy_.is_whole_as_of_a_restore() ||
-            (is_operators && copy_.is_whole() && !salvage.has_abandoned_entries())) &&
-           waiting.copies.shows_nothing_beyond(copy_.copy_state(), awaited);
+    return state_.is<Waiting>() && (copy_.is_whole_as_of_a_restore() || (is_operators && is_an_earlier_state)) &&
+           waiting.copies.shows_nothing_beyond(copy_.copy_state(), awaited, salvage);
   };
   if (waiting.order.is_of_a_restore)
     return is_all_that_is_left() ? Error{} : Error{Code::conflict, "another broker may have more of this log"};
@@ -132,7 +135,7 @@ Error Recovery::objection_to(UnrecordedOrder& waiting) {
   if (const std::string flaw = copy_.flaw_in_copy(); !empty && !flaw.empty() && !has_only_holes(salvage))
     return {
         Code::data_lost,
-        flaw + (has_gone_back && copy_.is_whole() && !salvage.has_abandoned_entries()
+        flaw + (has_gone_back && is_an_earlier_state
                     ? "; the log can go on from it only if no other has more, and every broker answers or is retired"
                     : "; recover the log on one of its holders, or start it empty if neither is left")};
   if (const BrokerId fuller = salvage.holder_of_more_than_fits(); empty && fuller != kNoBroker) {
@@ -179,6 +182,7 @@ RecoveryRecord Recovery::record_of(const UnrecordedOrder& waiting) const {
   next.order = waiting.order.id;
   if (state_.is_leading()) return next;
   if (!next.is_final()) next.lost_after = next.lost_through = 0;
+  next.voids_filters = waiting.order.voids_filters || (next.is_pending && next.voids_filters);
   next.is_pending = true;
   next.from = waiting.order.empty ? kNoBroker : context_.cluster.self;
   const bool is_group = !context_.cluster.membership.is_stream(storage_.id());

@@ -19,6 +19,7 @@ struct RecoveryOrder {
   /// No operator gave it. The cluster has been restored from backups of different ages, in which no copy is as new as
   /// the placement. It holds only if every broker answers, and none has more of the log than the chosen one.
   bool is_of_a_restore = false;
+  bool voids_filters = false;  ///< See LogStart.
 };
 
 /// The lowest epoch that the placement after `present` may have.

@@ -53,6 +53,7 @@ Salvage::Salvage(ReplicaStorage& storage, Placement placement, const std::map<Br
   for (const auto& [holder, copy] : copies)
     if (is_plausible(copy.saved) && is_plausible(copy.newest)) known_.insert(copy.saved);
   is_placement_last_ = placement_.has_holders() && epoch_of(newest()) <= placement_.epoch;
+  note_what_two_copies_have(copies);
   bool has_entries = false;
   for (const auto& [holder, copy] : copies) {
     if (!is_plausible(copy.saved) || !is_plausible(copy.newest)) continue;
@@ -65,8 +66,32 @@ Salvage::Salvage(ReplicaStorage& storage, Placement placement, const std::map<Br
   is_possible_ = has_entries && newest() != 0 && !storage.state_machine().placeholder().empty();
 }
 
+/// A copy's own mark of what is saved lags behind its head, and the placement forgets where trimmed epochs ended.
+void Salvage::note_what_two_copies_have(const std::map<BrokerId, replication::CopyState>& copies) {
+  std::vector<Offset> heads;
+  for (const auto& [holder, copy] : copies)
+    if (is_plausible(copy.newest)) heads.push_back(unless_known_abandoned(std::min(copy.head, copy.newest)));
+  std::ranges::sort(heads, std::greater{});
+  if (heads.size() >= 2 && epoch_of(heads[0]) == epoch_of(heads[1])) on_two_copies_ = heads[1];
+}
+
+Offset Salvage::unless_known_abandoned(Offset entry) const {
+  const std::vector<Offset>& listed = placement_.epoch_ends;
+  const Epoch epoch = epoch_of(entry);
+  if (listed.empty() || epoch >= placement_.epoch) return entry;
+  // A primary goes on appending while the directory decides on its proposal.
+  if (epoch == epoch_of(listed.back()) && placement_.proposed_by_primary != kNoBroker) return entry;
+  const bool is_end_known = epoch >= epoch_of(listed.front()) || std::ranges::count(ends_, epoch, epoch_of) > 0;
+  return is_end_known ? newest_within_ends(entry) : entry;
+}
+
 Offset Salvage::without_abandoned(Offset entry, BrokerId holder) const {
   if (is_last_epoch_or_led_into_it(epoch_of(entry), holder)) return entry;
+  const Offset saved = epoch_of(entry) == epoch_of(on_two_copies_) ? std::min(entry, on_two_copies_) : 0;
+  return std::max(saved, newest_within_ends(entry));
+}
+
+Offset Salvage::newest_within_ends(Offset entry) const {
   Offset newest = 0;
   for (const Offset end : ends_)
     if (epoch_of(end) <= epoch_of(entry)) newest = std::max(newest, std::min(end, entry));
@@ -89,7 +114,7 @@ BrokerId Salvage::holder_of_more_than_fits() const {
   return is_possible_ && lacking > storage_.services().journal.room_for_history() ? largest_holder_ : kNoBroker;
 }
 
-bool Salvage::has_abandoned_entries() const {
+bool Salvage::may_have_abandoned_entries() const {
   const Offset ours = storage_.local_log().head();
   return is_possible_ && ours > storage_.local_log().saved() &&
          without_abandoned(ours, storage_.services().context.cluster.self) != ours;
@@ -102,7 +127,7 @@ void Salvage::begin(Epoch epoch, bool is_end_lost) {
   LocalLog& local_log = storage_.local_log();
   const bool is_interrupted = local_log.ends_with_recovery() && local_log.head() > newest();
   const Offset ours = local_log.head();
-  const bool keeps_state = !has_abandoned_entries();
+  const bool keeps_state = !may_have_abandoned_entries();
   applied_ = keeps_state && !is_interrupted ? ours : 0;
   const StateMachine& machine = storage_.state_machine();
   if (applied_ != 0 && !is_end_lost) survivors_ = machine.find_survivors(ours);

@@ -32,7 +32,10 @@ class Salvage {
   /// Whether the log is a stream, and some copy has any of its entries.
   bool is_possible() const { return is_possible_; }
   /// Whether our own state may have entries of a branch that was abandoned, so that it cannot be kept.
-  bool has_abandoned_entries() const;
+  bool may_have_abandoned_entries() const;
+  /// Takes an entry of some copy. If the log is known to have gone on without it, this returns the newest entry below
+  /// it that the log kept. An entry of which nothing is known is returned as it is.
+  Offset unless_known_abandoned(Offset entry) const;
   /// The broker with the largest copy, if what ours lacks of that would not fit on our disk. Otherwise kNoBroker.
   BrokerId holder_of_more_than_fits() const;
   /// Takes the operator's word that the log ended with that entry, which the placement may not show.
@@ -48,15 +51,18 @@ class Salvage {
   Offset newest() const { return *known_.rbegin(); }
 
  private:
-  /// Takes an entry that `holder` has. Returns it if the placement shows that it was not abandoned, and otherwise the
-  /// end of the nearest epoch below it, or zero.
+  void note_what_two_copies_have(const std::map<BrokerId, replication::CopyState>& copies);
+  /// Takes an entry that `holder` has. Returns it if it is known not to have been abandoned, and otherwise the newest
+  /// such entry below it, or zero.
   Offset without_abandoned(Offset entry, BrokerId holder) const;
+  Offset newest_within_ends(Offset entry) const;
   bool is_last_epoch_or_led_into_it(Epoch epoch, BrokerId holder) const;
 
   ReplicaStorage& storage_;
   Placement placement_;
-  std::set<Offset> ends_;   ///< The last entries of epochs.
-  std::set<Offset> known_;  ///< Entries that belong to the history, whether or not anybody has them.
+  std::set<Offset> ends_;     ///< The last entries of epochs.
+  std::set<Offset> known_;    ///< Entries that belong to the history, whether or not anybody has them.
+  Offset on_two_copies_ = 0;  ///< The newest entry that was saved, though neither copy may have noted that yet.
   BrokerId largest_holder_ = kNoBroker;
   std::uint64_t largest_bytes_ = 0;
   bool is_possible_ = false;

@@ -93,15 +93,12 @@ void SiteLease::renew() {
   renew_from(services_.context.clock.now);
 }
 
-/// The turn's clock stands still while the machine is suspended, and those of the other brokers do not.
 void SiteLease::count_suspension() {
-  constexpr Duration kLongTurn = 1s;
   const Context& context = services_.context;
-  if (!context.read_boot_clock || !context.cluster.membership.is_stream(log_)) return;
-  const Duration lead = context.read_boot_clock() - context.clock.now;
-  boot_clocks_lead_ = std::min(boot_clocks_lead_.value_or(lead), lead);
-  if (lead - *boot_clocks_lead_ < kLongTurn) return;
-  renewed_at_ -= lead - *std::exchange(boot_clocks_lead_, lead);
+  if (!context.cluster.membership.is_stream(log_)) return;
+  const Duration suspended = suspensions_.take(context);
+  if (suspended == Duration::zero()) return;
+  renewed_at_ -= suspended;
   woke_at_ = context.clock.now;
   calling_since_ = kNever;
   revival_.reset();

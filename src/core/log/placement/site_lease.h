@@ -12,6 +12,7 @@
 
 #pragma once
 
+#include "core/cluster/suspension_meter.h"
 #include "core/log/replication/messages.h"
 #include "core/log/storage/replica_storage.h"
 #include "weir/error.h"
@@ -46,8 +47,8 @@ class SiteLease {
   const LogId log_;
   Instant renewed_at_;
   Instant calling_since_ = kNever;
-  Instant woke_at_;                           ///< When a suspension of the machine was last noticed.
-  std::optional<Duration> boot_clocks_lead_;  ///< Over the turn's clock, as far as that has been counted.
+  Instant woke_at_;  ///< When a suspension of the machine was last noticed.
+  SuspensionMeter suspensions_;
 
   /// A lease that has run out is renewed only by grantors which say that no recovery has asked them meanwhile.
   struct Revival {

@@ -13,7 +13,9 @@ Follower::Follower(ReplicaStorage& storage, Link link, const Invite& invite, boo
       replication_id_(invite.replication_id),
       proposal_token_(invite.proposal_token),
       is_third_copy_(invite.is_for_third_copy),
+      is_source_sealed_(invite.is_sealed),
       next_generation_(invite.next_generation) {
+  if (!is_source_sealed_) storage_.break_seal();
   storage_.services().peers.send(
       link_, Accept{storage_.id(), replication_id_, storage_.local_log().head(), is_same_process, has_third_copy});
 }
@@ -101,7 +103,10 @@ void Follower::work() {
   if (!begin_) acknowledge_snapshot();
   if (!is_in_sync() || is_third_copy_) return;
   const LogServices& services = storage_.services();
-  if (!in_sync_at_) in_sync_at_ = services.journal.written();
+  if (!in_sync_at_) {
+    in_sync_at_ = services.journal.written();
+    if (is_source_sealed_) storage_.mend_seal();
+  }
 
   // Fetched entries are written after the head, so they may be unflushed although the head is on disk.
   const bool has_tail_on_disk = *in_sync_at_ <= services.journal.flushed();
@@ -130,9 +135,14 @@ void Follower::work() {
   Progress but_for_head = progress;
   but_for_head.head = reported_.head;
   if (but_for_head == reported_) return;
+  const bool do_events_wait =
+      progress.flushed > reported_.flushed && services.context.cluster.membership.is_stream(storage_.id());
   reported_ = progress;
   progress.time_of_day = services.context.read_time_of_day() / 1ns;
-  services.peers.send(link_, progress);
+  if (do_events_wait)
+    services.peers.send(link_, progress);
+  else
+    services.peers.send_soon(link_, progress);
 }
 
 }  // namespace weir

@@ -61,7 +61,7 @@ class Follower {
   ReplicaStorage& storage_;
   const Link link_;
   const replication::ReplicationId replication_id_, proposal_token_;
-  const bool is_third_copy_;
+  const bool is_third_copy_, is_source_sealed_;
   std::uint64_t next_generation_;                  ///< What the source last said.
   std::string partial_;                            ///< Bytes of the snapshot that do not yet make up whole parts.
   std::vector<replication::Fetched::Entry> tail_;  ///< The unsaved entries that came with the snapshot.

@@ -19,7 +19,7 @@ using ReplicationId = std::uint64_t;
 
 struct Invite {
   static constexpr auto kType = PeerType::invite;
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 50};
   LogId log;
   ReplicationId replication_id;
   /// The `replication_id` that a placement proposed for this pairing carries. It is this pairing's own id, unless this
@@ -30,6 +30,7 @@ struct Invite {
   /// One more than the newest generation of the directory that the source knows is complete.
   std::uint64_t next_generation = 0;
   bool is_for_third_copy = false;  ///< See ThirdCopy.
+  bool is_sealed = false;          ///< The source's copy has its seal intact. See Seals.
 };
 
 struct Accept {
@@ -163,7 +164,7 @@ struct PlacementUpdate {
 /// primary.
 struct CopyReport {
   static constexpr auto kType = PeerType::copy_report;
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 9, 20, 21, 30};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 9, 20, 21, 30, 50};
   LogId log;
   Placement placement;
   Offset head, saved;
@@ -172,6 +173,7 @@ struct CopyReport {
   std::uint64_t history_bytes = 0;  ///< Room that a new copy there would not need again.
   Offset spoiled = 0;               ///< As LocalLog::spoiled_at_most().
   std::uint64_t question = 0;       ///< It changes whenever the sender has followed a source.
+  bool is_sealed = false;           ///< As in Invite.
 };
 
 /// Tells a former holder that the log has two complete copies elsewhere, so that it may discard its own.

@@ -28,7 +28,7 @@ Replicator::Replicator(ReplicaStorage& storage, Link link, const Placement& plac
   if (purpose != Purpose::third_copy) place_.emplace(storage.services().snapshot_order, urgency_of(storage, placement));
   storage_.services().peers.send(
       link_, Invite{storage_.id(), replication_id_, proposal_token_, placement, purpose == Purpose::forced_holder,
-                    generation_sent_ + 1, purpose == Purpose::third_copy});
+                    generation_sent_ + 1, purpose == Purpose::third_copy, storage_.is_sealed()});
 }
 
 /// A follower that lacks only the unsaved tail is sent that tail, so its copy stays complete. A third copy may lack a
@@ -108,27 +108,33 @@ void Replicator::send(Offset previous, Offset offset, Bytes body) {
   if (is_gone()) return;
   queued_bytes_ = is_link_backed_up() ? queued_bytes_ + body.size() : 0;
   if (snapshot_) snapshot_->add_entry(offset, body);
-  if (begun_)
-    storage_.services().peers.send(link_, Append{storage_.id(), replication_id_, previous, offset,
-                                                 std::min(storage_.local_log().saved(), offset), body});
+  if (!begun_) return;
+  const Append append{storage_.id(), replication_id_, previous, offset, std::min(storage_.local_log().saved(), offset),
+                      body};
+  LogServices& services = storage_.services();
+  if (services.context.cluster.membership.is_stream(storage_.id()))
+    services.peers.send(link_, append);
+  else
+    services.peers.send_soon(link_, append);
 }
 
 void Replicator::probe(std::uint64_t round) {
+  if (!begun_ || unpaired_) return;
   const LocalLog& local_log = storage_.local_log();
   const Offset trimmed = std::max(local_log.trimmed(), asked_to_trim_);
   const bool has_news = trimmed > trimmed_sent_ || local_log.saved() > saved_sent_;
   const std::uint64_t generation = storage_.services().peers.gossip().known_write().generation;
   const bool has_been_rebuilt = generation > generation_sent_;
-  const bool has_changed =
-      round > round_sent_ || has_been_rebuilt || (storage_.services().context.clock.housekeeping && has_news);
-  if (!begun_ || unpaired_ || !has_changed) return;
+  TurnClock& clock = storage_.services().context.clock;
+  const bool is_due = has_been_rebuilt || (clock.housekeeping && has_news) || (round > round_sent_ && clock.at_tick());
+  if (!is_due) return;
   WEIR_CHECK(round >= round_sent_ && trimmed >= trimmed_sent_);
   round_sent_ = round;
   trimmed_sent_ = trimmed;
   saved_sent_ = local_log.saved();
   generation_sent_ = generation;
-  storage_.services().peers.send(link_, Probe{storage_.id(), replication_id_, round, trimmed, local_log.saved(),
-                                              has_been_rebuilt ? generation + 1 : 0});
+  storage_.services().peers.send_soon(link_, Probe{storage_.id(), replication_id_, round, trimmed, local_log.saved(),
+                                                   has_been_rebuilt ? generation + 1 : 0});
 }
 
 void Replicator::unpair(const Placement& placement) {

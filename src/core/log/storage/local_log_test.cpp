@@ -101,7 +101,7 @@ TEST_F(LocalLogTest, StillNeedsADamagedUnsavedEntryBelowItsSnapshot) {
   Process process(disk);
   process.local_log.fill(offset_at(1, 1), offset_at(1, 2), "ruined, saved");
   process.local_log.advance();
-  EXPECTED_TO_FAIL(EXPECT_TRUE(process.local_log.is_complete()));
+  EXPECTED_TO_FAIL(EXPECT_TRUE(process.local_log.is_complete()), "Actual: false");
 }
 
 /// A copy is discarded, and a snapshot for the next is begun. A restart takes the first copy up again, and it goes on.

@@ -9,6 +9,7 @@
 #include "core/log/settings.h"
 #include "core/log/storage/local_log.h"
 #include "core/log/storage/repairer.h"
+#include "core/log/storage/seals.h"
 #include "core/log/storage/segment_cleaner.h"
 #include "core/log/storage/shrink_detector.h"
 #include "core/log/storage/snapshot_order.h"
@@ -24,6 +25,7 @@ struct LogServices {
   Placements& placements;
   Journal& journal;
   Directory& directory;
+  Seals seals = {};
   SnapshotOrder snapshot_order = {};
   Instant consulted_by_recovery_at = context.clock.started;  ///< An earlier process may have been until it ended.
 };
@@ -41,6 +43,11 @@ class ReplicaStorage {
   LocalLog& local_log() const { return *local_log_; }
   /// A snapshot from another holder replaces the state machine, so only a primary's roles may keep this reference.
   StateMachine& state_machine() const { return *state_machine_; }
+
+  /// See Seals.
+  bool is_sealed() const { return services_.seals.is_intact(id_); }
+  void mend_seal() { services_.seals.mend(id_); }
+  void break_seal() { services_.seals.break_seal(id_); }
 
   void append(Offset offset, Bytes body);
   /// Takes the next whole parts of another holder's snapshot. The copy stays as it is until that is installed.

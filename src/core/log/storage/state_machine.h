@@ -47,7 +47,8 @@ class StateMachine {
   virtual void apply(Offset offset, Bytes entry) = 0;
   /// Whether this broker would take the log over much more quickly a little later. A planned handover then waits.
   virtual bool is_warming() const { return false; }
-  /// Whether a snapshot would hold up a failover for so long that the backup should keep a ThirdCopy.
+  /// Whether a snapshot would hold up a failover for so long that the backup should keep a ThirdCopy. A large
+  /// bulk_bytes() is reason enough.
   virtual bool wants_third_copy() const { return false; }
   /// It is called in every turn, while nobody holds a reference into the state. A worker may then apply entries.
   virtual void work(Workers&) {}

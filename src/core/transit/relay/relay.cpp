@@ -4,30 +4,16 @@
 #include "core/cluster/settings.h"
 #include "core/flow/batch_frames.h"
 #include "core/flow/metrics.h"
-#include "core/transit/relay/settings.h"
+#include "core/flow/settings.h"
 
 namespace weir {
-namespace {
-/// More threads than this do not send more, since they share one network card.
-constexpr std::size_t kMostSendingThreads = 4;
-
-RelayLoad::Limits load_limits(const Context& context) {
-  constexpr std::uint32_t kFewestSharingARelay = 3;  // Parts of streams that have spread may meet at one.
-  const Shape& shape = context.cluster.membership.shape;
-  return {.sample = 6 * context.settings[setting::heartbeat],
-          .most_work = context.settings[setting::relay_work],
-          .hold = 4 * context.settings[setting::failback_delay],
-          .streams_in_lane = std::max((shape.streams + shape.lanes - 1) / shape.lanes, kFewestSharingARelay)};
-}
-}  // namespace
 
 Relay::Relay(FlowTable& flows, std::uint32_t tier)
     : Parent(flows.context, flows.peers),
       tier_(tier),
       upstream_(flows, *this, tier),
       downstream_(context_, peers_, &upstream_.summary()),
-      replays_(flows, downstream_),
-      load_(load_limits(context_), forwarded_to_.size(), context_.clock.now) {}
+      replays_(flows, downstream_) {}
 
 template <class Visit>
 void Relay::for_each_child(Visit&& visit) {
@@ -43,6 +29,8 @@ void Relay::on(Link from, const flow::Attach& attach) {
 
 void Relay::on(Child& child, const flow::Fence& fence) {
   upstream_.note_membership_size(fence.membership_size);
+  static_cast<RelayChild&>(child).wants_replaced = !fence.omits_replaced;
+  if (!fence.omits_replaced) upstream_.want_replaced(true);
   child.queue_fence(fence.number, upstream_.request_fence());
 }
 
@@ -64,6 +52,16 @@ void Relay::on(Child& base, const flow::Streams& streams) {
   update_streams();
 }
 
+void Relay::on(Child& child, const flow::Delivered& report) {
+  if (report.stream >= delivery_trackers_.size()) return;
+  const auto takes_stream = [&](const Child& each) {
+    return static_cast<const RelayChild&>(each).streams[report.stream].is_wanted;
+  };
+  const auto verdict = delivery_trackers_[report.stream].on(child, report, downstream_.subscribers(takes_stream),
+                                                            peers_.round_trip(child.link), context_.clock.now);
+  if (verdict) upstream_.send(verdict->passed_on(report));
+}
+
 flow::Stream Relay::first_stream_of(const Child& child) const {
   const std::vector<Progress>& streams = static_cast<const RelayChild&>(child).streams;
   return std::ranges::find_if(streams, &Progress::is_wanted) - streams.begin();
@@ -71,10 +69,13 @@ flow::Stream Relay::first_stream_of(const Child& child) const {
 
 void Relay::update_streams() {
   flow::StreamSet wanted(forwarded_to_.size());
+  bool wants_replaced = false;
   for_each_child([&](const RelayChild& child) {
+    wants_replaced |= child.wants_replaced;
     for (flow::Stream stream = 0; stream < wanted.size(); ++stream)
       if (child.streams[stream].is_wanted) wanted[stream] = true;
   });
+  upstream_.want_replaced(wants_replaced);
   // A stream that is dropped and wanted again resumes at a later offset.
   for (flow::Stream stream = 0; stream < wanted.size(); ++stream) {
     if (wanted[stream]) continue;
@@ -84,22 +85,29 @@ void Relay::update_streams() {
   upstream_.set_streams(wanted);
 }
 
-void Relay::balance_load() {
-  const ClusterView& cluster = context_.cluster;
-  if (!load_.has_sample(context_.clock.now) || cluster.layout.most_spread(cluster.self, tier_) == 0) return;
-  std::vector<RelayLoad::Carried> carried(forwarded_to_.size());
-  for (flow::Stream stream = 0; stream < carried.size(); ++stream) {
-    for_each_child([&](const RelayChild& child) { carried[stream].children += child.streams[stream].is_wanted; });
-    if (carried[stream].children == 0) continue;
-    const std::uint32_t lane = cluster.membership.shape.lane_of(stream);
-    carried[stream].is_of_our_lane = cluster.layout.relays(cluster.self, lane, tier_).front() == cluster.self;
-  }
-  for (const RelayLoad::Move move : load_.decide(context_.clock.now, carried)) {
-    for_each_child([&](const RelayChild& child) {
-      if (child.streams[move.stream].is_wanted)
-        peers_.send(child.link, flow::MoveStream{child.flow, move.stream, move.spreads});
-    });
-  }
+/// Edges may flood only while we could afford it if all of them did, since they all decide by much the same events.
+/// Relays always may: a lane has few, and passing it on to them unmatched is the least that we can do for each.
+///
+/// A child whose entries are too dear must flood. The others are sent everything until it does, which must not make
+/// them give their summaries up.
+void Relay::grant_flooding() {
+  std::size_t children = 0;
+  for_each_child([&](const RelayChild& child) { children += child.wants_a_stream; });
+  const bool serves_edges = tier_ >= context_.cluster.layout.relay_tiers(context_.cluster.self);
+  const std::uint64_t most_bytes = context_.settings[setting::flood_bytes] / (grants_flooding_ ? 1 : 2);
+  grants_flooding_ = !serves_edges || children <= FloodPolicy::kFewSiblings ||
+                     upstream_.feed_bytes_per_second() * children <= most_bytes;
+  const Instant now = context_.clock.now;
+  for_each_child([&](const RelayChild& child) {
+    if (child.is_too_dear) shelters_until_ = now + 2 * context_.settings[setting::failback_delay];
+  });
+  for_each_child([&](RelayChild& child) {
+    const bool is_required = std::exchange(child.is_too_dear, false);
+    const bool is_granted = grants_flooding_ && (now >= shelters_until_ || child.wants_everything());
+    if (is_required) context_.telemetry.notice("summary_too_dear", context_.cluster.name_of(child.link.peer));
+    if (std::exchange(child.may_flood, is_granted) != is_granted || is_required)
+      peers_.send(child.link, flow::FloodGrant{child.flow, is_granted, is_required});
+  });
 }
 
 /// A replay costs more than the live events that it stands for, so skipping a child during a burst prolongs the
@@ -129,7 +137,8 @@ void Relay::apply_back_pressure() {
   std::size_t children = 0, backed_up = 0, nearly_skipped = 0;
   for_each_child([&](const RelayChild& child) {
     const bool is_backed_up =
-        child.wants_a_stream && peers_.backlog(child.link) > context_.settings[setting::link_backlog_bytes] / 4;
+        child.wants_a_stream &&
+        (child.is_paused || peers_.backlog(child.link) > context_.settings[setting::link_backlog_bytes] / 4);
     children += child.wants_a_stream;
     backed_up += is_backed_up;
     nearly_skipped += is_backed_up && !child.is_skipped;
@@ -150,10 +159,19 @@ void Relay::apply_back_pressure() {
 
 void Relay::consume(const flow::Batch& batch) {
   const auto needs_matching = [](const auto& child) { return child && !child->wants_everything(); };
-  if (pending_.empty() && std::ranges::none_of(downstream_.children(), needs_matching)) return forward({&batch, 1});
+  if (pending_.empty() && !is_busy() && std::ranges::none_of(downstream_.children(), needs_matching)) {
+    offer({&batch, 1});
+    return forward({&batch, 1});
+  }
   pending_.push(batch, context_.clock.now);
-  // A pause takes time to act, and only primaries can be paused.
-  if (pending_.bytes() > 3 * context_.settings[setting::link_backlog_bytes]) forward_pending();
+  // A pause takes time to act, and a parent that is a relay may not heed it.
+  if (pending_.bytes() <= 3 * context_.settings[setting::link_backlog_bytes]) return;
+  settle();
+  if (!matching_.empty()) forward(matching_);
+  begin_forwarding();
+  forward(matching_);
+  matching_.clear();
+  context_.clock.wake_at(context_.clock.now);
 }
 
 void Relay::on_shortage(flow::Stream stream, const Shortage& shortage) {
@@ -166,46 +184,51 @@ void Relay::on_shortage(flow::Stream stream, const Shortage& shortage) {
 /// their move to the other relays overloads those too (journal/even-lanes.md).
 std::size_t Relay::most_bytes_in_a_turn() const { return 3 * context_.settings[setting::chunk_bytes]; }
 
-void Relay::forward_pending() {
-  const Duration waited = context_.clock.now - pending_.oldest();
-  const std::size_t before = pending_.bytes();
-  forward(pending_.take(most_bytes_in_a_turn()));
-  context_.telemetry.timings[metric::relay_wait].record(waited, before - pending_.bytes());
-  linger_.on_batch(context_.clock.now, context_.clock.slowdown * recipients_.size());
-  peers_.end_batch();
+bool Relay::is_forwarding_due() {
+  return !pending_.empty() && (pending_.bytes() >= most_bytes_in_a_turn() || pending_.has_leftovers() ||
+                               context_.clock.housekeeping || context_.clock.due(next_forwarding_));
 }
 
-void Relay::forward(std::span<const flow::Batch> batches) {
+void Relay::begin_forwarding() {
+  const Duration waited = context_.clock.now - pending_.oldest();
+  const std::size_t before = pending_.bytes();
+  // A job costs two wake-ups however small it is, and few events cannot be shared. So a backlog makes larger jobs.
+  constexpr std::size_t kMostTurnsOfAJob = 4;
+  const std::size_t in_a_turn = most_bytes_in_a_turn();
+  const std::size_t most = in_a_turn * std::min(context_.workers.count(), kMostTurnsOfAJob);
+  matching_ = pending_.take(std::clamp(before / 2, in_a_turn, most));
+  offer(matching_);
+  context_.telemetry.timings[metric::relay_wait].record(waited, before - pending_.bytes());
+  next_forwarding_ = context_.clock.now + context_.clock.wait(waits::per_child * std::ssize(recipients_));
+}
+
+void Relay::offer(std::span<const flow::Batch> batches) {
   recipients_.clear();
   for_each_child([&](RelayChild& child) {
     if (child.wants_a_stream) recipients_.push_back(&child);
   });
-  Stopwatch stopwatch(context_.work_clock);
-  downstream_.offer(batches, recipients_);
-  const Duration matching = stopwatch.lap() * 1ns;
-  std::uint64_t events = 0;
-  for (const flow::Batch& batch : batches) events += batch.count;
-  const std::size_t sending_threads = std::min(context_.workers.count(), kMostSendingThreads);
+  downstream_.begin_offer(batches, recipients_);
+}
+
+void Relay::forward(std::span<const flow::Batch> batches) {
+  downstream_.end_offer();
   for (std::size_t place = 0; place < batches.size(); ++place) {
     const flow::Batch& batch = batches[place];
     Offset& forwarded_to = forwarded_to_[batch.stream];
     // A stream's batches come with no gap and no overlap.
     WEIR_CHECK(batch.from <= batch.to && (forwarded_to == 0 || batch.from == forwarded_to));
     forwarded_to = batch.to;
+    delivery_trackers_[batch.stream].note_available(batch.to, context_.clock.now);
     if (batch.lost) replays_.forget(batch.stream);
     const bool is_continued =
         place + 1 < batches.size() && batches[place + 1].stream == batch.stream && !batches[place + 1].lost;
-    std::size_t bytes = 0;
     for_each_child([&](RelayChild& child) {
-      if (child.streams[batch.stream].is_wanted) bytes += forward(child, batch, place, is_continued);
+      if (child.streams[batch.stream].is_wanted) forward(child, batch, place, is_continued);
     });
-    if (events > 0)
-      load_.charge(batch.stream,
-                   matching * batch.count / events + kTimeToSendAKilobyte * bytes / (1000 * sending_threads));
   }
 }
 
-std::size_t Relay::forward(RelayChild& child, const flow::Batch& batch, std::size_t place, bool is_continued) {
+void Relay::forward(RelayChild& child, const flow::Batch& batch, std::size_t place, bool is_continued) {
   Progress& progress = child.streams[batch.stream];
   SharedBytes events;
   std::uint32_t count = 0;
@@ -231,7 +254,6 @@ std::size_t Relay::forward(RelayChild& child, const flow::Batch& batch, std::siz
   }
   progress.has_unsent_progress = progress.from != 0;
   if (!events.empty() || lost) send(child, batch.stream, events, count, lost);
-  return events.size();
 }
 
 void Relay::send(RelayChild& child, flow::Stream stream, const SharedBytes& events, std::uint32_t count, bool lost) {
@@ -267,28 +289,57 @@ void Relay::answer_fences() {
   });
 }
 
-void Relay::work() {
+void Relay::settle() const {
+  if (indexing_) indexing_->job().wait();
+  downstream_.selection().wait();
+}
+
+void Relay::end_job() {
+  if (!matching_.empty() && downstream_.selection().is_done()) {
+    forward(matching_);
+    matching_.clear();
+    answer_fences();  // Answers share the packets of events.
+  }
+  if (indexing_ && indexing_->job().is_done()) finish_indexing(*std::exchange(indexing_, nullptr));
+}
+
+void Relay::work_between_jobs() {
   downstream_.work();
-  handle_deferred();
+  const bool has_much_to_index = handle_deferred_unless_worth_a_job();
   if (context_.clock.housekeeping) {
     update_streams();
-    balance_load();
+    grant_flooding();
   }
-  upstream_.repair_gaps();
-  const auto is_due = [this] {
-    return !pending_.empty() && (pending_.bytes() >= most_bytes_in_a_turn() || pending_.has_leftovers() ||
-                                 context_.clock.housekeeping || context_.clock.due(linger_.next()));
-  };
-  const bool forwards = is_due();
-  if (forwards) forward_pending();
-  if (is_due()) context_.clock.wake_at(context_.clock.now);
-  if (forwards || pending_.empty()) answer_fences();  // Answers share the packets of events, if any are coming.
+  upstream_.pass_on_waiting();
+  if (pending_.empty()) answer_fences();
+  replays_.work();
+  upstream_.work(downstream_.offered(), downstream_.wanted());
+  // Events and entries take turns, so that neither can keep the other waiting.
+  const bool forwards = is_forwarding_due() && (has_just_indexed_ || !has_much_to_index);
+  has_just_indexed_ = has_much_to_index && !forwards;
+  if (forwards) begin_forwarding();
+  if (has_just_indexed_) indexing_ = start_indexing();
+  end_job();
+  if (!is_busy() && (has_much_to_index || is_forwarding_due())) context_.clock.wake_at(context_.clock.now);
+}
+
+void Relay::work() {
+  end_job();
+  bool& housekeeping = context_.clock.housekeeping;
+  const bool is_housekeeping = housekeeping;
+  owes_housekeeping_ |= is_housekeeping;
+  if (!is_busy()) {
+    housekeeping = std::exchange(owes_housekeeping_, false);
+    work_between_jobs();
+    housekeeping = is_housekeeping;
+  }
+  // The job's end brings a turn, unless somebody has waited for it in settle().
+  constexpr Duration kBetweenLooksAtAJob = 5ms;
+  if (is_busy()) context_.clock.wake_at(context_.clock.now + kBetweenLooksAtAJob);
   for_each_child([this](RelayChild& child) {
     if (peers_.is_sending_heartbeat(child.link)) send_progress(child);
   });
-  replays_.work();
   apply_back_pressure();
-  upstream_.work(downstream_.offered(), downstream_.wanted());
 }
 
 }  // namespace weir

@@ -110,8 +110,11 @@ void RelayReplays::match(ReplayCache::Chunk& chunk) {
   chunk.matches.assign(downstream_.children().size(), {});
   chunk.matched_in_round = round_;
   std::uint32_t count = 0;
+  const auto is_of_stream = [&](const ChildReplay& replay) { return replay.request.stream == chunk.head.stream; };
+  const std::size_t recipients =
+      std::min<std::size_t>(std::ranges::count_if(replays_, is_of_stream), chunk.matches.size());
   Stopwatch stopwatch(flows_.context.work_clock);
-  downstream_.match(events_.each(), [&](const flow::Event&, const BatchMatcher::Tags& slots) {
+  downstream_.match(events_, recipients, [&](const flow::Event&, const BatchMatcher::Tags& slots) {
     for (const std::uint32_t slot : slots)
       if (auto& matches = chunk.matches[slot]; matches.empty() || matches.back() != count) matches.push_back(count);
     ++count;
@@ -140,9 +143,9 @@ void RelayReplays::copy(const ReplayCache::Chunk& chunk, ChildReplay& replay) {
 
 void RelayReplays::send(ChildReplay& replay, const flow::Batch& source) {
   WEIR_CHECK(replay.sent < replay.cursor && replay.cursor <= replay.request.until);
-  flows_.peers.send(replay.link,
-                    flow::Batch{replay.request.flow, replay.request.stream, replay.sent, replay.cursor, 0, source.lost,
-                                replay.events.view(), 0, 0, source.lost_before, source.is_loss_of_values});
+  flows_.peers.send(replay.link, flow::Batch{replay.request.flow, replay.request.stream, replay.sent, replay.cursor, 0,
+                                             source.lost, replay.events.view(), 0, 0, source.lost_before,
+                                             source.is_loss_of_values, source.other_stream});
   replay.events.clear();
   replay.sent = replay.cursor;
   replay.scanned_bytes = 0;

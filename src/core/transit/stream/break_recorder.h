@@ -16,7 +16,7 @@ class BreakRecorder {
   bool note(LogPosition position);
   /// Another broker has had that offset. Its epoch was not used again, since that broker knew of it.
   void note_reader_at(Offset offset);
-  /// Appends the breaks that could not be appended when they were found.
+  /// Appends the breaks that could not be appended when they were found, and enters a new timeline.
   void work();
 
   /// Whether a break has been found just before that entry, and is not saved yet. Readers wait there meanwhile, since
@@ -25,8 +25,8 @@ class BreakRecorder {
 
  private:
   const LogHistory& history() const { return replica_.state_machine().history(); }
-  void add(LogStart start);
-  void note_start_after(const WholeRestore& restore);
+  void add(const LogStart& proved);
+  void append(Bytes entry);
 
   Context& context_;
   Replica& replica_;

@@ -5,21 +5,6 @@
 #include "core/transit/stream/metrics.h"
 
 namespace weir {
-namespace {
-
-/// An entry costs two flushes, and a packet on every link from here to the edges. Those need not linger again. But
-/// where most brokers lead no stream, the relays gather entries, and only the packets as far as the relays count.
-std::size_t writes_for_an_entry(const Membership& membership) {
-  constexpr std::size_t kToTheRelays = 9, kToTheEdges = 64;
-  // With more streams each waits longer in proportion, so that relays and shared disks get no more entries in all.
-  constexpr std::size_t kFewStreams = 12;
-  const std::size_t streams = membership.shape.streams;
-  const std::size_t least =
-      std::clamp(kToTheRelays * streams * streams / (kFewStreams * kFewStreams), kToTheRelays, kToTheEdges);
-  return std::clamp(kToTheEdges * streams / membership.members.size(), least, kToTheEdges);
-}
-
-}  // namespace
 
 /// Events that have no time count as saved just now, so that no replay from an earlier time is thought to be complete.
 EntryBuilder::EntryBuilder(Context& context, Replica& replica, PublisherChannels& channels)
@@ -40,8 +25,7 @@ bool EntryBuilder::is_backed_up() const {
 /// where the log shows it.
 wire::EventTime EntryBuilder::stamp() {
   constexpr Duration kMostAhead = 1min;
-  const Duration now = context_.read_time_of_day(),
-                 wait = std::max(linger_.next(), context_.clock.now) - context_.clock.now;
+  const Duration now = context_.read_time_of_day(), wait = context_.clock.next_tick() - context_.clock.now;
   if (time_ * 1ns < now || (time_ * 1ns > now + kMostAhead && events_.empty()))
     time_ = std::chrono::ceil<std::chrono::microseconds>(now + wait) / 1ns;
   return time_;
@@ -64,6 +48,7 @@ void EntryBuilder::append(std::function<void()> saved) {
   append_queue_.append(entry_.view(), [this, answers = std::exchange(answers_, {}), saved = std::move(saved),
                                        began = context_.clock.now, events] {
     context_.telemetry.timings[metric::publish].record(context_.clock.now - began, events);
+    channels_.queue().admission().note_saved(context_.clock.now - began, context_.clock.now);
     for (const PendingAnswer& pending : answers) channels_.answer(pending, replica_.receipt());
     if (saved) saved();
     // The stream may no longer be congested.
@@ -82,12 +67,7 @@ void EntryBuilder::drop_values_of_deleted_tenants() {
 
 void EntryBuilder::work() {
   if (context_.clock.housekeeping && context_.tenants.is_secure()) drop_values_of_deleted_tenants();
-  if (replica_.can_append() && (notes_.empty() || context_.clock.due(linger_.next()))) {
-    if (!notes_.empty())
-      linger_.on_batch(context_.clock.now, context_.clock.slowdown * writes_for_an_entry(context_.cluster.membership),
-                       context_.clock.is_in_burst);
-    append();
-  }
+  if (replica_.can_append() && (notes_.empty() || context_.clock.at_tick())) append();
 }
 
 }  // namespace weir

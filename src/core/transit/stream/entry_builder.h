@@ -1,6 +1,5 @@
 #pragma once
 
-#include "base/linger.h"
 #include "core/log/append_queue.h"
 #include "core/transit/stream/publisher_channels.h"
 #include "core/transit/stream/start_search.h"
@@ -9,7 +8,7 @@
 namespace weir {
 
 /// Gathers a stream's next log entry, appends it, and answers its publishers once it is saved. An entry has the events
-/// of one turn, or of a few if the stream is busy, and the notes that tell the PublisherTable whose requests they were.
+/// of one tick, and the notes that tell the PublisherTable whose requests they were.
 /// The StreamWriter owns it.
 class EntryBuilder {
  public:
@@ -22,6 +21,7 @@ class EntryBuilder {
   }
   void add_event(const wire::Publication& publication) {
     if (events_.empty()) first_event_at_ = context_.clock.now;
+    context_.clock.count_work(1);
     events_.add({0, publication, dictionary_.of(publication)});
   }
   /// The time for the events that are added next.
@@ -32,6 +32,10 @@ class EntryBuilder {
     has_keys_ = true;
     for (const wire::Publication& publication : keys_.take(time_)) add_event(publication);
   }
+  void add_expired_value(const wire::Publication& value) {
+    has_keys_ = true;
+    add_event(value);
+  }
   std::size_t size() const { return notes_.size() + events_.size(); }
   void add_answer(const PendingAnswer& answer) { answers_.push_back(answer); }
   bool is_full() const { return size() >= context_.settings[setting::chunk_bytes]; }
@@ -40,7 +44,7 @@ class EntryBuilder {
 
   /// Appends what has been gathered. If `saved` is given, there is an entry even if that is nothing.
   void append(std::function<void()> saved = {});
-  /// Does so if it has lingered for long enough.
+  /// Does so if this turn is a tick.
   void work();
 
  private:
@@ -61,7 +65,6 @@ class EntryBuilder {
   flow::EventWriter events_;
   Instant first_event_at_;
   wire::Dictionary dictionary_;
-  Linger linger_{context_.settings[setting::linger], /*saved_up=*/15};
   std::vector<PendingAnswer> answers_;
 };
 

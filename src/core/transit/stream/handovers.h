@@ -4,7 +4,7 @@
 #include <string>
 
 #include "base/time.h"
-#include "protocol/client_messages.h"
+#include "protocol/client/opening.h"
 
 namespace weir {
 

@@ -33,6 +33,7 @@ void KeepLimit::find_what_is_too_old() {
   LocalLog& log = replica_.local_log();
   if (!log.is_complete() || search_->run(log, budget) != LogSearch::Progress::done) return;
   too_old_ = search_->start_of_replay(log);
+  oldest_time_ = search_->first_time();
   search_.reset();
   next_search_ = context_.clock.now + std::clamp<Duration>(keep / 64, 1s, 1min);
 }

@@ -13,6 +13,8 @@ class KeepLimit {
   void work();
   /// The log may be trimmed this far, if no session needs it.
   Offset trim_limit() const;
+  /// That of the oldest event which `keep` covers and the log still has, as of the last search. Zero if there is none.
+  wire::EventTime oldest_time() const { return oldest_time_; }
 
  private:
   void find_what_is_too_old();
@@ -23,6 +25,7 @@ class KeepLimit {
   std::optional<StartSearch> search_;
   Instant next_search_, next_notice_;
   Instant backup_had_room_at_ = context_.clock.now;
+  wire::EventTime oldest_time_ = 0;
   Offset too_old_ = 0;       ///< The last entry that `keep` does not cover.
   Offset without_room_ = 0;  ///< The last that some holder cannot afford.
 };

@@ -30,38 +30,61 @@ Result<KeyWriter::Key> KeyWriter::key_for(const wire::Open& open) const {
   return Key{std::string(open.key), /*is_required=*/true};
 }
 
+void KeyWriter::prefetch(Bytes publisher, Bytes events, const Key& key) {
+  const auto table = table_.last_values().tables().find(publisher);
+  if (table == table_.last_values().tables().end()) return;
+  LastValues::Prefetcher prefetcher;
+  for (Reader in(events); !in.empty();) {
+    const Bytes event = in.sized_bytes();
+    if (validate_event(event, /*may_have_key=*/true).code != Code::ok ||
+        wire::find_key(event, key.attributes, positions_).code != Code::ok)
+      continue;
+    wire::write_key(key_, event, positions_);
+    prefetcher.add(table->second, keyed_hash(key_));
+  }
+  prefetcher.fetch();
+}
+
 Error KeyWriter::read(const wire::Publication& event, const Key& key) {
   using enum wire::Source::Kind;
   event_ = event;
   kind_ = unkeyed;
   if (Error error = wire::find_key(event.event, key.attributes, positions_); error.code != Code::ok) {
     positions_.clear();
-    return key.is_required ? error : Error{};
+    return key.is_required || is_deletion(event.event) ? error : Error{};
   }
   wire::write_key(key_, event.event, positions_);
   if (key_.size() > wire::kMaxKeyBytes) return {Code::invalid_event, "the event's key is longer than about 1 KB"};
-  kind_ = wire::is_deletion(event.event) ? deletion : value;
-  name_and_key_.assign(event.publisher).append(1, ' ').append(key_);
-  replaced_ = value_of(name_and_key_);
+  kind_ = is_deletion(event.event) ? deletion : value;
+  replaced_ = value_of(key_);
   replaced_form_.clear();
   return replaced_.empty() && wire::has_other_forms(key_) ? find_other_form() : Error{};
 }
 
-Bytes KeyWriter::value_of(Bytes name_and_key) const {
-  if (const auto found = unapplied_.find(name_and_key); found != unapplied_.end()) return found->second;
-  return table_.last_values().find(event_.publisher, name_and_key.substr(event_.publisher.size() + 1));
+Bytes KeyWriter::value_of(Bytes key) const {
+  if (const std::optional<Bytes> value = unapplied_.find(event_.publisher, key)) return *value;
+  return table_.last_values().find(event_.publisher, key);
 }
 
+/// A key that has a value is not checked, so two that look alike, which earlier releases stored, stay writable.
 Error KeyWriter::find_other_form() {
   constexpr std::size_t kMostForms = 256;  // Each new one is compared with all the others.
-  const std::string name = std::string(event_.publisher) + ' ', stem = name + std::string(wire::stem_of(key_));
   std::set<std::string> forms;
-  for (const std::string& key : table_.last_values().other_forms_of(event_.publisher, key_)) forms.insert(name + key);
-  for (auto next = unapplied_.lower_bound(stem); next != unapplied_.end() && next->first.starts_with(stem); ++next)
-    forms.insert(next->first);
+  for (std::string& key : table_.last_values().other_forms_of(event_.publisher, key_)) forms.insert(std::move(key));
+  for (std::string& key : unapplied_.forms_of(event_.publisher, key_)) forms.insert(std::move(key));
   if (forms.size() >= kMostForms) return {Code::invalid_event, "this key has been spelled in too many ways"};
   for (const Bytes form : forms) {
-    if (!wire::are_same_key(form.substr(name.size()), key_) || value_of(form).empty()) continue;
+    if (value_of(form).empty()) continue;
+    if (!wire::are_same_key(form, key_)) {
+      const wire::Publication other = wire::Publication::read(value_of(form));
+      if (!wire::do_keys_look_alike(event_.event, positions_, other.event,
+                                    wire::Source(other.publisher).key_positions()))
+        continue;
+      return {Code::invalid_event,
+              "subscribers could not tell this key from another that is the same number or boolean, as with 1.1 and "
+              "1.10; spell it as that one, or give such keys as strings, with --types NAME:string or STOMP's "
+              "strings:NAME"};
+    }
     // Subscribers can be told of only one value that an event replaces.
     if (!replaced_form_.empty())
       return {Code::invalid_event,
@@ -128,8 +151,8 @@ std::span<const wire::Publication> KeyWriter::take(wire::EventTime time) {
   unapplied_growth_ += std::max<std::int64_t>(growth(), 0);
   stored_.clear();
   if (kind_ == value) taken_[0].write(stored_);
-  unapplied_[name_and_key_] = stored_.view();
-  if (!replaced_form_.empty()) unapplied_[replaced_form_].clear();
+  unapplied_.put(event_.publisher, key_, stored_.view());
+  if (!replaced_form_.empty()) unapplied_.put(event_.publisher, replaced_form_, {});
   if (replaced_.empty()) return {taken_, 1};
 
   const wire::Publication old = wire::Publication::read(replaced_);
@@ -144,11 +167,16 @@ std::span<const wire::Publication> KeyWriter::take(wire::EventTime time) {
 std::optional<PublisherTable::KeysDropped> KeyWriter::next_to_drop() {
   constexpr std::size_t kMostAtOnce = 4096, kMostBytes = 64 << 10;  // Each holder frees them in one turn.
   const Accounts& accounts = context_.tenants.accounts;
-  const auto is_deleted = [&](const LastValues::Share& share) {
-    const auto account = accounts.find(share.tenant);
-    return share.values > 0 && account != accounts.end() && account->second.tenant.deletions > share.deletions;
-  };
+  std::set<Bytes> ownerless_dropped;
+  for (const auto& [tenant, account] : accounts)
+    ownerless_dropped.insert(account.tenant.ownerless_dropped.begin(), account.tenant.ownerless_dropped.end());
   for (const auto& [name, table] : table_.last_values().tables()) {
+    const auto is_deleted = [&, &name = name](const LastValues::Share& share) {
+      if (share.values == 0) return false;
+      if (share.tenant.empty()) return ownerless_dropped.contains(name);
+      const auto account = accounts.find(share.tenant);
+      return account != accounts.end() && account->second.tenant.deletions > share.deletions;
+    };
     if (std::ranges::none_of(table.shares, is_deleted)) continue;
     if (std::exchange(dropping_name_, name) != name) dropping_from_.clear();
     PublisherTable::KeysDropped note{name};
@@ -158,7 +186,7 @@ std::optional<PublisherTable::KeysDropped> KeyWriter::next_to_drop() {
       ++visited;
       const auto& [key, value] = *next;
       if (value.stored.empty() || !is_deleted(table.shares[value.share])) continue;
-      if (unapplied_.contains(name + ' ' + key)) continue;  // Another tenant's value is on its way.
+      if (unapplied_.find(name, key)) continue;  // Another tenant's value is on its way.
       note.keys.push_back(key);
       bytes += key.size();
     }
@@ -170,7 +198,6 @@ std::optional<PublisherTable::KeysDropped> KeyWriter::next_to_drop() {
 
 void KeyWriter::on_applied() {
   applied_bytes_.clear();
-  if (unapplied_.empty()) return;
   unapplied_.clear();
   unapplied_growth_ = 0;
 }

@@ -5,6 +5,7 @@
 
 #include "core/cluster/context.h"
 #include "core/transit/stream/publisher_table.h"
+#include "core/transit/stream/unapplied_values.h"
 
 namespace weir {
 
@@ -25,6 +26,8 @@ class KeyWriter {
   /// The key of a process that opens the name. Everything that was taken must have been appended.
   Result<Key> key_for(const wire::Open& open) const;
 
+  /// Fetches the values that the events of a Publish will replace. They need not be valid.
+  void prefetch(Bytes publisher, Bytes events, const Key& key);
   /// The bytes must last until take() has been called.
   Error read(const wire::Publication& event, const Key& key);
   /// Fails with `quota_exceeded` or `disk_full`. `disk_capacity` is that of the holder which has less.
@@ -39,15 +42,14 @@ class KeyWriter {
 
  private:
   /// What the key has stored, once all that was taken has been applied.
-  Bytes value_of(Bytes name_and_key) const;
+  Bytes value_of(Bytes key) const;
   Error find_other_form();
   std::int64_t growth() const;
   std::uint64_t bytes_of_tenant(Bytes tenant) const;
 
   const Context& context_;
   const PublisherTable& table_;
-  /// Values that the table has yet to be given, by name and key. They are as in LastValues::Value.
-  std::map<std::string, std::string, std::less<>> unapplied_;
+  UnappliedValues unapplied_;
   std::uint64_t unapplied_growth_ = 0;
   mutable std::map<std::string, std::uint64_t, std::less<>> applied_bytes_;  ///< A cache, by tenant.
   /// Where next_to_drop() goes on, since the values that it wants may lie far apart among those of other tenants.
@@ -56,8 +58,8 @@ class KeyWriter {
   // The event that was last read.
   wire::Publication event_;
   wire::Source::Kind kind_{};
-  std::string positions_, key_, name_and_key_, replaced_;
-  std::string replaced_form_;  ///< The name and key of `replaced_`, if it has the key in another form.
+  std::string positions_, key_, replaced_;
+  std::string replaced_form_;  ///< The key of `replaced_`, if that has another form.
 
   std::string sources_[2];
   wire::Publication taken_[2];

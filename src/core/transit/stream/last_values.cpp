@@ -20,7 +20,7 @@ void note_first_attribute(LastValues::Table& table, EventView event, Bytes posit
     if (position < static_cast<std::uint8_t>(positions.front())) continue;
     if (table.first_attribute.empty()) table.first_attribute = at.name();
     // The name has taken another key, and a reader may still want the values of the old one.
-    if (table.first_attribute != at.name()) table.is_indexed_by_text = table.is_indexed_by_reading = false;
+    if (!same_bytes(table.first_attribute, at.name())) table.is_indexed_by_text = table.is_indexed_by_reading = false;
     const Key prefix = load<Key>(key.data());
     if (at.type() == Type::string) {
       table.is_indexed_by_text &= text_key(event.text(at.index())) == prefix;
@@ -32,7 +32,7 @@ void note_first_attribute(LastValues::Table& table, EventView event, Bytes posit
 
 std::uint32_t add_to_share(std::vector<LastValues::Share>& shares, LastValues::Owner owner) {
   auto share = std::ranges::find_if(shares, [&](const LastValues::Share& each) {
-    return each.tenant == owner.tenant && each.deletions == owner.deletions;
+    return same_bytes(each.tenant, owner.tenant) && each.deletions == owner.deletions;
   });
   if (share == shares.end()) {
     share = std::ranges::find(shares, 0u, &LastValues::Share::values);
@@ -44,6 +44,27 @@ std::uint32_t add_to_share(std::vector<LastValues::Share>& shares, LastValues::O
 }
 
 }  // namespace
+
+void LastValues::Prefetcher::add(const Table& table, std::uint64_t hash_of_key) {
+  sought_.push_back({&table, hash_of_key});
+  table.values.prefetch(hash_of_key);
+  if (sought_.size() == sought_.capacity()) fetch();
+}
+
+void LastValues::Prefetcher::fetch() {
+  constexpr std::size_t kMostBytesFetched = 256;
+  for (Sought& sought : sought_) {
+    sought.entry = sought.table->values.guess(sought.hash);
+    if (sought.entry) prefetch(sought.entry, sizeof *sought.entry);
+  }
+  for (const Sought& sought : sought_) {
+    if (!sought.entry) continue;
+    const auto& [key, value] = *sought.entry;
+    prefetch(key.data());
+    prefetch(value.stored.data(), std::min(value.stored.size(), kMostBytesFetched));
+  }
+  sought_.clear();
+}
 
 Bytes LastValues::find(Bytes publisher, Bytes key) const {
   const auto table = tables_.find(publisher);
@@ -63,22 +84,24 @@ std::vector<std::string> LastValues::other_forms_of(Bytes publisher, Bytes key) 
   return others;
 }
 
-std::optional<std::string> LastValues::form_to_replace(Bytes publisher) const {
-  std::vector<std::string> others = other_forms_of(publisher, key_);
-  std::erase_if(others,
-                [&](Bytes other) { return !wire::are_same_key(other, key_) || find(publisher, other).empty(); });
+std::optional<std::string> LastValues::form_to_replace(Bytes publisher, Bytes key) const {
+  std::vector<std::string> others = other_forms_of(publisher, key);
+  std::erase_if(others, [&](Bytes other) { return !wire::are_same_key(other, key) || find(publisher, other).empty(); });
   return others.size() == 1 ? std::optional(std::move(others.front())) : std::nullopt;
 }
 
-Bytes LastValues::stored_at(Bytes publisher, Bytes key, const Value& value, Offset offset) const {
+LastValues::Version LastValues::version_at(Bytes publisher, Bytes key, const Value& value, Offset offset) const {
   WEIR_CHECK(can_read_at(offset));
-  const Value* then = &value;
-  while (then->offset > offset && then->previous >= first_in_history_)
-    then = &history_.at(then->previous - first_in_history_).value;
-  if (then->offset <= offset) return then->stored;
+  if (value.offset <= offset) return {value.stored, value.offset};
+  for (std::uint64_t previous = value.previous; previous >= first_in_history_;) {
+    const Replaced& then = history_.at(previous - first_in_history_);
+    if (then.offset <= offset) return {then.stored, then.offset};
+    previous = then.previous;
+  }
   for (auto [next, end] = kept_.equal_range({std::string(publisher), std::string(key)}); next != end; ++next)
-    if (next->second.value.offset <= offset && offset < next->second.replaced_at) return next->second.value.stored;
-  return {};
+    if (next->second.offset <= offset && offset < next->second.replaced_at)
+      return {next->second.stored, next->second.offset};
+  return {{}, offset};
 }
 
 void LastValues::pin(std::set<Offset> offsets) const {
@@ -88,48 +111,81 @@ void LastValues::pin(std::set<Offset> offsets) const {
   pinned_ = std::move(offsets);
 }
 
-LastValues::Value LastValues::put(const wire::Publication& event, Offset offset, std::uint64_t previous, Owner owner) {
+LastValues::Tables::value_type& LastValues::prepare(const wire::Publication& event, Tables::value_type* likely) {
   const wire::Source source(event.publisher);
-  auto found = tables_.find(source.name());
-  if (found == tables_.end()) found = tables_.try_emplace(std::string(source.name())).first;
-  Table& table = found->second;
+  if (!likely || !same_bytes(likely->first, source.name())) {
+    const auto found = tables_.find(source.name());
+    likely = found == tables_.end() ? &*tables_.try_emplace(std::string(source.name())).first : &*found;
+  }
   wire::write_key(key_, event.event, source.key_positions());
-  note_first_attribute(table, event.event, source.key_positions(), key_);
-  stored_.clear();
-  if (source.kind() == wire::Source::Kind::value) event.write(stored_);
-  const std::uint32_t share = stored_.empty() ? 0 : add_to_share(table.shares, owner);
-  return exchange(table, key_, {offset, previous, std::string(stored_.view()), share});
+  note_first_attribute(likely->second, event.event, source.key_positions(), key_);
+  return *likely;
 }
 
-LastValues::Value LastValues::exchange(Table& table, const std::string& key, Value value) {
-  const std::uint64_t bytes = bytes_of(key, value.stored.size());
-  Value old = std::exchange(table.values[key], std::move(value));
-  if (!old.stored.empty()) --table.shares[old.share].values;
-  const std::uint64_t growth = bytes - bytes_of(key, old.stored.size());
+bool LastValues::put(Tables::value_type& named, Bytes key, std::uint64_t hash_of_key, Bytes stored, Offset offset,
+                     Owner owner) {
+  constexpr std::size_t kMostSpareBytes = 32;
+  auto& [publisher, table] = named;
+  Value& value = table.values.find_or_add(key, hash_of_key);
+  const bool had_value = !value.stored.empty();
+  const std::uint64_t growth = bytes_of(key, stored.size()) - bytes_of(key, value.stored.size());
   table.bytes += growth;
   bytes_ += growth;
-  return old;
+  const std::uint32_t share = stored.empty() ? 0 : add_to_share(table.shares, owner);
+  if (had_value) --table.shares[value.share].values;
+  const std::uint64_t previous = offset ? first_in_history_ + history_.size() : 0;
+  if (offset) remember(value, publisher, key, /*is_deletion=*/stored.empty());
+  if (stored.size() <= value.stored.capacity() && value.stored.capacity() <= stored.size() + kMostSpareBytes)
+    value.stored.assign(stored);
+  else
+    std::string(stored).swap(value.stored);
+  value.offset = offset;
+  value.previous = previous;
+  value.share = share;
+  return had_value;
 }
 
-void LastValues::apply(Offset offset, const wire::Publication& event, Owner owner) {
-  const wire::Source source(event.publisher);
-  const bool is_deletion = source.kind() == wire::Source::Kind::deletion;
-  changed_at_ = offset;
+void LastValues::queue(Offset offset, const wire::SplitPublication& event, Owner owner) {
+  constexpr std::size_t kMostBytes = 32 << 10;
+  const std::size_t start = queued_bytes_.size();
+  event.write_whole(queued_bytes_);
+  const Bytes whole = queued_bytes_.view().substr(start);
+  auto& table = prepare(wire::Publication::read(whole), queued_.empty() ? nullptr : queued_.back().table);
+  const bool is_value = wire::Source(event.publisher).kind() == wire::Source::Kind::value;
+  queued_.push_back({&table, offset, owner, whole.size(), key_.size(), keyed_hash(key_), is_value});
+  queued_bytes_.append(key_);
+  if (queued_.size() == Prefetcher::kTogether || queued_bytes_.size() > kMostBytes) apply_queued();
+}
+
+void LastValues::apply_queued() {
+  if (queued_.empty()) return;
   restored_forms_.clear();
-  const auto next_in_history = [this] { return first_in_history_ + history_.size(); };
-  remember(put(event, offset, next_in_history(), owner), source.name(), key_, is_deletion);
-  if (!history_.back().value.stored.empty()) return;  // A key has a value in only one form at a time.
-  if (const auto other = form_to_replace(source.name())) {
-    Table& table = tables_.find(source.name())->second;
-    remember(exchange(table, *other, {offset, next_in_history()}), source.name(), *other, /*is_deletion=*/true);
+  Prefetcher prefetcher;
+  for (const Queued& each : queued_) prefetcher.add(each.table->second, each.hash_of_key);
+  prefetcher.fetch();
+  Reader in(queued_bytes_.view());
+  for (const Queued& each : queued_) {
+    const Bytes event = in.bytes(each.event_bytes), key = in.bytes(each.key_bytes);
+    changed_at_ = each.offset;
+    // A key has a value in only one form at a time.
+    if (put(*each.table, key, each.hash_of_key, each.is_value ? event : Bytes(), each.offset, each.owner)) continue;
+    if (const auto other = form_to_replace(each.table->first, key))
+      put(*each.table, *other, keyed_hash(*other), {}, each.offset, {});
   }
+  queued_.clear();
+  queued_bytes_.clear();
+  queued_bytes_.release_spare();
 }
 
-void LastValues::remember(Value old, Bytes publisher, const std::string& key, bool is_deletion) {
+void LastValues::remember(Value& old, Bytes publisher, Bytes key, bool is_deletion) {
   history_bytes_ += sizeof(Replaced) + old.stored.size();
-  history_.push_back({std::move(old), changed_at_, time_, is_deletion});
+  Replaced& replaced = history_.emplace_back(Replaced{old.offset, old.previous, changed_at_, time_, is_deletion});
+  if (old.stored.size() <= ByteQueue::kLongest)
+    replaced.stored = short_values_.push(old.stored);
+  else
+    replaced.take(std::exchange(old.stored, {}));
   if (!is_deletion) return;
-  deletions_.push_back({std::string(publisher), key});
+  deletions_.push_back({std::string(publisher), std::string(key)});
   history_bytes_ += 2 * bytes_of(key, 1);
 }
 
@@ -164,8 +220,11 @@ void LastValues::restore(const wire::Publication& event, Owner owner) {
 
 void LastValues::restore_latest(const wire::Publication& event, Owner owner) {
   const wire::Source source(event.publisher);
-  if (put(event, 0, 0, owner).stored.empty())
-    if (const auto other = form_to_replace(source.name())) drop_key(source.name(), *other);
+  auto& table = prepare(event);
+  stored_.clear();
+  if (source.kind() == wire::Source::Kind::value) event.write(stored_);
+  if (!put(table, key_, keyed_hash(key_), stored_.view(), /*offset=*/0, owner))
+    if (const auto other = form_to_replace(source.name(), key_)) drop_key(source.name(), *other);
   if (source.kind() != wire::Source::Kind::value) drop_key(source.name(), key_);
 }
 
@@ -183,9 +242,11 @@ void LastValues::advance_to(wire::EventTime time) {
     if (history_bytes_ <= (oldest.time > time - kHistoryTime ? kMostHistoryBytes : kLeastHistoryBytes)) break;
     ++first_in_history_;
     forgotten_ = oldest.replaced_at;
-    history_bytes_ -= sizeof(Replaced) + oldest.value.stored.size();
+    history_bytes_ -= sizeof(Replaced) + oldest.stored.size();
+    const std::size_t short_bytes = oldest.own ? 0 : oldest.stored.size();
     const bool was_deleted = oldest.was_deleted;
-    if (!oldest.value.stored.empty() && is_pinned(oldest)) keep(std::move(oldest));
+    if (!oldest.stored.empty() && is_pinned(oldest)) keep(std::move(oldest));
+    short_values_.pop(short_bytes);
     if (!was_deleted) continue;
     erase_if_forgotten(deletions_.front().publisher, deletions_.front().key);
     history_bytes_ -= 2 * bytes_of(deletions_.front().key, 1);
@@ -197,15 +258,16 @@ void LastValues::advance_to(wire::EventTime time) {
 }
 
 bool LastValues::is_pinned(const Replaced& replaced) const {
-  const auto first = pinned_.lower_bound(replaced.value.offset);
+  const auto first = pinned_.lower_bound(replaced.offset);
   return first != pinned_.end() && *first < replaced.replaced_at;
 }
 
 void LastValues::keep(Replaced replaced) {
-  const wire::Publication event = wire::Publication::read(replaced.value.stored);
+  if (!replaced.own) replaced.take(std::string(replaced.stored));
+  const wire::Publication event = wire::Publication::read(replaced.stored);
   const wire::Source source(event.publisher);
   wire::write_key(key_, event.event, source.key_positions());
-  kept_bytes_ += bytes_of(key_, replaced.value.stored.size());
+  kept_bytes_ += bytes_of(key_, replaced.stored.size());
   std::pair place(std::string(source.name()), key_);
   kept_.emplace(std::move(place), std::move(replaced));
 }
@@ -216,7 +278,7 @@ void LastValues::release_unpinned() {
     if (is_pinned(each->second)) continue;
     const auto released = kept_.extract(each);
     const auto& [publisher, key] = released.key();
-    kept_bytes_ -= bytes_of(key, released.mapped().value.stored.size());
+    kept_bytes_ -= bytes_of(key, released.mapped().stored.size());
     erase_if_forgotten(publisher, key);
   }
 }

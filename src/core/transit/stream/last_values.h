@@ -1,11 +1,14 @@
 #pragma once
 
+#include <boost/container/static_vector.hpp>
 #include <deque>
 #include <map>
 #include <set>
 
 #include "base/offset.h"
+#include "core/transit/stream/byte_queue.h"
 #include "core/transit/stream/cached_map.h"
+#include "protocol/delta_encoding.h"
 #include "protocol/event_key.h"
 
 namespace weir {
@@ -45,8 +48,34 @@ class LastValues {
     /// Values up to this number may have been replaced by events that are lost. They make leaves, but are in no
     /// snapshot.
     std::uint64_t doubted_through = 0;
+
+    /// With security, those are values of format 5 under a public name, or ones whose name's record a recovery lost.
+    std::uint64_t ownerless_values() const {
+      std::uint64_t count = 0;
+      for (const Share& share : shares) count += share.tenant.empty() ? share.values : 0;
+      return count;
+    }
   };
   using Tables = std::map<std::string, Table, std::less<>>;
+
+  /// Finding a value is a chain of cache misses. This fetches those of many keys together, so that the chains overlap.
+  class Prefetcher {
+   public:
+    static constexpr std::size_t kTogether = 64;
+
+    void add(const Table& table, std::uint64_t hash_of_key);
+    /// Call it after the last add(), and before the values change.
+    void fetch();
+
+   private:
+    struct Sought {
+      const Table* table;
+      std::uint64_t hash;
+      const CachedMap<Value>::Entry* entry = nullptr;
+    };
+
+    boost::container::static_vector<Sought, kTogether> sought_;
+  };
 
   /// What a value counts for.
   static std::uint64_t bytes_of(Bytes key, std::size_t stored_bytes) {
@@ -66,13 +95,23 @@ class LastValues {
   Offset changed_at() const { return changed_at_; }
 
   bool can_read_at(Offset offset) const { return offset >= forgotten_ || pinned_.contains(offset); }
+  struct Version {
+    Bytes stored;
+    Offset since;  ///< The key had this at least from here on.
+  };
   /// What the value's key had stored at an offset that can be read.
-  Bytes stored_at(Bytes publisher, Bytes key, const Value& value, Offset offset) const;
+  Version version_at(Bytes publisher, Bytes key, const Value& value, Offset offset) const;
   /// Asks that these offsets stay readable until the next call. It is not part of the replicated state.
   void pin(std::set<Offset> offsets) const;
 
-  /// Takes an event whose source is of the kind `value` or `deletion`.
-  void apply(Offset offset, const wire::Publication& event, Owner owner = {});
+  /// Takes an event whose source is of the kind `value` or `deletion`, or a `replaced` value that has expired.
+  void apply(Offset offset, const wire::Publication& event, Owner owner = {}) {
+    queue(offset, wire::SplitPublication::of(event, 0), owner);
+    apply_queued();
+  }
+  /// The same in two steps, so that the cache misses of many events overlap. Nothing else may be called in between.
+  void queue(Offset offset, const wire::SplitPublication& event, Owner owner);
+  void apply_queued();
   /// The same from a snapshot of the stream, which has no history.
   void restore(const wire::Publication& event, Owner owner);
   void restore_changed_at(Offset offset) {
@@ -92,10 +131,16 @@ class LastValues {
 
  private:
   struct Replaced {
-    Value value;
+    Offset offset;  ///< This and the next are as in Value.
+    std::uint64_t previous;
     Offset replaced_at;
     wire::EventTime time;
     bool was_deleted;  ///< It then has an entry in `deletions_`.
+    /// A short value in the history is in `short_values_`, so that its key can reuse its memory.
+    Bytes stored = {};
+    std::unique_ptr<std::string> own = {};
+
+    void take(std::string bytes) { stored = *(own = std::make_unique<std::string>(std::move(bytes))); }
   };
   struct Restored {
     std::string stored;
@@ -105,15 +150,26 @@ class LastValues {
     std::string publisher, key;
   };
 
-  /// Gives the key, which is left in `key_`, its new value. Returns the old one.
-  Value put(const wire::Publication& event, Offset offset, std::uint64_t previous, Owner owner);
+  /// Its event and then its key are in `queued_bytes_`.
+  struct Queued {
+    Tables::value_type* table;
+    Offset offset;
+    Owner owner;
+    std::size_t event_bytes, key_bytes;
+    std::uint64_t hash_of_key;
+    bool is_value;
+  };
+
+  /// Leaves the event's key in `key_`, and returns its table. `likely` may be null.
+  Tables::value_type& prepare(const wire::Publication& event, Tables::value_type* likely = nullptr);
+  /// Gives the key that value, and returns whether it had one. `offset` is zero if there is to be no history.
+  bool put(Tables::value_type& named, Bytes key, std::uint64_t hash_of_key, Bytes stored, Offset offset, Owner owner);
   CachedMap<Value>::Iterator erase(Table& table, CachedMap<Value>::Iterator value);
-  /// The key under which `key_` has a value in another form. An event that is equal to two replaces neither, and only
+  /// The key under which that one has a value in another form. An event that is equal to two replaces neither, and only
   /// format 5 has such events.
-  std::optional<std::string> form_to_replace(Bytes publisher) const;
+  std::optional<std::string> form_to_replace(Bytes publisher, Bytes key) const;
   void restore_latest(const wire::Publication& event, Owner owner);
-  Value exchange(Table& table, const std::string& key, Value value);
-  void remember(Value old, Bytes publisher, const std::string& key, bool is_deletion);
+  void remember(Value& old, Bytes publisher, Bytes key, bool is_deletion);
   bool is_pinned(const Replaced& replaced) const;
   void keep(Replaced replaced);
   void release_unpinned();
@@ -129,12 +185,14 @@ class LastValues {
   std::uint64_t kept_bytes_ = 0;
   wire::EventTime time_ = 0;
   std::deque<Replaced> history_;
+  ByteQueue short_values_;
   std::uint64_t first_in_history_ = 1, history_bytes_ = 0;
   std::deque<Deletion> deletions_;
   /// By publisher and stem, and then by number.
   std::map<std::pair<std::string, std::string>, std::map<std::uint64_t, Restored>> restored_forms_;
   std::string key_;
-  Buffer stored_;
+  Buffer stored_, queued_bytes_;
+  std::vector<Queued> queued_;
 };
 
 }  // namespace weir

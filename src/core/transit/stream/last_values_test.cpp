@@ -53,7 +53,7 @@ TEST_F(LastValuesTest, AScanInSlicesAgreesWithACopyTakenAtItsOffset) {
       set_untyped(event, "k", std::to_string(key));
     else
       event.set("k", random() % 2 ? Value(std::int64_t{key}) : Value(1.0 * key));
-    event.set("v", std::int64_t(random() % 10)).set_payload(std::string(2000, 'x'));
+    event.set("v", std::int64_t(random() % 10)).set_payload(std::string(key < 30 ? 2000 : random() % 1200, 'x'));
     const bool deletes = random() % 4 == 0;
     put(publisher, event, deletes ? wire::Source::Kind::deletion : wire::Source::Kind::value);
     model[{publisher, key}] = {offset, event};

@@ -5,6 +5,13 @@
 
 namespace weir {
 
+/// An overload fills the queue, which must not bring the broker near its limit.
+std::uint64_t PublisherChannels::queued_bytes_of_a_tenant(const Settings& settings) {
+  constexpr std::uint64_t kShareOfMemory = 8;
+  const std::uint64_t bytes = settings[setting::pending_bytes] / 2, memory = settings[setting::memory_limit];
+  return memory == 0 ? bytes : std::min(bytes, memory / kShareOfMemory);
+}
+
 PublisherChannel* PublisherChannels::find(ChannelKey key) {
   const auto found = channels_.find(key);
   return found == channels_.end() ? nullptr : &found->second;
@@ -32,8 +39,16 @@ void PublisherChannels::answer(const PendingAnswer& saved, Bytes receipt) {
   PublisherChannel& channel = found->second;
   const PublisherTable::Publisher* publisher = publisher_table_.find(channel.name);
   WEIR_CHECK(channel.is_open && publisher && through <= channel.taken);
-  if (channel.takes_receipts && through > channel.answered) send(key, wire::Receipt{key.channel, receipt});
-  publisher->outcomes.answer(network_.output(key.connection), key.channel, channel.answered, through);
+  const std::vector<PublisherTable::EarlierBase>& earlier = publisher->earlier_bases;
+  auto base = std::ranges::upper_bound(earlier, channel.answered, {}, &PublisherTable::EarlierBase::through);
+  for (std::uint64_t after = channel.answered; after < through;) {
+    const PublisherTable::EarlierBase run =
+        base == earlier.end() ? PublisherTable::EarlierBase{through, publisher->id_base} : *base++;
+    const bool may_skip = publisher->key_ttl_ms != 0;
+    send(key, wire::Receipt{key.channel, receipt, may_skip, may_skip ? run.id_base : 0});
+    const std::uint64_t last = std::min(run.through, through);
+    publisher->outcomes.answer(network_.output(key.connection), key.channel, std::exchange(after, last), last);
+  }
   if (channel.is_awaited && channel.is_ranked)
     wire::write(network_.output(key.connection), wire::Answered{key.channel, through, /*is_awaited=*/true});
   channel.answered = through;
@@ -44,45 +59,14 @@ void PublisherChannels::answer(const PendingAnswer& saved, Bytes receipt) {
 
 void PublisherChannels::enqueue(ChannelKey key, const PublisherChannel& channel, const wire::Publish& publish,
                                 bool is_over_rate) {
-  if (!queue_.has_frames(key)) {
+  if (!queue_.is_waiting(key)) {
     if (is_over_rate)
       ++context_.telemetry.counters[metric::publishers_throttled];
     else
       context_.telemetry.notice("publisher_back_pressured");
   }
-  queue_.push(key, channel.account, publish);
-  const PublishQueue::Pressure pressure = queue_.pressure(key);
-  if (pressure == PublishQueue::Pressure::excessive) {
-    redirect(key);  // Nothing is lost: the client opens the channel again, and sends again what was not taken.
-  } else if (pressure == PublishQueue::Pressure::high) {
-    paused_.insert(key);
-    // Pause it every time, since another stream may have resumed the same connection.
-    network_.pause_input(key.connection, true);
-  }
-}
-
-void PublisherChannels::resume_input() {
-  std::erase_if(paused_, [this](ChannelKey key) {
-    if (queue_.pressure(key) != PublishQueue::Pressure::low) return false;
-    network_.pause_input(key.connection, false);
-    return true;
-  });
-}
-
-void PublisherChannels::cut_short_if_throttled(ChannelKey key) {
-  PublisherChannel& channel = channels_.at(key);
-  const bool is_over_rate = channel.account && channel.account->publishing.allowed_at() > context_.clock.now;
-  if (!is_over_rate || !queue_.has_frames(key) || queue_.is_heavy_alone(key)) return;
-  // The Redirect could wait behind the sessions' deliveries until a standby had taken the name.
-  if (channel.answers_probes || standbys_.waiting().contains(channel.name)) return;
-  channel.is_cut_short = true;
-  paused_.erase(key);
-  network_.pause_input(key.connection, false);
-}
-
-void PublisherChannels::note_unread(ConnectionId connection) {
-  auto next = channels_.lower_bound({connection, 0});
-  for (; next != channels_.end() && next->first.connection == connection; ++next) next->second.silent_probes = 0;
+  if (!queue_.push(key, channel.account, publish, context_.clock.now))
+    context_.telemetry.counters[metric::bytes_to_resend] += publish.events.size();
 }
 
 /// The connection is still read, since it may carry the very confirmations that will free the room.
@@ -100,7 +84,7 @@ void PublisherChannels::redirect_those_awaiting_room(bool is_full) {
     if (channel.awaits_room && ((is_full && !channel.sequence.empty()) || context_.clock.now < channel.retry_at))
       is_anybody_awaiting_room_ = true;
     else if (channel.awaits_room)
-      redirect(key);
+      ask_to_resend(key);
   }
 }
 
@@ -116,14 +100,48 @@ void PublisherChannels::redirect(ChannelKey key) {
 
 void PublisherChannels::redirect_all() {
   while (!channels_.empty()) redirect(channels_.begin()->first);
-  WEIR_CHECK(channels_by_name_.empty() && queue_.empty() && paused_.empty());
+  WEIR_CHECK(channels_by_name_.empty() && queue_.empty() && resending_.empty());
+}
+
+void PublisherChannels::ask_to_resend(ChannelKey key) {
+  PublisherChannel& channel = channels_.at(key);
+  if (!channel.is_open) return redirect(key);
+  if (queue_.is_waiting(key)) queue_.erase(key);
+  send(key, wire::Redirect{key.channel, stream_});
+  channel.is_asked_to_resend = true;
+  channel.awaits_room = false;
+  resending_.emplace(key, kNever);
+}
+
+void PublisherChannels::note_open(ConnectionId connection, std::uint64_t instance) {
+  auto next = resending_.lower_bound({connection, 0});
+  for (; next != resending_.end() && next->first.connection == connection; ++next)
+    if (channels_.at(next->first).instance == instance) next->second = context_.clock.now + Handovers::kReturnTime;
+}
+
+void PublisherChannels::replace(ChannelKey holder, ChannelKey next, const Account* account) {
+  queue_.move_credit(holder, next, account);
+  if (channels_.at(holder).is_asked_to_resend)
+    remove(holder, Handovers::kReturnTime);
+  else
+    redirect(holder);
+}
+
+void PublisherChannels::do_housekeeping() {
+  const Instant now = context_.clock.now;
+  for (auto next = resending_.begin(); next != resending_.end();)
+    if (const auto [key, given_up_at] = *next++; now >= given_up_at) remove(key);
+  queue_.expire_reservations(now);
+  queue_.admission().forget_old(now);
+  handovers_.expire(now);
+  standbys_.expire(now);
 }
 
 void PublisherChannels::remove(ChannelKey key, Duration return_time) {
   const auto channel = channels_.extract(key);
   if (!channel) return;
   queue_.erase(key);
-  if (paused_.erase(key)) network_.pause_input(key.connection, false);
+  resending_.erase(key);
   if (!channel.mapped().wanted_name.empty()) standbys_.remove(channel.mapped().wanted_name, key);
   if (channel.mapped().name.empty()) return;
   const bool will_return = return_time > 0s;

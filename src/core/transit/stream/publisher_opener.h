@@ -1,7 +1,5 @@
 #pragma once
 
-#include <array>
-
 #include "core/transit/stream/entry_builder.h"
 #include "core/transit/stream/standby_service.h"
 
@@ -20,13 +18,14 @@ class PublisherOpener {
         entry_(entry),
         standby_service_(standby_service) {}
 
-  // These three are as in StreamWriter.
+  // These four are as in StreamWriter.
   bool knows(std::string_view name) const {
     const PublisherTable::Publisher* known = publisher_table_.find(name);
     return known && !known->has_moved_away();
   }
-  void open(ChannelKey key, const wire::Open& open, Account* account);
+  void open(ChannelKey key, const wire::Open& open, Account* account, bool may_be_lost);
   void give_up(std::string_view name);
+  void erase(std::string_view name, std::function<void()> saved);
   /// When a loss is found late, this makes the publishers open their names again, so that each is judged by it.
   void work();
 
@@ -36,16 +35,15 @@ class PublisherOpener {
   const PublisherTable::Publisher* record_of(std::string_view name) const {
     return knows(name) && !publisher_table_.find(name)->is_lost ? publisher_table_.find(name) : nullptr;
   }
-  bool is_sequence_lost(const wire::Open& open) const;
-  /// Whether that has happened since the name was last opened.
+  /// Whether the name may have got further than the table says, whatever its `resume_after` is.
+  bool is_sequence_in_doubt(const wire::Open& open, bool may_be_lost) const;
+  /// Whether a stream that may have had any name was restarted from nothing, since lost names were last cleared.
+  bool has_uncleared_reset() const;
+  /// Whether the stream has been recovered since the name was last opened.
   bool was_recovered_since(const PublisherTable::Publisher& known) const;
-  bool may_lose_sequence_in(const WholeRestore& restore, const wire::Open& open) const;
-  std::array<std::uint64_t, 3> known_restores() const {
-    return {context_.cluster.membership.last_restore.start, context_.cluster.membership.suspected_restore.start,
-            context_.unjudged_break().restore.start};
-  }
+  void follow_recoveries();
   void refuse_once_saved(ChannelKey key, Error why);
-  void note_holder(const wire::Open& open, const NameHolder& holder, const Account* account);
+  void note_holder(const wire::Open& open, const NameHolder& holder, const Account* account, bool is_in_doubt);
   Instant active_until(std::string_view name) const;
   void charge_for_advertising(Account* account, Work work) const;
   void advertise(const std::optional<Filter>& advertisement);
@@ -58,7 +56,7 @@ class PublisherOpener {
   EntryBuilder& entry_;
   StandbyService& standby_service_;
   Offset judged_through_ = replica_.local_log().head();
-  std::array<std::uint64_t, 3> judged_restores_ = known_restores();
+  std::uint64_t judged_timeline_ = context_.restores.timeline();
 };
 
 }  // namespace weir

@@ -49,7 +49,7 @@ void QueryServer::dismiss(const Query& query) {
 }
 
 void QueryServer::on(Link from, const flow::ReadValues& request) {
-  queries_.emplace_back(from, request.flow).scan.emplace(request.at, request.filters);
+  queries_.emplace_back(from, request.flow).scan.emplace(request.at, request.filters, &passes_);
 }
 
 bool QueryServer::is_within_keep(wire::EventTime time) const {
@@ -123,9 +123,9 @@ QueryServer::Outcome QueryServer::advance_scan(Query& query, std::int64_t& budge
   if (query.credit == 0) return Outcome::waits;
   const std::size_t page_bytes = context_.settings[setting::chunk_bytes] / 2;
   const bool is_last = query.scan->run(table_.last_values(), query.rows, page_bytes, budget);
-  if (!is_last && query.rows.size() < page_bytes) return Outcome::has_more;
-  const bool may_lack_values = replica_.placement().reset_count > 0 || table_.history().has_break_after(0) ||
-                               context_.cluster.membership.last_restore.start != 0;
+  if (!is_last && query.rows.size() < page_bytes) return query.scan->awaits_pass() ? Outcome::waits : Outcome::has_more;
+  const bool may_lack_values =
+      replica_.placement().reset_count > 0 || table_.history().has_break_after(0) || context_.restores.timeline() != 0;
   peers_.send(
       query.link,
       flow::QueryAnswer{
@@ -235,7 +235,7 @@ QueryServer::Outcome QueryServer::advance_hold(Query& query) {
 
 void QueryServer::work() {
   keep_limit_.work();
-  if (queries_.empty()) return table_.last_values().pin({});
+  if (queries_.empty() && passes_.empty()) return table_.last_values().pin({});
   std::int64_t budget = kWorkOfQueriesInATurn;
   std::size_t left = queries_.size();
   bool has_more = false;
@@ -247,6 +247,7 @@ void QueryServer::work() {
     else
       queries_.splice(queries_.end(), queries_, queries_.begin());
   }
+  has_more |= passes_.run(table_.last_values(), kWorkOfQueriesInATurn, context_.clock.now);
   if (has_more || left > 0) context_.clock.wake_at(context_.clock.now);
   std::set<Offset> being_read;
   for (const Query& query : queries_)

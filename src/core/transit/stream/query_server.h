@@ -34,6 +34,7 @@ class QueryServer {
   void work();
 
   /// The log may be trimmed this far, if no session needs it.
+  wire::EventTime time_of_oldest_event() const { return keep_limit_.oldest_time(); }
   Offset trim_limit() const { return keep_limit_.trim_limit(); }
 
  private:
@@ -79,6 +80,7 @@ class QueryServer {
   const PublisherTable& table_;
   EntryBuilder& entry_;
   GroupLowWatermarks& low_watermarks_;
+  TablePasses passes_{context_.settings[setting::chunk_bytes]};
   Queries queries_;  ///< The first has the next turn.
   KeepLimit keep_limit_{context_, replica_};
 };

@@ -6,18 +6,22 @@ bool StandbyService::is_held(std::string_view name) const {
   return channels_.holder_of(name) || context_.clock.now < standbys_.kept_until(name);
 }
 
-void StandbyService::stand_by(ChannelKey key, std::string_view name, Bytes entitlement) {
-  if (!standbys_.add(name, key)) return channels_.redirect(key);
-  channels_.add(key).wanted_name = name;
-  tell_standby(key, name, entitlement);
+void StandbyService::stand_by(ChannelKey key, const wire::Open& open, Bytes entitlement) {
+  if (!standbys_.add(open.name, key)) return channels_.redirect(key);
+  PublisherChannel& channel = channels_.add(key);
+  channel.wanted_name = open.name;
+  channel.sequence_epoch = open.sequence_epoch;
+  tell_standby(key, open.name, entitlement);
 }
 
 /// Only an open holder's channel knows what is saved, as opposed to appended.
 void StandbyService::tell_standby(ChannelKey key, std::string_view name, std::optional<Bytes> entitlement) {
   const auto holder = channels_.holder_of(name);
-  const auto saved = !holder ? wire::LastSequence{} : channels_.at(*holder).last_saved;
+  const std::uint64_t epoch = channels_.at(key).sequence_epoch;
+  const PublisherChannel* const held = holder ? &channels_.at(*holder) : nullptr;
+  const auto saved = held ? held->last_saved.seen_from(epoch, held->sequence_epoch) : wire::LastSequence{};
   // The stream's latest receipt would show by its changes that others are publishing.
-  channels_.send(key, wire::StandingBy{key.channel, saved, holder ? Bytes(channels_.at(*holder).receipt) : Bytes(),
+  channels_.send(key, wire::StandingBy{key.channel, saved, held ? Bytes(held->receipt) : Bytes(),
                                        entitlement.has_value(), entitlement.value_or(Bytes()), name, stream_});
 }
 
@@ -55,9 +59,8 @@ void StandbyService::probe_holder(std::string_view name) {
   const std::size_t partial_bytes = channels_.partial_bytes(key.connection);
   const bool is_sending = std::exchange(channel.partial_bytes_at_probe, partial_bytes) < partial_bytes;
   if (is_sending || heard_from_.contains(key.connection)) channel.silent_probes = 0;
-  const auto shares_connection = [key](ChannelKey paused) { return paused.connection == key.connection; };
   if (!channel.answers_probes || !channel.is_open || channel.awaits_room || channel.answered < channel.taken ||
-      channels_.queue().has_frames(key) || std::ranges::any_of(channels_.paused(), shares_connection)) {
+      channels_.queue().is_waiting(key)) {
     channel.silent_probes = 0;
   } else if (channel.silent_probes > Standbys::kMostUnansweredProbes) {
     context_.telemetry.notice("publisher_silent", name);

@@ -15,7 +15,7 @@ class StandbyService {
 
   /// Whether a standby must wait for the name.
   bool is_held(std::string_view name) const;
-  void stand_by(ChannelKey key, std::string_view name, Bytes entitlement);
+  void stand_by(ChannelKey key, const wire::Open& open, Bytes entitlement);
   /// Any frame shows that the connection's process is alive. A probe, or its answer, may be waiting behind other data.
   void note_frame(ConnectionId connection) {
     if (!standbys_.waiting().empty()) heard_from_.insert(connection);

@@ -39,6 +39,8 @@ class StartSearch {
       if (std::cmp_greater_equal(each.id, time_)) offset = std::min(offset, std::max(each.previous, log.trimmed()));
     return offset;
   }
+  /// The time of the first entry that is late enough and has not been trimmed, or zero.
+  wire::EventTime first_time() const { return first_time_; }
   /// Whether some events of that time may be among those that have none. Version 0.2.0 did not record when they ended.
   /// If it has trimmed them, its first ID shows that, since after the upgrade's restart IDs began at the time of day.
   bool is_among_untimed_events(const PublisherTable& table) const {
@@ -69,6 +71,7 @@ class StartSearch {
       return true;
     }
     has_found_late_ = true;
+    first_time_ = stamp.time;
     previous_time_ = stamp.previous_time;
     if (previous_time_ == 0)
       StreamEntry::read(entry).for_each_event([this](const wire::Publication& event) {
@@ -80,6 +83,7 @@ class StartSearch {
   const LogHistory& history_;
   const wire::EventTime time_;
   wire::EventTime previous_time_;  ///< That of the event before the earliest entry that was found late enough.
+  wire::EventTime first_time_ = 0;
   bool has_found_late_ = false, follows_untimed_ = false;
   std::uint64_t first_number_ = 0;  ///< That of the stream's first event with a time, if the search has met it.
   LogSearch search_;

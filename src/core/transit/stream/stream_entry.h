@@ -36,17 +36,43 @@ struct StreamEntry {
     to.append_at(offset, in.rest(), count);
   }
 
-  /// Calls `visit` with each publication. Returns false, and visits none, if they are malformed.
+  /// The same, without the values that they replace.
+  void append_published_events(Offset offset, flow::EventWriter& to) const {
+    flow::EventWriter published;
+    wire::Dictionary dictionary;
+    const bool is_well_formed = for_each_split_event([&](const wire::SplitPublication& event) {
+      if (wire::Source(event.publisher).kind() == wire::Source::Kind::replaced) return;
+      dictionary.note_publisher(event.publisher);
+      dictionary.note_shape(event.shape);
+      published.add(offset, event, dictionary.last());
+    });
+    if (is_well_formed)
+      to.append(published);
+    else
+      append_events(offset, to);  // The reader must refuse it, and not take it for empty.
+  }
+
+  /// Calls `visit` with each event, as a wire::SplitPublication. Returns false instead if they are malformed.
   template <class Visit>
-  bool for_each_event(Visit visit) const {
+  bool for_each_split_event(Visit visit) const {
     flow::EventWriter encoded;
     append_events(1, encoded);
-    const flow::Batch batch{.to = 1, .events = encoded.view(), .count = encoded.count()};
-    if (!flow::is_well_formed(batch)) return false;
-    flow::EventList decoded;
-    decoded.add(batch);
-    for (std::size_t index = 0; index < decoded.size(); ++index) visit(decoded[index].publication);
+    if (!flow::is_well_formed({.to = 1, .events = encoded.view()})) return false;
+    flow::EventDecoder decoder;
+    for (Reader in(encoded.view()); !in.empty();) {
+      in.varint();
+      decoder.read_next(in);
+      visit(wire::SplitPublication{decoder.publisher, decoder.shape, decoder.values, decoder.number});
+    }
     return true;
+  }
+  /// The same, with a wire::Publication, which is valid only during the call.
+  template <class Visit>
+  bool for_each_event(Visit visit) const {
+    std::string joined;
+    return for_each_split_event([&](const wire::SplitPublication& event) {
+      visit(wire::Publication{event.publisher, event.number, joined.assign(event.shape).append(event.values)});
+    });
   }
 
  private:

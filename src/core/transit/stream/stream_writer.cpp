@@ -34,15 +34,23 @@ StreamWriter::StreamWriter(Context& context, Network& network, Replica& replica)
 
 StreamWriter::~StreamWriter() { channels_.redirect_all(); }
 
-void StreamWriter::open(ChannelKey key, const wire::Open& open, Account* account) {
+void StreamWriter::open(ChannelKey key, const wire::Open& open, Account* account, bool may_be_lost) {
   WEIR_CHECK(is_accepting());
   if (!replica_.is_disk_exhausted()) last_admitted_ = key;
-  opener_.open(key, open, account);
+  opener_.open(key, open, account, may_be_lost);
 }
 
 void StreamWriter::give_up(std::string_view name) {
   WEIR_CHECK(is_accepting());
   opener_.give_up(name);
+}
+
+/// Its note would give the name of a deleted tenant to that one's successor.
+bool StreamWriter::can_erase(std::string_view name) const {
+  if (!knows(name) || !is_accepting() || replica_.are_names_in_doubt() || replica_.is_disk_exhausted()) return false;
+  const PublisherTable::Publisher& known = *publisher_table_.find(name);
+  const Account* const account = context_.tenants.accounts.named(known.last_tenant);
+  return known.last_tenant.empty() || (account && account->tenant.deletions == known.last_tenant_deletions);
 }
 
 bool StreamWriter::drop(std::string_view name) {
@@ -57,9 +65,9 @@ bool StreamWriter::drop(std::string_view name) {
 Error StreamWriter::check_event(const PublisherChannel& channel, Bytes event, bool is_full) const {
   if (is_full)
     return {Code::disk_full, "a disk that holds this stream is nearly full; `weir status` says what fills it"};
-  Error error = validate_event(event);
-  if (error.code == Code::ok && channel.account && !channel.account->entitlement.accepts(EventView(event)))
-    return {Code::forbidden, "the event is outside the tenant's entitlement"};
+  Error error = validate_event(event, /*may_have_key=*/!channel.key.attributes.empty());
+  if (error.code == Code::ok && channel.account && !channel.account->publishable.accepts(EventView(event)))
+    return channel.account->refusal_to_publish();
   if (error.code == Code::ok && channel.advertisement && !channel.advertisement->accepts(EventView(event)))
     return {Code::outside_advertisement, "the event does not satisfy the publisher's advertisement"};
   return error;
@@ -70,7 +78,8 @@ Error StreamWriter::check_event_of(std::string_view name, Bytes event) {
   if (!holder) return {};
   const PublisherChannel& channel = channels_.at(*holder);
   Error error = check_event(channel, event, /*is_full=*/false);
-  if (std::string positions; error.code == Code::ok && channel.key.is_required && !channel.key.attributes.empty())
+  if (std::string positions; error.code == Code::ok && !channel.key.attributes.empty() &&
+                             (channel.key.is_required || is_deletion(EventView(event))))
     error = wire::find_key(event, channel.key.attributes, positions);
   if (error.code != Code::ok || channel.sequence.empty()) return error;
   const Result<std::int64_t> sequence = wire::sequence_of(event, channel.sequence);
@@ -112,9 +121,13 @@ Error StreamWriter::check_keyed(PublisherChannel& channel, const wire::Publicati
 Error StreamWriter::take(PublisherChannel& channel, Bytes events, bool is_full) {
   std::vector<Refusal> refusals;
   Error stopped;
-  const Bytes source = wire::Source::write(source_, channel.name, entry_.stamp());
+  const wire::EventTime time = entry_.stamp();
+  const Bytes source = wire::Source::write(source_, channel.name, time);
   const bool has_key = !channel.key.attributes.empty(), has_sequence = !channel.sequence.empty();
-  if (has_key) disk_capacity_ = replica_.disk_capacity();
+  if (has_key) {
+    disk_capacity_ = replica_.disk_capacity();
+    entry_.keys().prefetch(channel.name, events, channel.key);
+  }
   for (Reader in(events); !in.empty();) {
     ++channel.taken;
     const wire::Publication publication{channel.name, channel.id_base + channel.taken, in.sized_bytes()};
@@ -140,6 +153,7 @@ Error StreamWriter::take(PublisherChannel& channel, Bytes events, bool is_full) 
       continue;
     }
     ++context_.telemetry.counters[metric::events_published];
+    channel.published_at = time;
     if (has_key)
       entry_.add_keyed_event();
     else
@@ -155,9 +169,11 @@ bool StreamWriter::publish(ChannelKey key, const wire::Publish& publish) {
   if (!found) return false;
   PublisherChannel& channel = *found;
   channel.silent_probes = 0;
-  if (channel.is_cut_short) return true;
+  if (channel.is_asked_to_resend) return true;
   const bool is_over_rate = channel.account && channel.account->publishing.allowed_at() > context_.clock.now;
-  const bool must_wait = is_over_rate || entry_.is_backed_up() || channels_.queue().has_frames(key);
+  const std::uint64_t room = admission().room_for(channel.account, context_.clock.now);
+  const bool is_over_window = room < publish.events.size() && room < publish.count();
+  const bool must_wait = is_over_rate || is_over_window || entry_.is_backed_up() || channels_.queue().contains(key);
   // It has served its purpose, and would take a turn from the next event. But a gateway's must hold its place in line.
   const bool is_sign_of_life = channel.answers_probes && !channel.is_ranked && publish.events.empty();
   if (!channel.is_open)
@@ -166,6 +182,7 @@ bool StreamWriter::publish(ChannelKey key, const wire::Publish& publish) {
     take_frame(key, publish);
   else if (!is_sign_of_life)
     channels_.enqueue(key, channel, publish, is_over_rate);
+  if (is_over_window) context_.telemetry.counters[metric::events_held_back] += publish.count();
   return true;
 }
 
@@ -176,14 +193,24 @@ void StreamWriter::take_queued() {
   const auto take_one = [&](ChannelKey key, const wire::Publish& publish) {
     bytes += kBytesOfAFrame + publish.events.size();
     take_frame(key, publish);
-    const PublisherChannel* const channel = channels_.find(key);
-    const bool will_leave_anyway = !channel || channel->is_ending || channel->awaits_room;
-    if (!will_leave_anyway && channel->is_cut_short && !channels_.queue().has_frames(key)) channels_.redirect(key);
     finish_closing(key);
   };
   while (bytes < most_bytes && !entry_.is_backed_up() && channels_.queue().pop(context_.clock.now, take_one)) {
   }
-  if (!entry_.is_backed_up()) context_.clock.wake_at(std::max(channels_.queue().next_due(), context_.clock.now));
+  for (const ChannelKey key : channels_.queue().give_credits(context_.clock.now))
+    if (const PublisherChannel& channel = channels_.at(key); !channel.is_ending && !channel.awaits_room)
+      channels_.ask_to_resend(key);
+  if (!entry_.is_backed_up())
+    context_.clock.wake_at(std::max(channels_.queue().next_due(context_.clock.now), context_.clock.now));
+}
+
+void StreamWriter::on_delivered(const flow::Delivered& report, DeliveryTracker::Verdict verdict) {
+  const auto account_of = [this](Bytes name) -> std::optional<const Account*> {
+    const std::optional<ChannelKey> holder = channels_.holder_of(name);
+    return holder ? std::optional(channels_.at(*holder).account) : std::nullopt;
+  };
+  admission().on(report, verdict, {context_.tenants.accounts.do_several_publish, account_of}, context_.clock.now);
+  if (!channels_.queue().empty()) context_.clock.wake_at(context_.clock.now);
 }
 
 void StreamWriter::take_frame(ChannelKey key, const wire::Publish& publish) {
@@ -212,13 +239,17 @@ void StreamWriter::take_frame(ChannelKey key, const wire::Publish& publish) {
   if (is_exempt) last_admitted_.reset();
   if (is_full && (must_not_refuse || (replica_.is_disk_exhausted() && !is_exempt)))
     return channels_.await_room(channel, channel.name);
+  const std::uint64_t taken_before = channel.taken;
   const Error stopped = take(channel, publish.events, is_full);
-  wire::write(entry_.notes(), PublisherTable::RequestsTaken{channel.name, channel.taken, publish.answered,
-                                                            channel.last_taken.is_known, channel.last_taken.number});
+  admission().note_taken(channel.account, channel.taken - taken_before, replica_.local_log().head(),
+                         context_.clock.now);
+  wire::write(entry_.notes(),
+              PublisherTable::RequestsTaken{channel.name, channel.taken, publish.answered, channel.last_taken.is_known,
+                                            channel.last_taken.number, channel.sequence_epoch, channel.published_at});
   entry_.add_answer({key, channel.taken, channel.last_taken});
   if (stopped.code == Code::disk_full) lacks_room_for_keys_until_ = context_.clock.now + 2 * kWaitForRoomForKeys;
   if (stopped.code == Code::unavailable)
-    channels_.redirect(key);
+    channels_.ask_to_resend(key);
   else if (stopped.code == Code::disk_full)
     channels_.await_room(channel, channel.name, kWaitForRoomForKeys);
   else if (stopped.code != Code::ok)
@@ -238,6 +269,14 @@ void StreamWriter::end_once_saved(ChannelKey key, const Error& why) {
 void StreamWriter::close(ChannelKey key, const wire::Close& close) {
   PublisherChannel* const found = channels_.find(key);
   if (!found) return;
+  if (close.is_final && found->is_open && !close.graceful && publisher_table_.find(found->name)->is_disposable()) {
+    const std::string name = found->name;
+    channels_.remove(key);
+    if (can_erase(name)) erase(name);
+    return;
+  }
+  if (close.is_final && found->is_open && !found->sequence.empty() && !replica_.is_disk_exhausted())
+    wire::write(entry_.notes(), PublisherTable::PublisherClosed{found->name});
   if (!close.graceful) return channels_.remove(key);
   if (found->wants_to_close) return;
   found->wants_to_close = true;
@@ -248,26 +287,22 @@ void StreamWriter::close(ChannelKey key, const wire::Close& close) {
 void StreamWriter::finish_closing(ChannelKey key) {
   PublisherChannel* const found = channels_.find(key);
   if (!found || !found->wants_to_close) return;
-  if (found->awaits_room || found->is_cut_short || channels_.queue().has_frames(key)) return;
+  if (found->awaits_room || found->is_asked_to_resend || channels_.queue().is_waiting(key)) return;
   entry_.append([this, key] { channels_.end(key, {Code::closed, "closed"}); });
 }
 
 void StreamWriter::work() {
   opener_.work();
-  if (!replica_.is_congested() && !replica_.could_overrun_reserve(0)) uncongested_at_ = context_.clock.now;
   if (!replica_.is_disk_exhausted()) channels_.redirect_those_awaiting_room(replica_.is_disk_nearly_full());
   if (!channels_.queue().empty()) take_queued();
+  if (is_accepting()) key_expiry_.work();
   entry_.work();
   if (replica_.is_stuck_without_backup()) channels_.redirect_all();
-  channels_.resume_input();
   if (!is_accepting())
     channels_.on_outage();
   else
     standby_service_.work();
-  if (context_.clock.housekeeping) {
-    channels_.handovers().expire(context_.clock.now);
-    channels_.standbys().expire(context_.clock.now);
-  }
+  if (context_.clock.housekeeping) channels_.do_housekeeping();
 }
 
 }  // namespace weir

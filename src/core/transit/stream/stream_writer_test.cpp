@@ -161,7 +161,8 @@ TEST_F(StreamWriterTest, ALowerRankWhoseOpenIsHeldUpIsNotYetWaitedFor) {
   open(kSecond, {.instance = 2, .rank = 20});
   run_for(Handovers::kShortestWait);
   open(kSecond, {.instance = 2, .rank = 20});
-  EXPECTED_TO_FAIL(EXPECT_THAT(open(kFirst, {.instance = 1, .rank = 10}), ElementsAre("opened after 0")));
+  EXPECTED_TO_FAIL(EXPECT_THAT(open(kFirst, {.instance = 1, .rank = 10}), ElementsAre("opened after 0")),
+                   "ended fenced");
 }
 
 /// Both disks go back to before a publisher's last events. Returns the last ID that those used, and the first that the
@@ -371,17 +372,58 @@ TEST_F(StreamWriterTest, QueuesEventsWhileTheLogIsCongestedAndTakesThemAllBefore
   EXPECT_EQ(logged().size(), kEvents);
 }
 
-TEST_F(StreamWriterTest, StopsReadingAConnectionThatIgnoresItsWindowUntilItsQueueDrains) {
-  open(kFirst, {.instance = 1});
-  primary.context().settings[setting::unsaved_bytes] = 1;
-  backup.does_disk_hang = true;
+/// Its publisher has ignored its window while the log was congested, and has been asked to send the rest again.
+class AskedToResend : public StreamWriterTest {
+ protected:
+  static constexpr std::uint64_t kEvents = 20;
+
+  AskedToResend() {
+    open(kFirst, {.instance = 1});
+    primary.context().settings[setting::unsaved_bytes] = 1;
+    backup.does_disk_hang = true;
+    for (std::uint64_t request = 1; request <= kEvents; ++request) publish(kFirst, request, {large});
+    writer->close(kFirst, {.graceful = true});
+    EXPECT_THAT(replies_to(kFirst), IsEmpty());
+    backup.does_disk_hang = false;
+    run_for(100ms);
+    const std::vector<std::string> replies = replies_to(kFirst);
+    EXPECT_THAT(replies, testing::Contains("redirected").Times(1));
+    EXPECT_THAT(replies, testing::Not(testing::Contains("ended closed")));
+    EXPECT_FALSE(clients.is_paused[kFirst.connection]);
+  }
+  bool is_standby_released_within(Duration time) {
+    open(kSecond, {.instance = 2, .is_standby = true});
+    run_for(time);
+    return std::ranges::count(replies_to(kSecond), "redirected") > 0;
+  }
+
   const Event large = Event().set_payload(std::string(1 << 20, 'x'));
-  for (std::uint64_t request = 1; request <= 20; ++request) publish(kFirst, request, {large});
-  EXPECT_TRUE(clients.is_paused[kFirst.connection]);
-  backup.does_disk_hang = false;
-  run_for(100ms);
-  EXPECT_FALSE(clients.is_paused[kFirst.connection]);
-  EXPECT_EQ(logged().size(), 20u);
+};
+
+TEST_F(AskedToResend, APublisherGoesOnAfterWhatWasTaken) {
+  const std::uint64_t taken = logged().size();
+  ASSERT_LT(taken, kEvents);
+  publish(kFirst, taken + 1, {reading(1)});
+  const ChannelKey again{kFirst.connection, 2};
+  EXPECT_THAT(open(again, {.instance = 1, .resuming = true, .answered = taken}),
+              ElementsAre(fmt::format("opened after {}", taken)));
+  for (std::uint64_t request = taken + 1; request <= kEvents; ++request) {
+    publish(again, request, {large});
+    run_for(20ms);
+  }
+  EXPECT_EQ(logged().size(), kEvents);
+}
+
+TEST_F(AskedToResend, AHolderKeepsItsNameUntilItHasHeard) {
+  writer->note_open(kFirst.connection, /*instance=*/7);
+  EXPECT_FALSE(is_standby_released_within(20s));
+  writer->close(kFirst, {});
+  EXPECT_THAT(replies_to(kSecond), ElementsAre("redirected"));
+}
+
+TEST_F(AskedToResend, AHolderWhoseOpenNeverReachesTheStreamIsGivenUp) {
+  writer->note_open(kFirst.connection, /*instance=*/1);
+  EXPECT_TRUE(is_standby_released_within(2 * Handovers::kReturnTime));
 }
 
 TEST_F(StreamWriterTest, RedirectsItsPublishersWhenItIsDestroyed) {
@@ -464,11 +506,11 @@ TEST_F(SharedName, AValueOfFormat5BelongsToTheLastProcessIfItsIdShowsThat) {
   EXPECT_EQ(owner_after_an_upgrade(writer->publisher_table()), "vendor");
 }
 
-TEST_F(SharedName, AValueOfFormat5StillHasNoOwnerIfAnEarlierProcessPublishedIt) {
+TEST_F(SharedName, AValueOfFormat5HasNoOwnerIfAnEarlierProcessPublishedIt) {
   publish_keys_as("vendor", 0, 0);
   publish_keys_as("vendor", 0, 1);
   publish_keys_as("vendor", 0, 0);
-  EXPECTED_TO_FAIL(EXPECT_EQ(owner_after_an_upgrade(writer->publisher_table()), "vendor"));
+  EXPECT_EQ(owner_after_an_upgrade(writer->publisher_table()), "");
 }
 
 TEST_F(SharedName, AValueThatWasStoredWithNoOwnerIsNotTakenForTheHolders) {

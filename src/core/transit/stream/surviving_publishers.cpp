@@ -7,7 +7,8 @@ namespace weir {
 SurvivingPublishers::SurvivingPublishers(const PublisherTable& table, Offset head)
     : placeholder_(table.placeholder()), last_intact_(head) {
   for (const auto& [name, publisher] : table.publishers())
-    if (!publisher.is_lost)
+    // A hole may have skipped IDs for values that expired, without showing it.
+    if (!publisher.is_lost && publisher.key_ttl_ms == 0 && !publisher.is_deleted)
       survivors_[name] = {publisher.id_base, publisher.outcomes.taken, publisher.is_sequence_lost};
 }
 

@@ -31,13 +31,15 @@ class TakeoverRecorder {
   }
 
   /// No fence may be answered until this holds. The table will not do instead, since it shows unsaved notes too.
-  bool are_all_saved() const { return recorded_ == takeovers_.version() && replica_.local_log().saved() >= last_note_; }
+  bool are_all_saved() const {
+    return recorded_ == takeovers_.generation() && replica_.local_log().saved() >= last_note_;
+  }
 
  private:
   Takeovers& takeovers_;
   Replica& replica_;
   const PublisherTable& table_;
-  Takeovers::Version recorded_ = 0;
+  Takeovers::Generation recorded_ = 0;
   Offset last_note_;  ///< No takeover is logged after this.
 };
 

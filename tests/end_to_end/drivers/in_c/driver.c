@@ -1,5 +1,6 @@
 // The steps of client_rules.py, through weir/c.h.
 
+#include <pthread.h>
 #include <semaphore.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -10,10 +11,14 @@ static weir_client* client;
 static weir_channel* relay;
 static sem_t has_taken, has_ended;
 static int64_t number;
-static bool shows;
+static bool shows, enriches;
 static const char kLetters[] = "sidb";
 
 static weir_bytes text(const char* string) { return (weir_bytes){string, strlen(string)}; }
+
+static void publish(weir_channel* publisher, const weir_attribute* attributes, size_t count, weir_bytes payload) {
+  if (weir_publish(publisher, attributes, count, payload) != WEIR_QUEUED) puts("not_queued");
+}
 
 static void on_ended(void* data, weir_outcome outcome) {
   if (strncmp(outcome.code.data, "closed", outcome.code.size) != 0) printf("%.*s\n", (int)outcome.code.size, outcome.code.data);
@@ -54,7 +59,7 @@ static void send_line(weir_channel* publisher, char* line) {
     next->value.string = decode(word);
     if (next->type != WEIR_STRING) memcpy(&next->value, word, sizeof(int64_t));
   }
-  weir_publish(publisher, attributes, next - attributes, payload);
+  publish(publisher, attributes, next - attributes, payload);
 }
 
 static void on_event(void* data, const weir_delivery* delivery) {
@@ -62,8 +67,13 @@ static void on_event(void* data, const weir_delivery* delivery) {
   weir_attribute attributes[WEIR_MAX_ATTRIBUTES];
   weir_bytes payload;
   const size_t count = weir_read_event(delivery->event, attributes, WEIR_MAX_ATTRIBUTES, &payload);
+  static const char kPadding[16000];
+  if (enriches) {
+    attributes[0].name = text("copy");
+    payload = (weir_bytes){kPadding, sizeof kPadding};
+  }
   if (relay)
-    weir_publish(relay, attributes, count, payload);
+    publish(relay, attributes, count, payload);
   else if (shows)
     show(attributes, count, payload);
   else
@@ -80,8 +90,21 @@ static void finish(weir_channel* channel) {
 static void greet(void) {
   weir_channel* publisher = weir_publisher_new(weir_client_new(&(weir_client_options){0}), &(weir_channel_options){.on_ended = on_ended});
   const weir_attribute state = {text("state"), WEIR_STRING, {.string = text(strdup("the feed handler is here for a moment"))}};
-  weir_publish(publisher, &state, 1, text(""));
+  publish(publisher, &state, 1, text(""));
   finish(publisher);
+}
+
+static void exit_at_event(void* data, const weir_delivery* delivery) { exit(0); }
+
+static void* free_client(void* data) {
+  weir_client_free(client);
+  return NULL;
+}
+
+static void free_client_on_another_thread(void) {
+  pthread_t thread;
+  pthread_create(&thread, NULL, free_client, NULL);
+  pthread_join(thread, NULL);
 }
 
 int main(int count, char** words) {
@@ -90,7 +113,9 @@ int main(int count, char** words) {
   sem_init(&has_taken, 0, 0);
   sem_init(&has_ended, 0, 0);
   shows = !strcmp(step, "show");
-  const bool takes = shows || !strcmp(step, "take") || !strcmp(step, "relay");
+  enriches = !strcmp(step, "enrich");
+  const bool accepts = !strcmp(step, "accept");
+  const bool relays = enriches || !strcmp(step, "relay"), takes = shows || relays || accepts || !strcmp(step, "take");
   client = weir_client_new(&(weir_client_options){.on_checkpoint = takes ? on_checkpoint : NULL});
   weir_channel_options options = {.name = text(words[2]), .mode = WEIR_RESUME, .on_event = on_event, .on_ended = on_ended};
   if (!strcmp(step, "raise")) {
@@ -104,12 +129,19 @@ int main(int count, char** words) {
     for (char line[1 << 16]; fgets(line, sizeof line, stdin);) send_line(publisher, line);
     finish(publisher);
   } else if (takes) {
-    if (!strcmp(step, "relay")) relay = weir_publisher_new(client, &options);
+    if (relays) relay = weir_publisher_new(client, &options);
+    options.gap_filters = options.accept_gap = accepts;
     weir_channel* session = weir_session_new(client, &options);
+    if (accepts && weir_change(session, WEIR_SUBSCRIBE, 7, text("n < 0")) != WEIR_QUEUED) return 1;
     sem_wait(&has_taken);
     weir_stop(session);
     sem_wait(&has_ended);
     if (relay) finish(relay);
+  } else if (!strcmp(step, "exit")) {
+    atexit(free_client_on_another_thread);
+    options.on_event = exit_at_event;
+    weir_session_new(client, &options);
+    sem_wait(&has_taken);
   } else if (!strcmp(step, "abandon")) {
     weir_channel* session = weir_session_new(client, &options);
     weir_subscriptions(session, (weir_context){0}, NULL);

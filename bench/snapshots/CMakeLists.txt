@@ -1,0 +1,2 @@
+add_executable(snapshots_bench main.cpp)
+target_link_libraries(snapshots_bench PRIVATE weir_client)

@@ -1,1 +1,0 @@
-weir_library(edge_backup USES weir_edge_sessions)

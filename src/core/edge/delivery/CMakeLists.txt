@@ -1,1 +1,0 @@
-weir_library(edge_delivery USES weir_edge_sessions)

@@ -1,0 +1,1 @@
+weir_library(edge_filters USES weir_edge_sessions)

@@ -1,0 +1,1 @@
+weir_library(edge_progress USES weir_edge_rounds weir_edge_quotas)

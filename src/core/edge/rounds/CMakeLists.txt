@@ -1,0 +1,1 @@
+weir_library(edge_rounds USES weir_edge_filters TEST_USES weir_edge_progress)

@@ -1,0 +1,1 @@
+weir_library(edge_warm_index USES weir_edge_sessions)

@@ -1,0 +1,1 @@
+weir_library(constants USES weir_filter)

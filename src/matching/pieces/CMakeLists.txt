@@ -1,0 +1,1 @@
+weir_library(pieces USES weir_base)

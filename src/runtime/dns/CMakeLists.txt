@@ -1,0 +1,1 @@
+weir_library(dns USES weir_base Threads::Threads)
