@@ -1,6 +1,7 @@
 # A gap stops a session, and destroys nothing
 
-**Status: stands.** A session that meets lost events keeps its filters and the events after the gap. Every process is told `data_lost` until one opens it with `accept_gap`.
+**Status: partly replaced.** A session that meets lost events keeps its filters and the events after the gap. Every process is told `data_lost` until one opens it with `accept_gap`.
+That process may now [give other filters](filters-at-a-gap.md), and sometimes must.
 
 **Problem.** `data_lost` made the session's record a tombstone. When one entry of forty was lost, the session never got the 29 intact ones after it. The loss of a stream that had
 never held an event ended every session with a filter, and each had to be deleted and subscribed again.

@@ -1,5 +1,7 @@
 # Arithmetic in selectors
 
+**Partly replaced.** Weighted sums, and tests that these bounds fitted only loosely, now go to [trees of constants](trees-of-constants.md).
+
 **Problem.** A trader could not write `ask - bid < 0.03`. Adding it to the evaluator alone would have been a trap, because a filter that the index cannot
 narrow is run on every event. At an edge's 222,000 filters that took 2 to 6 ms an event on most of the loads below, where the budget is under a microsecond.
 

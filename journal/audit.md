@@ -114,7 +114,7 @@ A stream's advertisement is now limited to about 1 MiB as well. The guess was th
 attempts failed to make it.
 
 A firm could also use up a broker's memory with unanswered changes, or with sessions. Both have
-[limits](../docs/security.md#limits-at-each-broker) now.
+[limits](../docs/limits.md#limits-at-each-broker) now.
 
 ## The simulator's own corrections
 

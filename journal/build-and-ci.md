@@ -1,6 +1,6 @@
 # A faster build, and a CI that cannot pass by accident
 
-**Status: stands.**
+**Status: stands,** but [ci-in-one-queue.md](ci-in-one-queue.md) replaces its schedule.
 
 ## The problem
 

@@ -2,7 +2,7 @@
 
 **Status: stands.** A subscriber that is behind gets its events from the nearest broker that has them: its edge, then a
 relay, and last the stream's primary. [failover.md](failover.md) adds one exception, for the sessions of a broker that has
-fallen silent.
+fallen silent. Since [one-backlog.md](one-backlog.md), an edge's own slowness makes no session fall behind, and replay groups merge.
 
 **Decision.** Whoever is behind is served by the nearest broker that has the events: the edge from a recording of its own
 feed, then the relay under the summaries that it has already, and only then the primary

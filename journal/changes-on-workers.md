@@ -1,6 +1,6 @@
 # Changes of filter on workers
 
-**Status: partly replaced** by [cost-of-a-change.md](cost-of-a-change.md) and [pace-of-changes.md](pace-of-changes.md). A change's own work on the loop fell from 10-22 µs, depending on the filter, to 4-5 µs on any filter. The aim was 3.
+**Status: replaced** by [changes-in-spare-time.md](changes-in-spare-time.md), [cost-of-a-change.md](cost-of-a-change.md) and [pace-of-changes.md](pace-of-changes.md). A change's own work on the loop fell from 10-22 µs, depending on the filter, to 4-5 µs on any filter. The aim was 3.
 
 **Decision.** Whatever depends on a filter's size runs on a worker: compiling, hashing its keys, changing the index and applying the
 session table's entries. The loop keeps the bookkeeping. Nothing is put off for events, and a client batches its changes by the broker's rhythm.

@@ -175,10 +175,22 @@ To drop repeats, the library keeps 8 bytes for each pair of a session and a publ
 | Every known broker has failed | Tries them in turn, pausing for a third of the time for which it has been trying, up to a second. After 6 s it calls `on_unreachable`, and goes on trying. |
 | A broker says nothing to a new connection | Asks another as well after 100 ms (500 ms for a new name), and takes whichever opens the channel first. It gives up on the connection after 8 s. |
 | An Open, or an open channel's requests, get no answer for 2 s | Asks another broker as well, and moves only if one opens the channel. |
-| Brokers still name one that does not answer, a second later (4 s if its host has accepted the connection) | Asks one broker after another, at least 500 ms apart, to [proxy](../docs/internals/wire.md#forwarding) a connection to it, up to three at a time, and uses the first that works. After 6 s without one it calls `on_unreachable`, and goes on trying. |
+| Brokers still name one that does not answer, a second later (4 s if its host has accepted the connection) | Asks one broker after another, at least 500 ms apart, to [proxy](../src/protocol/client/README.md#forwarding) a connection to it, up to three at a time, and uses the first that works. After 6 s without one it calls `on_unreachable`, and goes on trying. |
 | A connection is proxied | Tries the direct path every few seconds, and moves back once that has lasted for 3 s. |
 | Redirects go on for more than three hops | Backs off, and starts again. |
 
 Host names are looked up on threads of their own, so a slow name server delays only the first connection that a process makes to that
 name. Later ones use the last address found, while it is looked up again. A broker may be given under any of its addresses: the library
 knows it by the name in its Welcome.
+
+### Windows, lingering and patience
+
+A publisher sends at most 4 MiB ahead of its answers. An idle connection sends at once. On a busy one an event lingers to share a packet, for a fifth of the time that answers take (0.25 to 3 ms).
+A change that is made while earlier ones are unanswered leaves with the next packet, when those are answered, or 14 ms after they left (200 ms if they are its own session's).
+
+A new name is opened at the first server that answers, and brokers redirect it to where it belongs. A client also learns of a few neighbours of each broker. When a
+connection closes, or is silent for 700 ms (400 after steady traffic), it asks the others at once. Unless it has a publisher there, each silence doubles its patience with that broker, up to eightfold and for a minute, so that clients
+do not keep leaving one that is only busy. If its broker is alive but out of reach, it connects through another. After 6 s without
+success it calls `on_unreachable`, and goes on trying. It does so too if every certificate has expired.
+
+A standby's duplicates are answered by the library, which is sent the tenant's entitlement so that it refuses what the broker would. Changes that a callback queues beyond the window hold no deliveries back, since they are answered only after the deliveries before them.

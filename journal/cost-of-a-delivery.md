@@ -1,6 +1,6 @@
 # The cost of a delivery
 
-**Status: stands.** It replaces the layout in [round-costs.md](round-costs.md).
+**Status: partly replaced** by [rounds-to-completion.md](rounds-to-completion.md). It replaces the layout in [round-costs.md](round-costs.md).
 
 **Decision.** A match reads one word of its version and 16 bytes of its session. A slice lists one 16-byte item for each delivery, in the order of the events and apart for each shard, and measures each connection's output as it goes.
 

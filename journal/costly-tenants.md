@@ -1,5 +1,7 @@
 # A tenant with costly filters falls behind alone
 
+**Status: partly replaced** by [one-account-of-time.md](one-account-of-time.md).
+
 **Problem.** One filter of 2,000 sums is within the default quotas. With it a round ran until its 80 ms were used up, every session at the edge fell behind, and only then was the tenant unloaded. That
 happened again each time it came back.
 

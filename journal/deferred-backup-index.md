@@ -1,6 +1,6 @@
 # What a warm backup costs when nothing fails
 
-**Status: stands.**
+**Status: partly replaced.** [upkeep-in-spare-time.md](upkeep-in-spare-time.md) says when a backup gives way.
 
 **Problem.** A [warm backup](failover-at-peak-load.md) parsed and indexed every change. In a profile of Tidewater on 9 brokers that was 4 of the 15 µs
 that a change costs all brokers together, or 0.6 cores: 2.3 µs in the index, with nothing prefetched, and 0.6 in the parser.

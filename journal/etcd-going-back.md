@@ -193,3 +193,11 @@ Restored values keep their revisions, so no log moves because of a rebuild. A lo
 Any one broker of three or more, any one host of three or more, and any one site of three or more may be lost at any moment. If one
 of just two brokers, hosts or sites is lost, and contact with etcd breaks before its witnesses have been replaced, the rest wait for it, or
 for an operator's word that it is gone. They cannot tell whether it went on without them and etcd has forgotten that.
+
+### How many witnesses are needed
+
+There are up to six [witnesses](../src/core/README.md#when-etcd-loses-writes), spread over sites and hosts, or three in each of two sites. One that is
+down, draining or slow is replaced unaided. Writes to etcd need more than half of them, or half if there are only two hosts. A broker that has started or lost contact with etcd needs more
+than half. With two sites, writes need two of either site, and such a broker two of each.
+A witness that has just started may have an old disk, so if there are just five, three are not enough while it is one of them.
+One that has started on an empty or copied folder vouches for nothing, so a check that needs it waits, unless all answer, most are like it, or another has kept in touch with etcd.

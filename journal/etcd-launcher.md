@@ -118,3 +118,7 @@ entries for ten seconds. That happens when the other two go back to old disks wh
 Like a broker, a member refuses to listen beyond loopback without `security`, unless it has `insecure = true` or `--insecure`.
 
 A member that you remove by hand adds itself again the next time that it is started.
+
+### New certificates
+
+A member logs `etcd_certificates_kept` if its new files are unusable. When the authority changes, each member waits a minute at most for one that is down before it restarts.

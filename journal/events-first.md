@@ -1,6 +1,6 @@
 # Events go first in a burst
 
-**Status: stands.**
+**Status: replaced** by [changes-in-spare-time.md](changes-in-spare-time.md).
 
 **Decision.** Changes beyond the usual rate wait at their edge, as plain bytes, for 2.5 times the time by which events are later than usual, less 5 ms of slack. At an edge that floods, a change's fence travels while it waits.
 

@@ -1,7 +1,8 @@
-# Three limits that no fix can remove
+# Limits that no fix can remove
 
-**Status: stands.** [The promises](../docs/promises.md#the-fault-model) state three rules in place of ten known issues. This entry argues that each is a limit of two copies in one
-site, or of STOMP, and not a bug.
+**Status: partly replaced.** Rule 2 does not hold for files that are copied back, which [a seal](seals.md) now shows. It stands for a rollback of blocks.
+ [The promises](../docs/promises.md#the-fault-model) state three rules in place of ten known issues. This entry argues that each is a limit of two copies in one
+site, or of STOMP, and not a bug. Rules 4 and 5 were added later, for two known issues about tenants.
 
 ## The problem
 
@@ -25,6 +26,9 @@ faster shortens that time and cannot end it, since the bit may flip just after t
 | Keep a list of whom each entry concerned | On the same disks it is lost with the entry. Elsewhere it is a third copy, on the path of every event |
 | Tell only those who are proved to have lost something | That is a silent gap for the others |
 | A third copy, or copies in two sites | It makes the loss rarer, and `copies=two-sites` does so. The rule then holds for the loss of all those copies |
+
+Nor can the content be given back. In one run an absent session's lost change narrowed its filter, and in another there was none. Only its application knows, so it
+[gives the filters again](filters-at-a-gap.md). The same holds for a takeover of a publisher's name in a lost entry, and for the owner of a value, which format 5 never wrote down.
 
 What could be mended was the cost of being told: a session now [keeps its filters and the later events](accepting-a-gap.md), and a recovery
 [keeps sessions, names and last values](histories.md). A kept value [may be out of date](bugs/incomplete-snapshot-has-outdated-values.md), so snapshots then say that they are incomplete.
@@ -59,6 +63,15 @@ wait for it. If it is dead, that wait never ends. The two look the same for any 
 When a connection breaks, the last ACKs may or may not have arrived, and STOMP has no frame with which the next connection could say how far the client got. A plain subscription
 has no name under which to be resumed. Headers of our own could carry all that, but a client that sends them is no longer a stock client, and Weir has native ones.
 
+## 4. Busy tenants stretch each other's time limits
+
+A session's clock stops while it waits for other tenants, so six tenants that keep a broker loading filters hold the streams six times as long as one would. A broker sees the same from six honest tenants as from six that
+collude. Counting the wait would expire the honest ones for a delay that the cluster caused, which breaks the promise that a session expires only by its own fault.
+
+## 5. A filter that triggers a bug is found only by running it
+
+The bug is unknown, or it would have been fixed, so no check before the run can find the filter. One crash blames a session, and a second its tenant. Paying less would take a process for each tenant.
+
 ## Where each issue went
 
 | Issue | Rule | Shown by |
@@ -69,10 +82,12 @@ has no name under which to be resumed. Headers of our own could carry all that, 
 | A lost entry stops all of a group's sessions | 1 | `NewerThanTheSnapshot.ASessionGroup...` |
 | [Events are given up if every record of an epoch's end is lost](bugs/recover-takes-an-abandoned-branch.md), since nothing tells them from an abandoned branch | 1 | |
 | [Damage on both copies passes for a torn write](bugs/last-entry-taken-for-a-torn-write.md) | 2 | `TheLastEntry.PassesForATornWrite...` |
-| A restore leaves no evidence anywhere | 2 | |
+| A restore leaves no evidence anywhere, and until a client reveals it a sequence number can be published again | 2 | `RestoreFaults.ANumberIsStill...` |
 | [A SEND without a receipt is overtaken](bugs/stomp-earlier-sends-are-overtaken.md) | 3 | `StreamWriterTest.ALowerRankWhoseOpenIsHeldUp...` |
 | `ack:auto` loses what is never read | 3 | `Stomp.WithoutAcksAMessageIs...` |
 | A broken STOMP connection ends plain subscriptions, and may repeat messages | 3 | |
+| Busy tenants stretch each other's time limits | 4 | `RetentionTest.BusyTenantsStill...` |
+| A filter that brings out a crash costs two brokers for each tenant | 5 | `test_a_second_session_with_the_same_filter...` |
 
 ## A second look
 

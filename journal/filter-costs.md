@@ -1,6 +1,6 @@
 # What filters cost, and keeping one firm from taking a broker
 
-**Status: stands.** Quotas count the estimated memory and matching time of a tenant's filters, and a broker unloads a tenant
+**Status: partly replaced** by [one-account-of-time.md](one-account-of-time.md). Quotas count the estimated memory and matching time of a tenant's filters, and a broker unloads a tenant
 that takes more than its share.
 
 Every figure here is from a machine of 32 cores with a load average of 60 to 240, so times are longer and noisier than they would be on a
@@ -270,7 +270,7 @@ of that is lowered, with the notice `memory_limit_lowered`. Let a broker have at
 tenant's largest filters can outgrow the spare third. The broker looks at what it has allocated once in each `heartbeat`, and
 whenever it has loaded filters that count for a 128th of the limit.
 
-What the STOMP gateway holds is left out, since it [keeps a limit of its own](../docs/stomp.md#what-tenants-share), of at most a quarter of
+What the STOMP gateway holds is left out, since it [keeps a limit of its own](../src/gateway/README.md#what-tenants-share), of at most a quarter of
 `memory_limit`. So is the [index of the logs](../docs/deploying.md#retention), which by default may take a sixth of it besides. The events
 that an absent session is owed therefore never cause a tenant to be shed. Nor do its stored filters.
 

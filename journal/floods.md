@@ -34,7 +34,7 @@ Only the last option was built.
 ## What else a stranger could do
 
 `/readyz` made a whole report on the event loop for each request, and a request's body of up to 1 MiB was copied there. A wrong STOMP
-passcode made the gateway do a TLS handshake of its own, to ask the broker. [The security page](../docs/security.md#limits-at-each-broker)
+passcode made the gateway do a TLS handshake of its own, to ask the broker. [The security page](../docs/limits.md#limits-at-each-broker)
 has what holds now.
 
 Sixteen wrong credentials at once keep out one that is new, until the broker's watch on etcd brings it. We tried sharing one read
@@ -94,3 +94,11 @@ is new, and those checks are limited in number and rate. Beyond that the answer 
 For each of `tls_failed`, `stomp_client_refused`, `stomp_connection_dropped` and `stomp_sends_given_up`, a broker logs a burst of ten lines and then one a
 second. That line says how many were left out. In the [metrics](../docs/monitoring.md), `weir_pending_connections` and
 `weir_pending_connections_evicted_total` show a flood.
+
+### TLS and web pages
+
+Weir prefers X25519 for key exchange, whatever the system's OpenSSL prefers, and replaces a TLS 1.3 key after 64 GiB. A client may resume a
+TLS session with the same broker process for 10 minutes, and must still show its credential. Brokers never resume with each other. A client
+library's thread has 32 handshakes under way at a time, so thousands of clients that lose a broker together come back in turn.
+
+Without security, the HTTP and WebSocket ports serve only requests for an IP address, `localhost` or the broker's host, from pages on loopback or that host. An etcd member without certificates listens beyond loopback only if it is told `insecure`. An HTTP body needs a Content-Length.

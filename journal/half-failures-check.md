@@ -253,3 +253,13 @@ The promises [listed above](#what-is-promised) are covered as before, and so are
 The `power` series failed with seed 887460 at `7e2d562`. Just after a power cut, a broker refused a STOMP client's CONNECT with `unavailable`, "too many credentials are
 being checked", and the checker took that for the end of the session. [The STOMP guide](../docs/stomp.md) allows a broker that has just started to refuse CONNECT, but the checker
 recognised only the wording that names etcd. It now accepts this one too, but only as the first frame of a connection and within 5 s of some node's start.
+
+## `numeric_headers` belongs in a series without a session limit
+
+At 19430ab1, the series `stalls` failed with seed 2, because the listener `zenith/codes2` got `session_expired`. That listener
+stays away for the whole scenario on purpose, and the series sets `session_limit=10s`. The scenario usually takes about 8 s, but
+that run took 25 s to reach its halfway point, and the whole run was about half as quick as the one before it, from before the
+first fault. The session expired 26 s into the scenario. The record does not say when the listener left, and the cause of the
+slowness was not measured. The scenario now runs in the series `etcd`, which has the default limit. Its checks, its least count
+and its two forgeries moved with it unchanged. With seed 2 both series then passed, and the scenario took 2 s with two clusters on the machine.
+Why it took over twelve times as long beside six other clusters, straight after a hung disk, is an open question.

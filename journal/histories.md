@@ -1,5 +1,7 @@
 # A position belongs to one history
 
+**Partly replaced.** A break now reaches the other logs as a [timeline](timelines.md), which `timeline.pml` checks in place of `notice.pml`.
+
 ## The problem
 
 A restore takes back everything that the cluster stores, so epochs, offsets and counts of starts were all used again. A running subscriber's position then pointed into

@@ -80,7 +80,7 @@ disk. A disk of an earlier tenure cannot take the name back ([`core/cluster/memb
 
 Two machines may also have one address, so a greeting carries the process's **start** too: the revision that etcd had reached when it
 started, and a rank to break ties. A peer deals only with the latest process that has greeted it, and tells any other so. That one marks
-its disk as displaced and starts again. Every new process polls most of the [witnesses](../docs/architecture.md#when-etcd-loses-writes), so an earlier one soon
+its disk as displaced and starts again. Every new process polls most of the [witnesses](../src/core/README.md#when-etcd-loses-writes), so an earlier one soon
 meets a peer that knows of it.
 
 A displaced disk, or an empty one at a former address of the name, must **challenge** the holder. It calls the holder's address, and sets a
@@ -113,3 +113,10 @@ the flag stands for ten times `heartbeat_timeout`. An empty disk also needs an o
   another address's place only with a higher count, so raise it yourself if you write those files by hand, plan into a new folder, or had
   an earlier build plan the move. A member that is refused says which count it needs. If etcd loses its data, the members write their counts into
   the new one. A move waits five seconds for that if it finds no count.
+
+### Copies in two sites, and room
+
+Brokers measure the round trips between sites. Streams are kept in the sites that are nearest each other, and a session's backup in the site
+nearest its own. Logs move again if a round trip stays clearly different for half a minute.
+
+A log never goes to its other copy's host merely for room. A broker that has `session_imbalance` more sessions than a new one gives it a group every ten seconds.

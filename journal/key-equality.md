@@ -1,5 +1,7 @@
 # When two keys are the same
 
+**Status: partly replaced.** A new key that would [look like another](refusing-what-looks-wrong.md) is now refused.
+
 **The problem.** Untyped text `700` passes both `id = 700` and `id = '700'`, while the number and the string differ from each other. That equality
 is not transitive, so no single encoding of a key has it. Version 0.2.0 compared untyped text by its text, and so
 [never replaced it by the number](bugs/key-loaded-from-csv-is-never-replaced.md).

@@ -1,5 +1,7 @@
 # One rule for batching
 
+**Status: replaced** by [one-tick.md](one-tick.md).
+
 ## The problem
 
 Fourteen rules decided when bytes moved. Four timers were stretched by a factor that no metric showed, and the simulator ran none of the runtime's rules. A nearly

@@ -138,7 +138,7 @@ something is waiting for the link, or a failover would need it, as it would in a
 Clients are proxied too. A client that cannot reach the broker that has its session or stream waits for about two seconds, and
 then connects through another broker. It goes back once the direct path has lasted for three seconds. That serves native clients,
 a broker's [STOMP](../docs/stomp.md) gateway and its console alike, so let brokers connect to each other's client ports. `weir status`
-warns of each broker that is [proxying for clients](../docs/security.md#limits-at-each-broker). If a gateway has needed a broker for six
+warns of each broker that is [proxying for clients](../docs/limits.md#limits-at-each-broker). If a gateway has needed a broker for six
 seconds and reached it by no path, status exits 1 and says which. `weir status` and `weir top` connect to each broker directly, so
 they show one that they cannot reach as down.
 
@@ -169,7 +169,19 @@ fence does not pass although the stream's primary answers one directly, the chil
 ([`core/flow/relay_watch.h`](../src/core/flow/relay_watch.h)).
 
 The broker in the middle may itself send Ended with channel 0: `protocol_error` if it has no version in common with the client, `unauthenticated` for a bad credential, and `unavailable` if the address
-is not that of another broker, if it cannot reach that broker either, or if the tenant is at [a limit](../docs/security.md#limits-at-each-broker).
+is not that of another broker, if it cannot reach that broker either, or if the tenant is at [a limit](../docs/limits.md#limits-at-each-broker).
 It closes a connection on which it has copied nothing for 12 s more than `heartbeat_timeout`, as happens if the client stops reading,
 and one on which TCP has resent its bytes to the far broker in vain for 4 s more than `heartbeat_timeout`.
 A client need not use Forward.
+
+### Time-outs on long paths
+
+A peer is taken for dead after `heartbeat_timeout` (700 ms) of silence. That falls to 400 ms if it had been sending for 1.4 s with no pause
+of over 117 ms, so under load one stall of 400 ms causes a failover. Clients judge their brokers likewise. A broker that itself mostly waits for a processor allows up to three times as long.
+
+- A proxied broker or client goes back once the direct path has lasted three seconds.
+- The test of large packets applies to clients, and between brokers that may share a log.
+- Beyond 175 ms, or 100 ms after steady traffic, a peer is taken for dead only after half of its time-out and two round trips.
+- In one round trip, a log saves about `unsaved_bytes`, a replay moves about `link_backlog_bytes` of each stream, and a new copy gets about
+  `chunk_bytes`.
+- etcd's elections time out after 400 ms, or three round trips between its members if that is longer. Members whose paths have grown restart unaided to allow for that.

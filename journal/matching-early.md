@@ -1,6 +1,6 @@
 # Matching while a round lingers
 
-**Status: stands.**
+**Status: replaced** by [rounds-to-completion.md](rounds-to-completion.md).
 
 **Decision.** An edge hands events to the workers whenever 0.3 ms of matching has arrived. When the round is due, only its last events and its encoding are left.
 

@@ -90,7 +90,7 @@ For `weir explain`:
 | `link_proxied` | A [link is broken](../docs/deploying.md#broken-links-and-long-paths), and a third broker is proxying its traffic |
 | `peer_redialled` | A peer closed its connection while this broker was stalled. The broker reconnects before it concludes that the peer is dead |
 | `session_fell_behind`, `hold_overflowed` | A client reads, or confirms, too slowly. It misses nothing, and [catches up](../docs/architecture.md#catching-up) |
-| `output_overflowed`, `matching_budget_exceeded` | Events matched more than [one turn may deliver](../docs/security.md#limits-at-each-broker). Sessions miss nothing, and catch up |
+| `output_overflowed`, `matching_budget_exceeded` | Events matched more than [one turn may deliver](../docs/limits.md#limits-at-each-broker). Sessions miss nothing, and catch up |
 | `tenant_refused`, `tenant_unloaded` | The tenant took too much of this broker's memory or time, and is being [shed](../docs/security.md#when-a-broker-is-overloaded) |
 | `session_quarantined` | The session brought a broker down, so it is [kept out](../docs/security.md#when-a-broker-is-overloaded) |
 | `crashed_in_session`, `hung_in_session` | This broker failed in one of that session's filters. It is a bug in Weir |
@@ -99,5 +99,5 @@ For `weir explain`:
 | `memory_limit_lowered` | The setting is more than the process [may really have](../docs/security.md#when-a-broker-is-overloaded) |
 | `child_skipped`, `lane_paused` | One of the brokers that this one sends events to, or most of them, cannot take events as fast as they come. Nothing is lost, but they are late |
 | `relay_passed_over` | That relay was linked but passed on nothing of a stream that works, so this broker took another. Look at the relay's network (its MTU) and load. It is tried again after 30 s, and then ever more rarely, up to 16 minutes |
-| `reopening_throttled` | That tenant opens its sessions or publishers [over and over](../docs/security.md#limits-at-each-broker). Two processes may be using one name. Or its advertisements have taken [its share of time](../docs/security.md#limits-at-each-broker) |
+| `reopening_throttled` | That tenant opens its sessions or publishers [over and over](../docs/limits.md#limits-at-each-broker). Two processes may be using one name. Or its advertisements have taken [its share of time](../docs/limits.md#limits-at-each-broker) |
 | `long_turn` | One turn of the event loop took so long that peers may take this broker for dead |

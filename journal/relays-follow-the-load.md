@@ -1,5 +1,7 @@
 # Relays follow the load
 
+**Status: replaced** by [lanes-and-blocks.md](lanes-and-blocks.md).
+
 **Decision.** A child routes each stream by itself. A relay that has too much work advises its own children to take its dearest streams
 elsewhere, and a relay whose stream has become cheap advises them to go back (`src/core/transit/relay/relay_load.h`). Nobody has to agree.
 Lanes remain only as the packed state, and sublanes are gone.
@@ -45,7 +47,7 @@ shortcuts breaks it. The simulator moves streams in about one seed in five.
 ## Joining batches at a relay
 
 With no timer at all, a relay sent each child a frame for every batch of every stream: about two events a frame on Tidewater, each with the names again.
-It now joins a stream's batches for as long as [the batching rule](../src/base/linger.h) allows for its number of children. A relay whose children all flood forwards
+It now joins a stream's batches for as long as [the batching rule](linger.md) allows for its number of children. A relay whose children all flood forwards
 at once. This was measured only together with rarer fences, on a saturated machine: 22.3 and 21.1 cores before, 21.4 after, which is within the noise.
 
 ## Very skewed loads on one machine

@@ -239,3 +239,16 @@ site if need be. Brokers with room for twice the log's size come first, and only
 that was full must first have had room for `failback_delay`, and that doubles each time that it soon fills again, up to 64 times. Thirty round trips, to that broker, the other holder or etcd, whichever is furthest, are added to that.
 A log of up to a 64th of `disk_reserve_bytes` goes even to a full broker, if that puts its copies on separate hosts. If a copy
 ought to leave a full disk or its partner's host, and fits nowhere, `weir status` says how much room it needs.
+
+### Sizes for operators
+
+`weir_retention_used_ratio` is the share in use of its *room for events*. That is its capacity less a minute's writes, which count as between a
+tenth and a half of it. Status warns from 50%.
+
+The index takes 9 bytes an entry, and a stream with even a few thousand events a second makes 1,000 entries a second. So each GiB of
+`log_index_bytes` lasts 30 hours for one stream. A broker usually holds one or two, and one more after a failure.
+
+Keep `disk_reserve_bytes` well above `unsaved_bytes`, above three times
+`segment_bytes`, and above the largest event times the streams on the file system.
+
+A conflating process that resumes after much was left unconfirmed has it read again for each 32 MiB of different keys. A session that is over two seconds behind may have to catch up before it gets a snapshot. If the time of the ID at which a replay starts is yet to come by another stream's clock, that stream allows for the difference.

@@ -1,5 +1,7 @@
 # Delivering in rounds, on a pool of workers
 
+**Status: partly replaced** by [rounds-to-completion.md](rounds-to-completion.md).
+
 **Problem.** One thread matched, grouped and encoded every delivery, beside everything else that a broker does. Tidewater on three brokers fell
 over 10 s behind while it used 3 cores of 32, and heavy loads did so on any number. A quarter of the filters is not four times cheaper to match, so
 more brokers repeat that work and do not divide it. Dispatch itself took 1.67 cores with tenants, where 0.7 was computed.

@@ -27,7 +27,7 @@ The wait counts from the silence and not from the order, so an operator who come
 **What remains.**
 
 - *A clock that stands still.* Holders that hear nothing cannot tell a second from an hour without one, and the recovery cannot tell them from dead ones. So either each acknowledgement waits for another site,
-  which is `copies=two-sites`, or no site can be given up, or a clock is trusted. Time for which [the machine was suspended](bugs/suspended-holders-outlast-their-lease.md) does count. `GivenUpSite.DoesNotYetStop...` is expected to fail.
+  which is `copies=two-sites`, or no site can be given up, or a clock is trusted. Time for which [the machine was suspended](bugs/suspended-holders-outlast-their-lease.md) does count. The fault model now states this, and `GivenUpSite.OutlastsItsLease...` shows it.
 - *Half of every other site is cut off with the holders, and is recorded as stopped while it runs.* Whatever set of brokers may renew the lease during an outage of etcd can be given up as a whole, so in the end an operator's word is trusted.
   [Retiring or replacing them](bugs/replaced-grantors-go-on-granting-a-lease.md) is not that word.
 - *The holders know of no third broker.* They go on without etcd, so [only an operator can say that they have stopped](bugs/holders-without-grantors-are-given-up-while-they-run.md), which makes this the case above.

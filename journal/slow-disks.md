@@ -1,7 +1,7 @@
 # Slow disks and large snapshots
 
 **Status: stands.** Each broker times its own disk and gives up its logs if that disk hangs or is much slower than another,
-and snapshots are sent in parts.
+and snapshots are sent in parts. [slow-brokers.md](slow-brokers.md) adds disks that are slow only beside their peers'.
 
 ## A disk that hangs
 
@@ -117,3 +117,7 @@ While a log waits for a disk, its publishers are held back at `unsaved_bytes`, o
 The event loop leaves writes, reads and diagnostic logging to the kernel or to other threads. A disk can still block it in three cases: at
 start, when it reads the journal and writes the label; when the file system is frozen; and when the kernel drops from its cache what was
 just prefetched. The broker then falls silent, and is taken for dead after `heartbeat_timeout`.
+
+### When a disk counts as slow
+
+A disk counts as slow once its requests have been a second later in all than `slow_disk` allows, which takes 1.2 s if it hangs.

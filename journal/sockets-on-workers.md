@@ -1,6 +1,6 @@
 # Sockets as jobs in the workers' pool
 
-**Status: stands.** It replaces the threads of [io-threads.md](io-threads.md), and step 1 and 4 of [where-the-time-goes.md](where-the-time-goes.md).
+**Status: replaced** by [transit-and-shard.md](transit-and-shard.md). It replaced the threads of [io-threads.md](io-threads.md), and step 1 and 4 of [where-the-time-goes.md](where-the-time-goes.md).
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # How precise a summary should be
 
+**Status: partly replaced.** [Remainders](remainders-in-summaries.md) have taken the place of exclusions, flooding [needs a grant](flooding-by-grant.md), and relays have [a rule of their own](what-covering-saves.md).
+
 **Decision.** An edge sends its filters' terms *unmerged*, with a little slack and the values that they exclude. A relay still merges
 them into [boxes](summary-policy.md). Either *floods*, with the one entry TRUE, when its summary saves less than it costs, and decides that
 for itself (`src/core/flow/flood_policy.h`). The setting `summary_policy` is gone.

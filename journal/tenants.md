@@ -1,7 +1,8 @@
 # Keeping firms apart
 
-**Status: stands.** What a tenant receives does not depend on other tenants' filters, its use of etcd is limited, and a
-slowed publisher does not block the rest of its connection.
+**Status: partly replaced.** What a tenant receives does not depend on other tenants' filters, its use of etcd is limited, and a
+slowed publisher does not block the rest of its connection. [A later design](publishers-never-stop-a-connection.md) replaced the pausing of
+connections that have too much waiting.
 
 Three problems from an independent check: a firm could read a rival's filter, a firm could block failover through etcd, and a
 slowed publisher stopped everything else on its connection. All figures are from one 32-core machine that was busy with other
@@ -131,10 +132,10 @@ These are the exact rules and thresholds at version 0.1.0.
 | `--max-sessions` | 1,000 | A new session is ended with `quota_exceeded`. A session counts until it is deleted, even after it has expired, unless it was opened without a name |
 | `--max-subscriptions` | | The subscribe is refused with `quota_exceeded`. Those of absent and closing sessions count. One that is being removed counts until that is answered, though its own session may replace it at once |
 | `--max-filter-bytes` | 1 GB | A subscribe, or a modify to a larger filter, is refused in the same way. Each subscription counts as [what it takes once compiled and stored](../docs/selectors.md#what-a-filter-costs), which is about 1 KiB for an ordinary one, and more if it names values that few of the tenant's others do. While it is being modified both versions count |
-| `--max-filter-work` | 2,000,000 | A subscribe, or a modify to a more costly filter, is refused in the same way. It counts [the estimated nanoseconds that its filters take for one event](../docs/selectors.md#what-a-filter-costs), which is 1 to 5 for an ordinary selective one. Setting it to 0 also lifts the tenant's [share of each broker's time](../docs/security.md#limits-at-each-broker) |
+| `--max-filter-work` | 2,000,000 | A subscribe, or a modify to a more costly filter, is refused in the same way. It counts [the estimated nanoseconds that its filters take for one event](../docs/selectors.md#what-a-filter-costs), which is 1 to 5 for an ordinary selective one. Setting it to 0 also lifts the tenant's [share of each broker's time](../docs/limits.md#limits-at-each-broker) |
 | `--max-publishers` | 10,000 | A new name is ended with `quota_exceeded`. Names are kept for ever, and a publisher that is given none makes one up, so name them |
 | `--max-changes` a second | | The subscribe or modify is refused with `quota_exceeded`. A second's worth may come at once, and unsubscribing is free |
-| `--max-events` and `--max-event-bytes` a second | | The publisher gets back-pressure, and nothing is refused. Its events wait, unanswered, until the tenant is within its rate again. A second's worth may come at once, and one more frame on each stream (64 KiB or one event from Weir's clients, and never over 4 MiB). Events that are refused or sent again count too. Other publishers and sessions on its connection [carry on](../docs/internals/wire.md#flow-control) |
+| `--max-events` and `--max-event-bytes` a second | | The publisher gets back-pressure, and nothing is refused. Its events wait, unanswered, until the tenant is within its rate again. A second's worth may come at once, and one more frame on each stream (64 KiB or one event from Weir's clients, and never over 4 MiB). Events that are refused or sent again count too. Other publishers and sessions on its connection [carry on](../src/protocol/client/README.md#flow-control) |
 | `--max-lookups` a second | 200 | Opening or deleting a name is [delayed, and in the end refused](../docs/security.md#quotas) with `quota_exceeded` |
 | `--max-lag` in seconds | | A session that far behind, or away that long, [by its own fault](../docs/promises.md), ends with `session_expired`. If `session_limit` is shorter, that applies |
 
@@ -168,7 +169,7 @@ etcd records which log holds each name, and failover needs it too. So whatever a
 | Opens a name that the broker does not hold | Read the name's key, and write it if it is new | One lookup |
 | Deletes a session that the broker does not hold | Read the key. If there is none, nothing is written | One lookup |
 | Deletes a session, or lets a temporary one expire | Delete the key | It is not counted, and goes ahead of the tenant's other lookups. Each key was counted when it was made |
-| Connects over STOMP with a `client-id` | Write the broker's one key for [ranks](../docs/internals/wire.md#ranks) | One write at a time and 50 a second at each broker, shared by all the connections that are waiting |
+| Connects over STOMP with a `client-id` | Write the broker's one key for [ranks](../src/protocol/client/README.md#ranks) | One write at a time and 50 a second at each broker, shared by all the connections that are waiting |
 | Is redirected | Read again who holds that log | A second allowance as large as `--max-lookups`. Beyond it the broker answers from what it knows |
 | Offers a credential that the broker does not know | Read that tenant's record | 200 at once and then 10 a second at each broker, for all callers together. Beyond it the client is told to try again. Known credentials are not affected |
 
@@ -192,7 +193,7 @@ eight times `pending_bytes`.
 | `max_publishers` | 1,000,000 | The stream takes no new name |
 
 If what one tenant's connections have left unread, or have half sent, comes to twice `edge_backlog_bytes`, the largest of those
-connections are closed. A tenant may also have half of `pending_bytes` in [events that wait](../docs/internals/wire.md#flow-control) for a stream to
+connections are closed. A tenant may also have half of `pending_bytes` in [events that wait](../src/protocol/client/README.md#flow-control) for a stream to
 take them. A tenant may open names that a broker already holds as many times a second as its `--max-sessions` or
 `--max-publishers`, and at least 1,000 times, with five seconds' worth at once. Each 256 bytes of an advertisement count as one
 more. Beyond that it gets a Redirect, and tries again. A broker logs a burst of up to 10,000 notices of each kind, and then 10 a
@@ -202,7 +203,7 @@ A session's record keeps the refusals of its changes until the client has heard 
 wait until the client has confirmed a checkpoint. If that takes 5 s although it has no events to confirm, the client is redirected
 to the same broker, since opening the session again also says what it has heard.
 
-`stomp_bytes` bounds the STOMP gateway, which [tenants share](../docs/stomp.md#what-tenants-share).
+`stomp_bytes` bounds the STOMP gateway, which [tenants share](../src/gateway/README.md#what-tenants-share).
 
 However many subscriptions an event matches, the work in one turn of a broker is bounded. No session loses an event because of
 these limits:
@@ -236,6 +237,20 @@ brokers close those of its connections that have acknowledged no packet for 4 s,
 | The log in Opened and Redirect | The tenant's name, and how many names the tenant has made at that broker |
 | Whether a delivery repeats the publisher's name or the event's shape | The previous event in that frame |
 | The order of an event's sessions and subscriptions | Their channels and ids |
-| Request numbers, and the `taken` and `id_base` of [Opened](../docs/internals/wire.md#from-the-broker) | That publisher or session, and its log's failovers |
+| Request numbers, and the `taken` and `id_base` of [Opened](../src/protocol/client/README.md#from-the-broker) | That publisher or session, and its log's failovers |
 | Errors, and STOMP's headers and receipts | The tenant's own requests, rights, quotas and events. A wrong credential does not tell whether the tenant exists |
 | Welcome, `/healthz` and `/readyz` | Which brokers there are, and whether this one is well. All else on the HTTP port takes the right to administer |
+
+### Reserving quotas
+
+A broker reserves room from the first stream's primary before it uses it, and asks for more than it needs, so few requests
+wait for that round trip. Near a quota, a request may wait about a second for other brokers to give back what they have not used.
+If they keep freeing and retaking that room, the wait has no bound, which is a [known issue](../docs/known-issues.md). Bytes and work are counted in steps of 4 KiB and 64 ns at each broker.
+
+While that primary is out of reach, new sessions, new publishers' names and changes that need more room wait for it, unless the quota is 0.
+For eight heartbeat timeouts after a broker fails or returns, or a log moves, the counts may miss a log or have it twice. A request that they leave in doubt waits, and is not refused. Further failures extend that to sixteen at most.
+
+Connections and rates are not reserved. A broker goes by the others' counts, which are up to 400 ms old, and a tenant must make up for an excess of rate.
+A new connection is closed with `unavailable` if the counts show an excess two to four heartbeat timeouts later.
+
+A change that waits for a reservation counts toward `--max-changes` even if it is then refused. Twenty seconds' worth of `--max-lookups` may come at once. When half of `pending_bytes` is waiting, a publisher that has under a 1,024th of that waiting is still queued, until there is half as much again. The others send again what was not queued. Revoking a credential deletes the sessions of its plain STOMP subscriptions, which nobody can resume. The brokers note two quarantined sessions in their tenant's record as soon as they reach etcd, and the others return eight heartbeat timeouts after that ends.

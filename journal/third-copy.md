@@ -58,6 +58,13 @@ are loaded 600 between two rounds. Sessions with the most changes waiting go fir
 One broker was also drained, restarted and given its logs back at full load, without TLS. On the shared machine, before the last two steps, the longest delay was 174, bursts included. The only run on the
 quiet machine gave 2,612 while its host withheld five cores.
 
+## Streams with many keys
+
+A stream's snapshot has its last values, so its failover took about a second for each million keys: 3.7 s with four million on nine brokers. Every tenant's changes waited too.
+A stream with four times `third_copy_bytes` of values, which is about 250,000 small keys, now has a third copy as well. The factor is there because that copy is sent every event,
+and so adds half to the stream's writing. With four million keys a light feed's longest delay after a kill was then 258 ms (`bench/load/overload kill-with-keys`, on a busy machine).
+A keeper counts the values against its memory before it goes on keeping them.
+
 ## What is left
 
 - Half of the replay, or more after a burst, is events that the clients have had. A client could say how far it has read, but a stream takes an offset that it does not know for a sign of lost entries, so that

@@ -1,6 +1,6 @@
 # Keeping upkeep out of bursts
 
-**Status: stands.**
+**Status: replaced** by [upkeep-in-spare-time.md](upkeep-in-spare-time.md).
 
 **Decision.** While events arrive half as fast again as usual, an edge leaves replaced filters in its index, and a warm backup indexes nothing. Both catch up evenly over the next half second.
 

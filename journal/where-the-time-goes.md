@@ -1,6 +1,6 @@
 # Timing each hop, and what that changed
 
-**Status: stands.** It replaces the thresholds in [io-threads.md](io-threads.md), and the costs of a turn and an entry in [linger.md](linger.md).
+**Status: partly replaced.** [one-tick.md](one-tick.md) replaces steps 5 to 7. It replaces the thresholds in [io-threads.md](io-threads.md), and the costs of a turn and an entry in [linger.md](linger.md).
 
 ## The problem
 

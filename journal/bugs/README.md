@@ -1,7 +1,7 @@
 # Bugs
 
 **Status: a record.** Each bug has a file here, named after its symptom, that says how it showed, what caused it, how it was fixed, which test shows that, and what the fix cost.
-There is no index: list the folder, or search it. A review of `6f17164` reproduced the first 106. What is still open is in the [known issues](../../README.md#known-issues).
+There is no index: list the folder, or search it. A review of `6f17164` reproduced the first 106. What is still open is in the [known issues](../../docs/known-issues.md).
 
 ## What the fixes cost together
 

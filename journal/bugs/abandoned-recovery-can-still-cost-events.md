@@ -26,7 +26,7 @@ from that copy. Now only the snapshot's end counts, and the real entries are kep
 **Test.** `OnlyFormerHolders.*`, `OnlyLongFormerHolders.*`, `AWithdrawnRecovery.*`, `AHolderThatWithdrawsARecovery.*`, `ARecoveredCopy.*` and
 `LocalLogTest.KeepsARecoveredCopyThatAnEarlierBuildTookUpAgain`.
 
-**Cost.** The journal's record of kind 6 has a new use ([disk.md](../../docs/internals/disk.md#records)). A holder on which `--empty` was interrupted needs `--empty` again.
+**Cost.** The journal's record of kind 6 has a new use ([disk.md](../../src/protocol/schema/stored.md#records)). A holder on which `--empty` was interrupted needs `--empty` again.
 While a holder has withdrawn a recovery and has no new snapshot, its partner does not take over by itself.
 
 **What failed.** At first a withdrawn copy was treated like one that has lost its snapshot. If the log had never been trimmed, a holder then applied the

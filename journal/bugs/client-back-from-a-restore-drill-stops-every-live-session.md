@@ -1,5 +1,7 @@
 # A client that came back from a restore drill stopped every live session
 
+**Replaced** by [a key for each copy](../drill-has-its-own-key.md).
+
 **How it showed.** A backup was restored elsewhere, while the cluster ran on. A client used the copy, and then failed over to the original. Every session and sequenced name there was told `data_lost`.
 
 **Cause.** Its receipt is genuine, and names a start that the original lacks. That once concerned one log, and later [counted for all](noticed-restore-is-hidden-by-the-logs-that-no-running-client-used.md).

@@ -1,6 +1,6 @@
 # A conflating session's close times out after a full queue was sent
 
-**Found by** an independent test of the fixes to conflation. **Open.** No fix has been tried.
+**Found by** an independent test of the fixes to conflation.
 
 **How it showed.** A session was owed 32 MiB without keys, and then over 2 s of replay of a few keys. An earlier conflating process had run since those were published. On SIGTERM, `weir sub --conflate` said that the session could not be closed, and exited 1. The next process got 2 to 90 events again.
 
@@ -8,6 +8,8 @@
 
 The wait came with [an earlier fix](conflating-session-repeats-its-backlog-after-a-close.md), which stays: without it the command exits 0, and all 14,848 events repeat.
 
-**Test.** `Conflating.ACloseAfterAnOverflowStillWaitsForTheReplayOfAFewKeys` is expected to fail. It shows the broker's wait, by counting what is replayed before the close ends, and not the command's time-out. Without the earlier process the check passes.
+**Fix.** A full queue is now sent [between two entries](conflating-session-cannot-close-until-it-has-read-everything.md), so a later close need not send the rest.
 
-**Cost.** None, since nothing is fixed.
+**Test.** `Conflating.ACloseAfterAnOverflowDoesNotWaitForTheReplayOfAFewKeys` counts what is replayed before the close ends. It failed before the fix.
+
+**Cost.** That of the other fix.

@@ -1,5 +1,7 @@
 # A throttled holder that was cut short lost its name to a standby
 
+**Status: replaced** by [reading every connection](../publishers-never-stop-a-connection.md).
+
 **Found by** an independent test of [the change that cuts a channel short](siblings-backlog-expires-a-session.md).
 
 **How it showed.** A tenant was over its rate, with a full queue. A client had a sequenced publisher, and a session that was over two seconds behind. It was `fenced` with 6 of its 150 events published.

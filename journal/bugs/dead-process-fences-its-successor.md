@@ -5,7 +5,7 @@ healed, the kernel delivered the dead process's Open, and the only live process 
 
 **Cause.** An Open displaced the name's holder the moment that it was read.
 
-**Fix.** The dead process cannot have seen its successor's [claim](../../docs/internals/wire.md#claims), so its Open now does nothing.
+**Fix.** The dead process cannot have seen its successor's [claim](../../src/protocol/client/README.md#claims), so its Open now does nothing.
 
 **Test.** `LateOpen.OfAPublisherThatHasGone...` and `LateOpen.OfASubscriberThatHasGone...`. The simulator's checker used to excuse
 `fenced` whenever an earlier process had never been answered. It now does so only if that process was still there when the later

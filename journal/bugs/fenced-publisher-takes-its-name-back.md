@@ -5,7 +5,7 @@ old Open arrived and fenced the standby, and the first process sent ten delivere
 
 **Cause.** A stream could not tell a late copy of an earlier process's Open from a newcomer's.
 
-**Fix.** An Open displaces a name's holder only if it quotes the name's present [claim](../../docs/internals/wire.md#claims), which changes
+**Fix.** An Open displaces a name's holder only if it quotes the name's present [claim](../../src/protocol/client/README.md#claims), which changes
 with every holder. Otherwise the broker only reports the claim. Streams and session groups share the rule, in
 `protocol/name_holder.h`. A process that resumes quotes its own claim, so it also notices if a late Open has created its deleted
 session again.

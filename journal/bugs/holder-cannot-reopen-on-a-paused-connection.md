@@ -1,6 +1,6 @@
 # A holder cannot open its name again on a paused connection
 
-**Status: open.**
+**Status: fixed** by [reading every connection](../publishers-never-stop-a-connection.md).
 
 **Found by** an independent test of the fixes to throttled tenants.
 

@@ -14,6 +14,6 @@ Sending only after input was not chosen, since one large event can take seconds 
 
 **Cost.** A client with a sequenced or standby publisher wakes four times a second, and looks through its channels. If it has a session too, it sends four tiny frames a second on those connections. Brokers of 0.2.0 do not count them.
 
-**Open.** Over a downlink of 2 Mbit/s the names at the session's own broker are now kept, but those at other brokers are not. Their heartbeats wait half a second in the link's queue, so the client hangs up on them, and
+**Since fixed** by [keeping the old connection](../publishers-never-stop-a-connection.md). Over a downlink of 2 Mbit/s the names at the session's own broker are now kept, but those at other brokers are not. Their heartbeats wait half a second in the link's queue, so the client hangs up on them, and
 it cannot connect again within the 0.5 s for which a name is kept. No fix was built: waiting longer at either end would slow every failover, or every takeover from a killed holder.
 `Standby.StillDisplaces...` is expected to fail.

@@ -6,7 +6,7 @@ events that it was owed.
 
 **Cause.** The request named only the session, so the broker applied it to whatever had that name when it arrived.
 
-**Fix.** Opening or deleting a name is now a compare-and-swap on its [claim](../../docs/internals/wire.md#claims). A deletion first learns
+**Fix.** Opening or deleting a name is now a compare-and-swap on its [claim](../../src/protocol/client/README.md#claims). A deletion first learns
 the claim, from a primary that has proved that it still leads, and then quotes it. It keeps to that life of the name. A process
 that has been fenced can no longer delete the session.
 

@@ -1,6 +1,6 @@
 # Many throttled publishers still expire the sessions beside them
 
-This bug is open.
+**Status: fixed** by [reading every connection](../publishers-never-stop-a-connection.md).
 
 **Found by** an independent test of [the change that cuts a channel short](siblings-backlog-expires-a-session.md).
 

@@ -1,5 +1,7 @@
 # Older brokers silently ignored a newer client's options
 
+**Replaced.** Programs of 0.2.0 and earlier are [now refused](../bounded-compatibility.md), and this code is gone.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** Against brokers of 47954efc, `--sequence` published a number twice, `--standby` and `--create` fenced a living process, `--resume` made an empty

@@ -1,5 +1,7 @@
 # `weir tenant set` ended sessions at older brokers without being asked to
 
+**Replaced.** Programs of 0.2.0 and earlier are [now refused](../bounded-compatibility.md), and this code is gone.
+
 **How it showed.** The new command changed an entitlement at brokers of 0.2.0. It had no `--end-sessions`, but exited 0, and every session of the tenant ended.
 
 **Cause.** Only the broker checked, and the check was asked for by the absence of a field.

@@ -1,5 +1,7 @@
 # A restore was hidden if the only log that showed it started late
 
+**Partly replaced** by [timelines](../timelines.md), which have no verdicts.
+
 **How it showed.** Everything was restored, but the holders of one session group started a day after the others, or after longer than the cluster had run before. Only that group's client had evidence. Sessions of other logs went on
 under old filters, and were never told. The opposite happened too: if two holders went back to a cold backup that was less than a day old, everybody was told `data_lost`.
 

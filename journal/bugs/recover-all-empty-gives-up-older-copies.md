@@ -1,6 +1,6 @@
 # `weir recover --all --empty` gave up copies that `--all` would keep
 
-**Found by** an independent test of the fixes to restores. **Fixed for streams. A session group's older copy is still given up.**
+**Found by** an independent test of the fixes to restores. **Fixed for streams here, and [for session groups later](../best-copy.md).**
 
 **How it showed.** Both holders of a log came from a backup, and the operator ran only `--all --empty`. The backup's last values and sessions were gone, and clients were told `data_lost`.
 The runbook said that this command starts afresh only the logs that `--all` cannot recover.

@@ -1,6 +1,6 @@
 # `weir recover` refuses a cold backup after two later starts
 
-**Found by** an independent test of restores. **Open.** No fix has been tried.
+**Found by** an independent test of restores. **Fixed since,** as [a later entry](../best-copy.md) tells.
 
 **How it showed.** A stream was written just before the cluster stopped for a backup. It started twice more, and its old entries were trimmed. One restart and a failover do the same. Both holders then went back to the backup. `weir recover --all` exited 1 with "no whole copy of stream-0 is in reach", 8 times of 8, and `--on` either holder was refused too. The advised `--empty` lost last values that the backup had, 3 times of 3. So most backups that were taken under load and are more than a failover old are affected.
 

@@ -28,7 +28,7 @@ A recovery with `--empty` may now need an operator to make room.
 otherwise make it grow without limit. At an older boundary the recovery at first gave up the events before it. Keeping the rule of counts for that case would have
 brought the abandoned event back. Each record's mark of what is saved does not show the ends either, because fetched history bears the marks of the time when it was fetched.
 
-So a copy with 32 untrimmed epochs or more now [lists all their ends in its journal](../../docs/internals/disk.md#records), and tells them to a broker that recovers the log
+So a copy with 32 untrimmed epochs or more now [lists all their ends in its journal](../../src/protocol/schema/stored.md#records), and tells them to a broker that recovers the log
 (`TheStartOfAnOldEpoch.*`). A list is not used once a forced recovery has followed it, since that may have taken another branch. It costs about seven bytes an epoch after each
 snapshot, and one more field of `CopyState`. If damage also takes that list from every copy, the recovery still errs on the safe side.
 

@@ -14,7 +14,7 @@ One that has just started, and finds etcd empty, waits for five brokers or most 
 That wait at first ended after ten seconds, since the folder might be the one disk that is left, and nobody could say so before a rebuild had begun. A folder that was alone for longer was accepted. Now a broker with an empty disk
 puts its name into `latest-starts`, and `weir rebuild-etcd --plan` puts in those that it leaves out. After the ten seconds a broker goes on only with half of its cluster, or when every other member is named there.
 
-**Still open.** Five folders that all missed the restore, or half of the cluster's, still vouch for each other. They look just like the survivors of a cluster that has lost the rest.
+**Open at the time, and [fixed since](../rebuild-after-a-restore.md).** Five folders that all missed the restore, or half of the cluster's, still vouch for each other. They look just like the survivors of a cluster that has lost the rest.
 
 **What failed.** Waiting until every member has compared or is excused was built, and kept those five out. It was undone because it breaks a documented recovery. After [a cluster is founded by mistake](../../docs/runbooks.md#a-cluster-was-founded-by-mistake),
 the brokers with the old data must begin a rebuild before the others start, and they then never did: `Identity.BrokersThatJoinedLaterKeepTheirData...` failed. Also, after any start on an empty etcd, one dead broker would keep all others from answering `weir status` or taking an order.

@@ -1,5 +1,7 @@
 # A released client repeated what a new one had confirmed
 
+**Replaced.** Programs of 0.2.0 and earlier are [now refused](../bounded-compatibility.md), and this code is gone.
+
 **How it showed.** `weir sub --count 3` closed cleanly. The session's next process was that of 0.2.0, and printed those three again.
 
 **Cause.** Only the client applied the bookmark, and the released libraries ignore it.

@@ -1,5 +1,7 @@
 # A client of an earlier release was told of a restore, but absent sessions were not
 
+**Replaced.** Programs of 0.2.0 and earlier are [now refused](../bounded-compatibility.md), and this code is gone.
+
 **How it showed.** A publisher of 0.2.0 ran through a restore, and was ended with `data_lost`. An absent session then skipped its lost event in silence.
 
 **Cause.** Only a receipt recorded a break, since a tenant could make up its count of answers, and those clients have none.

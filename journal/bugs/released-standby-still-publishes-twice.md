@@ -1,5 +1,7 @@
 # A standby of 0.2.0 still publishes twice when public names are given
 
+**Replaced.** Programs of 0.2.0 and earlier are [now refused](../bounded-compatibility.md), and this code is gone.
+
 **How it showed.** With the released client, the subscriber got the numbers 1 to 5 twice.
 
 **Cause.** [The fix](standby-publishes-twice-when-public-names-are-given.md) needs the client to quote its name's spelling, which that client does not.

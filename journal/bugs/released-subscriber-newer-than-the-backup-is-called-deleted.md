@@ -1,5 +1,7 @@
 # A subscriber of an earlier release was told that a lost session had been deleted
 
+**Replaced.** Programs of 0.2.0 and earlier are [now refused](../bounded-compatibility.md), and this code is gone.
+
 **How it showed.** A process of 0.2.0 ran through a restore to before its session was made, and was told `session_deleted`.
 
 **Cause.** Only a receipt tells a lost session from a deleted one, and it has none. The group inferred a deletion from the absence of a record.

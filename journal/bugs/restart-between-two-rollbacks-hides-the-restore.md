@@ -1,6 +1,6 @@
 # A restart between two rollbacks hides the restore
 
-**Found by** an independent test of the fixes to restores. **Open.** No fix has been tried.
+**Found by** an independent test of the fixes to restores. **Fixed** since, by [timelines](../timelines.md). The rest is as it was written.
 
 **How it showed.** Everything was restored while a publisher was paused. The cluster restarted once, and then the two holders of the publisher's stream went back to the backup again and were recovered. The publisher woke and was told `data_lost`, but the restore was not revealed. A sequenced name at another site then published a lost number again, untold, 2 times of 2.
 

@@ -1,5 +1,7 @@
 # One process's backlog of events expired another's session, or cost it its name
 
+**Status: replaced** by [reading every connection](../publishers-never-stop-a-connection.md).
+
 **Found by** an independent test of the clients and tenants.
 
 **How it showed.** A loader with 130 publishers was over its tenant's `--max-event-bytes`. Another process published six tiny events a second, and its sessions got `session_expired` although they confirmed at once.

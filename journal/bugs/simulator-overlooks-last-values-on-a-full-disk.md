@@ -4,7 +4,7 @@
 the workload removes no subscription of a session that has a change waiting. At the end of the first wait, no checker had found a lost or wrong delivery.
 
 **Cause,** from the brokers' reports at that moment. Each disk had 136,928 bytes of room, and no log kept any entry. Snapshots of sessions took 60,751 bytes, and those of
-streams, which hold the last values, 11,829. Together that is more than half of the room, 68,464, so the brokers were full [as documented](../../README.md#known-issues).
+streams, which hold the last values, 11,829. Together that is more than half of the room, 68,464, so the brokers were full [as documented](../../docs/known-issues.md).
 The last wait lends room to such disks, but `filters_fill_a_broker` counts only the sessions, which are below half.
 
 **Fix.** None yet. The likely one is to count last values in `changes_must_await_room`. It is untried, and needs a review, since

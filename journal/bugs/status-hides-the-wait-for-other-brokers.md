@@ -1,6 +1,6 @@
 # `weir status` hides the wait for other brokers
 
-**Found by** an independent test of the fixes to rebuilding etcd. **Open.** No fix has been tried.
+**Found by** an independent test of the fixes to rebuilding etcd. **Fixed since,** by [a change to that wait](../rebuild-after-a-restore.md).
 
 **How it showed.** One of three secure brokers started alone beside an empty etcd, and logged `awaiting_brokers`. `weir status` said "this broker has not reached etcd yet", which is false. It named neither the wait nor its remedy, which is to start the others or run `weir rebuild-etcd --plan DIR --without ...`.
 

@@ -6,7 +6,7 @@ DISCONNECT. Every later connection was given the same 10.
 **Cause.** Brokers store progress only at checkpoints, which are about 32 KiB of events apart. If a message before the next checkpoint
 was unacknowledged, the gateway dropped the session, and with it all ACKs since the last one.
 
-**Fix.** The gateway closes such a session with a [bookmark](../../docs/internals/wire.md#ranks): the last event consumed from each publisher. It is
+**Fix.** The gateway closes such a session with a [bookmark](../../src/protocol/client/README.md#ranks): the last event consumed from each publisher. It is
 saved in the session's record before the RECEIPT is sent. The next connection, at any broker, skips what it covers. The bookmark is
 dropped when that connection's SUBSCRIBE takes effect, since the offsets then cover it.
 

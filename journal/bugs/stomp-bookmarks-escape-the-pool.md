@@ -1,7 +1,7 @@
 # A tenant's bookmarks could fill a broker's memory
 
 **How it showed.** A tenant that was allowed 6,000 sessions opened each with a rank, as a gateway does, and closed it with a
-[bookmark](../../docs/internals/wire.md#ranks) of 16 KiB. Two brokers with a `memory_limit` of 128 MiB then held over 240 MiB each.
+[bookmark](../../src/protocol/client/README.md#ranks) of 16 KiB. Two brokers with a `memory_limit` of 128 MiB then held over 240 MiB each.
 
 **Cause.** Sessions' records cannot be shed, so each tenant has a share of a pool for them. A bookmark was counted in that pool, but
 was stored without asking whether there was room. A short bookmark also kept the memory of a longer one that it replaced.

@@ -1,5 +1,7 @@
 # Python's STOMP client drops a frame where the gateway does not recognise it
 
+**Replaced.** The gateway now [decides at connection](../refusing-what-looks-wrong.md#stomppy).
+
 **How it showed.** Two heartbeats gathered during a slow callback, and the library dropped the next frame. With `with_connect_command` that may be a message.
 Before the first SUBSCRIBE it may be a RECEIPT.
 

@@ -12,4 +12,6 @@ of the time for that.
 
 **Cost.** A time limit must allow for the time in which the tenant's share loads its filters after a failover.
 
+It came back, and was [mended again](../excused-loads.md).
+
 **Found by** the independent review of `6f17164`.
