@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(weir VERSION 0.3.0 LANGUAGES CXX)
+project(weir VERSION 0.4.0 LANGUAGES CXX)
 
 set(Boost_USE_STATIC_LIBS ON)  # Here, because the first folder to ask for a library decides for all.
 include(cmake/Weir.cmake)
