@@ -185,7 +185,9 @@ class WeirTest(unittest.TestCase):
 
     def await_health(self):
         for name, broker in self.brokers.items():
-            wait_until(lambda: is_healthy(WEIR, broker["client"], PATIENCE), f"health at {name}")
+            if not poll(lambda: is_healthy(WEIR, broker["client"], PATIENCE), PATIENCE, 0.05):
+                status = weir("status", "--server", broker["client"])
+                self.fail(f"gave up waiting for health at {name}: {status.stdout}{status.stderr}")
 
     def kill(self, name):
         os.kill(self.brokers[name]["pid"], 0)  # Fails the test if it has gone by itself.

@@ -52,6 +52,19 @@ class Up(WeirTest):
         self.assertGreater(json.loads(http_get(address, "/status")[1])["runtime"]["bytes_read"], 0)
 
 
+class Leftovers(WeirTest):
+    def test_what_an_etcd_member_has_started_is_gone_when_up_exits(self):
+        """The sleep stands for a member's trial run, which has its ports and files."""
+        etcd, started = self.folder / "etcd", self.folder / "started"
+        etcd.write_text(f'#!/bin/sh\nsleep 600 &\necho $! >> {started}\nexec etcd "$@"\n')
+        etcd.chmod(0o755)
+        self.up("--brokers", 2, "--etcd", etcd)
+        leftovers = [int(pid) for pid in started.read_text().split()]
+        self.assertTrue(any(map(is_running, leftovers)))
+        self.assertEqual(stop(self.process), 0)
+        self.assertEqual(list(filter(is_running, leftovers)), [])
+
+
 class DataFolders(WeirTest):
     def setUp(self):
         super().setUp()

@@ -52,13 +52,22 @@ Children::Children(OnHangUp on_hang_up) : on_hang_up_(on_hang_up) {
     sigaddset(&signals_, SIGHUP);
   std::signal(SIGCHLD, SIG_DFL);  // If whoever started us ignored it, no child would be reported.
   pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
+  prctl(PR_SET_CHILD_SUBREAPER, 1);  // So that we can wait for what a child leaves behind.
 }
 
 Children::~Children() {
+  std::vector<int> groups;
+  for (const auto& [name, pid] : pids_)
+    if (kinds_.at(name) == Stopped::last) groups.push_back(pid);
   stop(Stopped::first);
   stop(Stopped::last);
   for (const auto& [name, pid] : pids_) kill(pid, SIGKILL);
   while (!pids_.empty()) wait(50ms);
+  // A member's trial run outlives its launcher for a moment, and has the ports and files that our successor needs.
+  for (const int group : groups) {
+    kill(-group, SIGKILL);
+    while (waitpid(-group, nullptr, 0) > 0) continue;
+  }
 }
 
 void Children::stop(Stopped kind) {

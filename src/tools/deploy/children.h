@@ -28,7 +28,8 @@ class Children {
   enum class OnHangUp { stop, pass_on };
 
   explicit Children(OnHangUp on_hang_up = OnHangUp::stop);
-  /// Asks each of the two kinds of children in turn to stop, and gives it a second. Then it kills those that are left.
+  /// Asks each of the two kinds of children in turn to stop, and gives it a second. Then it kills those that are left,
+  /// and whatever etcd's members have started, and waits until they have gone.
   ~Children();
 
   /// Output is appended to `log`, or goes where ours does if that is empty.
