@@ -93,6 +93,13 @@ class Case(unittest.TestCase):
         line = json.loads(self.weir.stdout.readline())
         self.assertEqual({key: line.get(key) for key in fields}, fields)
 
+    def expect_connection(self):
+        """A client whose Welcome takes over 500 ms says so first, once. That depends on this test's own speed."""
+        line = json.loads(self.weir.stdout.readline())
+        if (line["type"], line.get("state"), line.get("reason")) == ("status", "disconnected", "no answer yet"):
+            line = json.loads(self.weir.stdout.readline())
+        self.assertEqual((line["type"], line.get("state"), line.get("broker")), ("status", "connected", "a1"))
+
     def expect_exit(self, status):
         self.assertEqual(self.weir.stdout.read(), b"")
         self.assertEqual(self.weir.wait(), status)
@@ -179,7 +186,7 @@ class FailingInput(Case):
 
     def test_sub_fails(self):
         self.start_on_a_connection("sub", "--json", "--session", "s", "--stdin")
-        self.expect(type="status")
+        self.expect_connection()
         self.reset()
         self.broker.expect(CLOSE)
         self.broker.say(ENDED, 1, CLOSED, "")
@@ -191,7 +198,7 @@ class Sub(Case):
     def open(self, *arguments):
         self.start("sub", "--json", *arguments)
         self.broker.open()
-        self.expect(type="status", state="connected", broker="a1")
+        self.expect_connection()
 
     def test_one_ordered_stream_that_outlives_its_input(self):
         self.open("--session", "s", "--stdin")
