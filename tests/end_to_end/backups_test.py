@@ -3,6 +3,7 @@
 import json
 import shutil
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 
 from harness import WeirTest, stop, wait_until, weir
 
@@ -50,9 +51,14 @@ class Backups(WeirTest):
         wait_until(lambda: any(log.startswith("sessions") for log in self.logs_that_lack_entries()), "the group to wait")
         self.assertIn("weir recover", str(self.status()["problems"]))
 
+        def recover(log, holder):
+            weir("recover", log, "--on", holder, "--empty", "--server", self.brokers["a1"]["client"])
+
         def recover_all():
-            for log, holder in self.logs_that_lack_entries().items():
-                weir("recover", log, "--on", holder, "--empty", "--server", self.brokers["a1"]["client"])
+            """Each command checks the cluster for five seconds, so all fifteen in turn would use up the wait."""
+            holders = self.logs_that_lack_entries()
+            with ThreadPoolExecutor(8) as pool:
+                list(pool.map(recover, holders, holders.values()))
             return self.status().get("healthy")
         wait_until(recover_all, "health")
         last = desk.next()
