@@ -14,11 +14,9 @@
 namespace weir::os {
 namespace {
 
-/// A new name survives a power cut only once the folder that holds it has been flushed.
-std::optional<Error> flush_folder_of(const std::filesystem::path& path) {
-  const std::filesystem::path parent = path.has_parent_path() ? path.parent_path() : ".";
-  const Descriptor folder(open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!folder || fsync(*folder) != 0) return last_error("cannot flush the folder " + parent.string());
+std::optional<Error> flush(const std::filesystem::path& path) {
+  const Descriptor opened(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!opened || fsync(*opened) != 0) return last_error("cannot flush " + path.string());
   return std::nullopt;
 }
 
@@ -73,10 +71,8 @@ std::optional<Error> replace_file(const std::filesystem::path& path, std::string
 std::optional<Error> replace_files(const NewFiles& files) {
   for (const auto& [path, file] : files)
     if (auto error = write_draft(draft_of(path), file)) return error;
-  for (const auto& [path, file] : files) {
-    const Descriptor draft(open(draft_of(path).c_str(), O_RDONLY | O_CLOEXEC));
-    if (!draft || fsync(*draft) != 0) return last_error("cannot flush " + draft_of(path));
-  }
+  for (const auto& [path, file] : files)
+    if (auto error = flush(draft_of(path))) return error;
   std::map<std::filesystem::path, std::filesystem::path> one_in_each_folder;
   for (const auto& [path, file] : files) {
     if (rename(draft_of(path).c_str(), path.c_str()) != 0) return last_error("cannot replace " + path.string());
@@ -96,6 +92,21 @@ std::optional<Error> make_folder(const std::filesystem::path& path) {
   for (const auto& folder : made)
     if (auto error = flush_folder_of(folder)) return error;
   return std::nullopt;
+}
+
+std::optional<Error> flush_folder_of(const std::filesystem::path& path) {
+  const std::filesystem::path parent = path.has_parent_path() ? path.parent_path() : ".";
+  const Descriptor folder(open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!folder || fsync(*folder) != 0) return last_error("cannot flush the folder " + parent.string());
+  return std::nullopt;
+}
+
+std::optional<Error> flush_tree(const std::filesystem::path& folder) {
+  std::error_code failure;
+  for (std::filesystem::recursive_directory_iterator at(folder, failure), end; at != end; at.increment(failure))
+    if (auto error = flush(at->path())) return error;
+  if (failure) return Error{Code::io_error, "cannot list " + folder.string() + ": " + failure.message()};
+  return flush(folder);
 }
 
 Result<Descriptor> lock_folder(const std::filesystem::path& path) {

@@ -37,6 +37,12 @@ using NewFiles = std::map<std::filesystem::path, NewFile>;
 /// Makes its parents too. Once it has returned, they all survive a power cut.
 [[nodiscard]] std::optional<Error> make_folder(const std::filesystem::path& path);
 
+/// A new name, or the loss of an old one, survives a power cut only once the folder that holds it has been flushed.
+[[nodiscard]] std::optional<Error> flush_folder_of(const std::filesystem::path& path);
+
+/// Flushes a folder and all that is in it. Unlike syncfs(), it does not wait for what other programs have written.
+[[nodiscard]] std::optional<Error> flush_tree(const std::filesystem::path& folder);
+
 /// Makes the folder if need be, and keeps other processes out while the descriptor is open.
 /// The lock is on the folder itself, so it adds no file and needs no space.
 Result<Descriptor> lock_folder(const std::filesystem::path& path);

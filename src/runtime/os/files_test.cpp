@@ -67,5 +67,20 @@ TEST_F(Files, TheParentOfEachNewFolderIsFlushed) {
   EXPECT_EQ(flushed, (std::vector<std::string>{"plan", "."}));
 }
 
+TEST_F(Files, ATreeIsFlushedWholeAndAnyFailureIsReported) {
+  ASSERT_FALSE(make_folder(folder / "backup" / "a1"));
+  ASSERT_FALSE(replace_files({{folder / "backup" / "a1" / "label", {}}, {folder / "beside", {}}}));
+  flushed.clear();
+  ASSERT_FALSE(flush_tree(folder / "backup"));
+  const std::vector<std::string> whole{"backup/a1", "backup/a1/label", "backup"};
+  EXPECT_EQ(flushed, whole);
+
+  for (const std::string& failing : whole) {
+    on_fsync = [&](const std::filesystem::path& path) { return path != folder / failing; };
+    EXPECT_TRUE(flush_tree(folder / "backup")) << failing;
+  }
+  EXPECT_TRUE(flush_tree(folder / "absent"));
+}
+
 }  // namespace
 }  // namespace weir::os

@@ -101,14 +101,14 @@ Result<BackupReport> back_up(const BackupOptions& options) try {
   fs::remove_all(replaced);
 
   Result<BackupReport> report = fill(options, folder, next);
-  if (report && syncfs(**lock) != 0) report = os::last_error("cannot flush " + next.string());
+  if (auto error = report ? os::flush_tree(next) : std::nullopt) report = *error;
   if (!report) {
     fs::remove_all(next);
     return Error{report.error().code, report.error().message + ". No backup was made"};
   }
   if (!os::is_absent(folder)) fs::rename(folder, replaced);
   fs::rename(next, folder);
-  if (syncfs(**lock) != 0) return os::last_error("cannot flush " + folder.string());
+  if (auto error = os::flush_folder_of(folder)) return *error;
   fs::remove_all(replaced);
   return report;
 } catch (const fs::filesystem_error& error) {

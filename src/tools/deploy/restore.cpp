@@ -123,8 +123,7 @@ class Replacement {
     }
     if (auto error = give_to_owner_of_target()) return error;
     if (auto error = folder_.is_etcd() ? std::nullopt : check_and_declare(is_drill)) return error;
-    if (syncfs(*lock_) != 0) return os::last_error("cannot flush " + copy_.string());
-    return std::nullopt;
+    return os::flush_tree(copy_);
   }
 
   /// A crash between the two renames leaves no folder, which counts as an empty one.
@@ -141,7 +140,7 @@ class Replacement {
     }
     fs::rename(copy_, target_);
     has_copy_ = false;
-    if (syncfs(*lock_) != 0) return os::last_error("cannot flush " + target_.string());
+    if (auto error = os::flush_folder_of(target_)) return *error;
     return text;
   }
 
