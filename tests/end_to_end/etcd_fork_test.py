@@ -12,7 +12,7 @@ import unittest
 from pathlib import Path
 
 from etcd_harness import ALL, EtcdTest
-from harness import PATIENCE, http_get, is_listening, is_running, wait_until
+from harness import PATIENCE, http_get, is_running, wait_until
 
 
 class Fork(EtcdTest):
@@ -129,9 +129,7 @@ class AllThree(EtcdTest):
 
 class WhileItRuns(EtcdTest):
     def status_of(self, name):
-        replies = []
-        wait_until(lambda: replies.append(self.ask(name, "maintenance/status")) or replies[-1], f"the status of {name}")
-        return replies[-1]
+        return self.await_answer(name, "maintenance/status", "header")
 
     def fork_while_the_first_is_paused(self):
         self.found()
@@ -183,6 +181,11 @@ class WithPlayedMembers(EtcdTest):
         host, port = self.members[name]["client"].split(":")
         return host, int(port) + 1
 
+    def status_at_peer_port(self, name):
+        """None if nothing answers. That the port is open says less, since a launcher opens and closes it once to see that it is free."""
+        with contextlib.suppress(OSError, http.client.HTTPException):
+            return http_get("%s:%d" % self.peer(name), "/members", self.etcd_tls)[0]
+
     def play(self, name, received):
         notices = self.notices
 
@@ -217,7 +220,7 @@ class BesideAMemberThatWaits(WithPlayedMembers):
         self.play("etcd-2", self.sent_to_the_second)
         self.play("etcd-3", [])
         self.start("etcd-1")
-        wait_until(lambda: is_listening("%s:%d" % self.peer("etcd-1")), "its notice")
+        wait_until(lambda: self.status_at_peer_port("etcd-1") == 503, "its notice")
         commit, fingerprint, _ = http_get("%s:%d" % self.peer("etcd-1"), "/members", self.etcd_tls)[1].splitlines()[1].split(" ", 2)
         first, self.third = f"{commit} {fingerprint} etcd-1", f"{commit} {int(fingerprint) - 1} etcd-3"
         self.notices["etcd-3"] = f"waiting to compare logs\n{self.third}\nforked from {first}\n"
@@ -245,7 +248,7 @@ class BesideATrialThatHasGoneOn(WithPlayedMembers):
         self.play("etcd-3", sent)
         self.start("etcd-1")
         self.await_trial("etcd-1")
-        wait_until(lambda: self.lists_members("etcd-1"), "the trial's etcd")
+        wait_until(lambda: self.status_at_peer_port("etcd-1") == 200, "the trial's etcd")
         self.processes["etcd-1"].send_signal(signal.SIGSTOP)
         self.start("etcd-2")
         self.write("etcd-2", "since", 100)
@@ -254,10 +257,6 @@ class BesideATrialThatHasGoneOn(WithPlayedMembers):
         self.processes["etcd-1"].send_signal(signal.SIGCONT)
         wait_until(lambda: sent, "a notice")
         self.assertGreater(int(sent[0].splitlines()[1].split()[0]), 100)
-
-    def lists_members(self, name):
-        with contextlib.suppress(OSError, http.client.HTTPException):
-            return http_get("%s:%d" % self.peer(name), "/members", self.etcd_tls)[0] == 200
 
 
 class WithAnEtcdThatIsSlowToStart(EtcdTest):

@@ -102,6 +102,12 @@ class EtcdTest(WeirTest):
         finally:
             connection.close()
 
+    def await_answer(self, name, call, field, **request):
+        """Returns the first reply that has that field."""
+        replies = []
+        wait_until(lambda: replies.append(self.ask(name, call, **request)) or field in (replies[-1] or {}), f"{name} to give its {field}")
+        return replies[-1]
+
     def write(self, via, prefix, count=20):
         for number in range(count):
             key, value = f"{prefix}-{number}", f"the value of {prefix}-{number}"
@@ -128,10 +134,13 @@ class EtcdTest(WeirTest):
             self.assertEqual(answers[-1], self.written, name)
 
     def ids(self):
-        return {member["name"]: member["ID"] for member in self.ask("etcd-1", "cluster/member/list")["members"]}
+        """A member lists the others as it has heard of them, so a read first brings it up to date."""
+        self.await_answer("etcd-1", "kv/range", "header", key="AA==")
+        return {member["name"]: member["ID"] for member in self.await_answer("etcd-1", "cluster/member/list", "members")["members"]}
 
     def leader(self):
-        status = self.ask("etcd-1", "maintenance/status")
+        """There is none during an election, which a pause of 400 ms is enough to cause."""
+        status = self.await_answer("etcd-1", "maintenance/status", "leader")
         return next(name for name, number in self.ids().items() if number == status["leader"])
 
     def follower(self):

@@ -168,7 +168,7 @@ class WithoutAMajority(EtcdTest):
         wait_until(lambda: self.ask("etcd-1", "cluster/member/remove", ID=former) or "etcd-3" not in self.ids(), "its removal")
         learner = {"peerURLs": [f"https://127.8.0.9:{self.port}"], "isLearner": True}
         wait_until(lambda: self.ask("etcd-1", "cluster/member/add", **learner)
-                   or len(self.ask("etcd-1", "cluster/member/list")["members"]) == 3, "a learner that never runs")
+                   or len(self.await_answer("etcd-1", "cluster/member/list", "members")["members"]) == 3, "a learner that never runs")
         self.plan(', etcd = ["127.8.0.1", "127.8.0.2", "127.8.0.4"]')
         self.start("etcd-3")
         self.assert_is_back("etcd-3")
