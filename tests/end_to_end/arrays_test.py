@@ -84,6 +84,11 @@ class Arrays(SecureTest):
                     {"topic": "ping", "data.at": 3}, {"data.price": 9}]
         self.assertEqual(desk.events(6), [event | {"venue": "north", "day": 7} for event in expected])
 
+        as_argument = '[{"price": 1},{"price": 2}]'
+        self.assertIn("give --wrap", self.pub("", "--set", "venue=north", as_argument)[0])
+        self.assertEqual(self.pub("", "--wrap", "data", "--set", "venue=north", as_argument), ["ack"])
+        self.assertEqual(desk.events(1), [{"data": [{"price": 1}, {"price": 2}], "venue": "north"}])
+
         self.assertIn("give --wrap", self.pub("[1]\n")[0])
         self.assertIn("more after the array", self.pub('[1], "venue": "north"\n', "--wrap", "data")[0])
         self.assertIn("'venue' is given twice", self.pub('{"venue": "south"}\n', "--set", "venue=north")[0])

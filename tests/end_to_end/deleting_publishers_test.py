@@ -43,6 +43,12 @@ class DeletingPublishers(SecureTest):
         self.assertEqual(self.offer("--name", "tape", "--key", "j", "--sequence", "n", "--resume-after", 0, '{"j": 1, "n": 1}'), ["ack"])
         self.assertEqual(screen.events(1), [{"j": 1, "n": 1}])
 
+    def test_a_name_in_square_brackets_is_not_taken_for_a_list(self):
+        for name in "tape", "[tape]":
+            self.assertEqual(self.offer("--name", name, '{"n": 1}'), ["ack"])
+        self.assertEqual(self.delete("[tape]", "--force").stdout, "Publisher [tape] is deleted.\n")
+        self.assertEqual(self.delete("tape", "--force").stdout, "Publisher tape is deleted.\n")
+
     def test_a_name_that_is_open_needs_force(self):
         feed = Subscriber(self.spawn(WEIR, "pub", *self.servers, "--json", "--name", "tape", stdin=subprocess.PIPE, stdout=subprocess.PIPE))
         self.addCleanup(feed.process.stdin.close)

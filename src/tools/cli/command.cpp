@@ -38,7 +38,7 @@ std::string without_leading_zeros(std::string number) {
   return number;
 }
 
-/// CLI11 takes the argument after `--name=` for its value, and unpacks `[]` into no arguments at all.
+/// CLI11 takes the argument after `--name=` for its value. And `[]` holds no event, name or filter.
 void refuse_vanishing_arguments(std::span<char*> arguments) {
   for (const std::string argument : arguments) {
     const bool lacks_value = argument.starts_with("--") && argument.find('=') == argument.size() - 1;
@@ -46,6 +46,23 @@ void refuse_vanishing_arguments(std::span<char*> arguments) {
         argument.starts_with('[') && argument.ends_with(']') && argument.find_first_not_of("[], ") == argument.npos;
     if (lacks_value || is_empty_list) throw CLI::ValidationError(argument, "must not be empty");
   }
+}
+
+/// CLI11 would unpack the positional argument `[a,b]` into `a` and `b`, though a name or a line of JSON may be spelled
+/// so. A byte that no argument can hold hides the closing bracket from it, and each option takes that byte off again.
+constexpr char kShield = '\0';
+
+/// Returns the last argument first, as CLI11 wants them.
+std::vector<std::string> with_shields(std::span<char*> arguments) {
+  std::vector<std::string> shielded(arguments.rbegin(), arguments.rend());
+  for (std::string& argument : shielded)
+    if (argument.starts_with('[') && argument.ends_with(']')) argument += kShield;
+  return shielded;
+}
+
+std::string without_shield(std::string value) {
+  if (value.ends_with(kShield)) value.pop_back();
+  return value;
 }
 
 }  // namespace
@@ -97,6 +114,7 @@ Option& Option::range(double least, double most) {
 
 Option Command::add_option(const std::string& name, Target target, const std::string& help) {
   CLI::Option* option = std::visit([&](auto* value) { return app_.add_option(name, *value, help); }, target);
+  option->transform(without_shield);
   // An empty value would pass for the default, or as a number for zero, which often means no limit.
   if (!option->get_positional()) Option(*option).not_empty();
   // CLI11 would read a number with a leading zero as octal.
@@ -167,8 +185,9 @@ int run_program(int argc, char** argv) {
     return kUsageStatus;
   }
   try {
-    refuse_vanishing_arguments(std::span(argv, argc).subspan(1));
-    app.parse(argc, argv);
+    const std::span arguments = std::span(argv, argc).subspan(1);
+    refuse_vanishing_arguments(arguments);
+    app.parse(with_shields(arguments));
   } catch (const CLI::ParseError& error) {
     // The parser would say that a subcommand is required, when the user has given a wrong one.
     const std::vector<std::string> unknown = app.remaining(/*recurse=*/true);
