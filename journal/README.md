@@ -81,6 +81,7 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [standby-publishers.md](standby-publishers.md) | Sequence numbers and standby publishers | Stands |
 | [shared-snapshots.md](shared-snapshots.md) | Waiting snapshots share one pass over the last values | Stands |
 | [last-values.md](last-values.md) | Last values and snapshots | Stands |
+| [late-snapshots.md](late-snapshots.md) | A stream keeps replaced values for the sessions that are behind | Stands |
 | [cost-of-keys.md](cost-of-keys.md) | What keys and leaves cost at full load | Partly replaced |
 | [replaced-values-on-demand.md](replaced-values-on-demand.md) | Sending replaced values only where somebody wants leaves | Stands |
 | [leaves-and-conflation.md](leaves-and-conflation.md) | Leaves and conflation | Stands |

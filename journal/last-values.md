@@ -31,7 +31,7 @@ The table is an ordered map, whose keys begin with the matching key of their fir
 A batch of changes makes one query for each stream. The primary runs only the terms, within a budget for each turn, and the edge runs the whole filter with the entitlement.
 
 A snapshot first waited until its session was live, since an older offset may have been forgotten. A session at the end of a long path then never got one (`weir_sim --keys --seed 699`). It now tries where any change would take effect, and tries again if
-that is too old.
+that is too old. Trying again did not help a session that stayed behind, so the history is now [longer than two seconds](late-snapshots.md).
 
 ## Figures
 

@@ -8,6 +8,7 @@
 #include "core/log/journal/space_budget.h"
 #include "core/log/settings.h"
 #include "core/transit/relay/settings.h"
+#include "core/transit/stream/settings.h"
 
 namespace weir::sim {
 namespace {
@@ -71,6 +72,7 @@ Settings draw_settings(World& world) {
   shrink("hold_bytes", settings[setting::hold_bytes], 128);
   shrink("catch_up_buffer_bytes", settings[setting::catch_up_buffer_bytes], 512);
   shrink("replay_cache_bytes", settings[setting::replay_cache_bytes], 256);
+  settings[setting::value_history_bytes] = 64 << 10;  // A seed publishes too little to outrun more.
   if (random("session_imbalance").percent(25)) settings[setting::session_imbalance] = 1;
   if (random("warm_backup_bytes").percent(60)) settings[setting::warm_backup_bytes] = 0;
   if (random("third_copy_bytes").percent(50)) settings[setting::third_copy_bytes] = 0;

@@ -5,6 +5,7 @@
 #include "core/cluster/settings.h"
 #include "core/log/placement/site_lease.h"
 #include "core/log/settings.h"
+#include "core/transit/stream/settings.h"
 #include "protocol/order_lifetime.h"
 
 namespace weir::sim {
@@ -17,6 +18,7 @@ Story::Story() : world(1, std::getenv("WEIR_TRACE") ? Trace::story : Trace::noth
   plan.shape = {.sites = 2, .streams = 2, .lanes = 2, .groups_per_broker = 1};
   plan.settings[setting::segment_bytes] = 16 << 10;
   plan.settings[setting::cache_bytes] = plan.settings[setting::chunk_bytes] = 4 << 10;
+  plan.settings[setting::value_history_bytes] = 64 << 10;
 }
 
 void Story::begin() {

@@ -204,6 +204,8 @@ bool StreamQueries::advance(Task& task, std::int64_t& budget) {
   if (!session.is_active()) return false;
   for (flow::Stream stream = 0; stream < task.queries.size(); ++stream) {
     std::unique_ptr<Query>& query = task.queries[stream];
+    // A stream keeps the values only once it has been asked, so asking must not wait for the client to read.
+    if (query && session.changes().awaits_reader) query->front();
     while (query && budget > 0 && client_has_room(task)) {
       Query::Page* page = query->front();
       // Once it is sent again, the change waits behind its fence, where it holds no other stream's events back.

@@ -11,6 +11,8 @@ constexpr wire::EventTime kHistoryTime = 2s / 1ns;
 constexpr std::uint64_t kMostHistoryBytes = 64 << 20, kMostKeptBytes = 256 << 20;
 /// So much is kept however old it is, which lets an edge that lags read a quiet stream.
 constexpr std::uint64_t kLeastHistoryBytes = 64 << 10;
+/// It is a cache miss.
+constexpr std::int64_t kWorkOfAStepBack = 100;
 
 void note_first_attribute(LastValues::Table& table, EventView event, Bytes positions, Bytes key) {
   int position = -1;
@@ -90,18 +92,25 @@ std::optional<std::string> LastValues::form_to_replace(Bytes publisher, Bytes ke
   return others.size() == 1 ? std::optional(std::move(others.front())) : std::nullopt;
 }
 
+bool LastValues::is_late(Offset offset) const {
+  if (offset < forgotten_) return true;
+  const auto oldest_needed = std::ranges::upper_bound(history_, offset, {}, &Replaced::replaced_at);
+  return oldest_needed != history_.end() && oldest_needed->time < time_ - kHistoryTime / 2;
+}
+
 LastValues::Version LastValues::version_at(Bytes publisher, Bytes key, const Value& value, Offset offset) const {
   WEIR_CHECK(can_read_at(offset));
   if (value.offset <= offset) return {value.stored, value.offset};
-  for (std::uint64_t previous = value.previous; previous >= first_in_history_;) {
+  std::int64_t work = 0;
+  for (std::uint64_t previous = value.previous; previous >= first_in_history_; work += kWorkOfAStepBack) {
     const Replaced& then = history_.at(previous - first_in_history_);
-    if (then.offset <= offset) return {then.stored, then.offset};
+    if (then.offset <= offset) return {then.stored, then.offset, work};
     previous = then.previous;
   }
   for (auto [next, end] = kept_.equal_range({std::string(publisher), std::string(key)}); next != end; ++next)
     if (next->second.offset <= offset && offset < next->second.replaced_at)
-      return {next->second.stored, next->second.offset};
-  return {{}, offset};
+      return {next->second.stored, next->second.offset, work};
+  return {{}, offset, work};
 }
 
 void LastValues::pin(std::set<Offset> offsets) const {
@@ -237,9 +246,10 @@ void LastValues::doubt_all() {
 
 void LastValues::advance_to(wire::EventTime time) {
   time_ = time;
+  const std::uint64_t least_bytes = std::clamp(lengthened_bytes_, kLeastHistoryBytes, kMostHistoryBytes);
   for (; !history_.empty(); history_.pop_front()) {
     Replaced& oldest = history_.front();
-    if (history_bytes_ <= (oldest.time > time - kHistoryTime ? kMostHistoryBytes : kLeastHistoryBytes)) break;
+    if (history_bytes_ <= (oldest.time > time - kHistoryTime ? kMostHistoryBytes : least_bytes)) break;
     ++first_in_history_;
     forgotten_ = oldest.replaced_at;
     history_bytes_ -= sizeof(Replaced) + oldest.stored.size();

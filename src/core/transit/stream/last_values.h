@@ -17,8 +17,8 @@ namespace weir {
 /// changed only by the log's entries, and both copies agree.
 ///
 /// A snapshot is read as of an offset that the log has already passed. So a value that is replaced stays in a *history*
-/// for a few seconds. It is then *kept* for as long as a reader has pinned an offset at which it was its key's value.
-/// Both are in memory only, and have a limit.
+/// for a few seconds, or longer while readers are late. It is then *kept* for as long as a reader has pinned an offset
+/// at which it was its key's value. Both are in memory only, and have a limit.
 class LastValues {
  public:
   /// The tenant that published a value. Several may share a public name, and a deleted tenant's name may be used again.
@@ -95,9 +95,15 @@ class LastValues {
   Offset changed_at() const { return changed_at_; }
 
   bool can_read_at(Offset offset) const { return offset >= forgotten_ || pinned_.contains(offset); }
+  /// Whether the offset is so old that, unless the history is lengthened, it is forgotten or soon may be.
+  bool is_late(Offset offset) const;
+  /// Asks that so much of the history stays, however old it is, until the next call. It is not part of the replicated
+  /// state.
+  void lengthen_history(std::uint64_t bytes) const { lengthened_bytes_ = bytes; }
   struct Version {
     Bytes stored;
-    Offset since;  ///< The key had this at least from here on.
+    Offset since;           ///< The key had this at least from here on.
+    std::int64_t work = 0;  ///< What it took to go back through the key's later values.
   };
   /// What the value's key had stored at an offset that can be read.
   Version version_at(Bytes publisher, Bytes key, const Value& value, Offset offset) const;
@@ -181,6 +187,7 @@ class LastValues {
   Offset changed_at_ = 0, forgotten_ = 0;
   mutable std::set<Offset> pinned_;
   mutable bool has_lost_a_pin_ = false;
+  mutable std::uint64_t lengthened_bytes_ = 0;
   std::multimap<std::pair<std::string, std::string>, Replaced> kept_;  ///< By publisher and key.
   std::uint64_t kept_bytes_ = 0;
   wire::EventTime time_ = 0;

@@ -114,6 +114,28 @@ TEST_F(LastValuesTest, AReaderOutlastsTheReplacementOfAWholeLargeTable) {
   EXPECT_TRUE(values.can_read_at(at));
 }
 
+TEST_F(LastValuesTest, AnOffsetIsLateBeforeItIsForgotten) {
+  for (int update = 0; update < 100; ++update) put("feed", Event().set("k", 1).set_payload(std::string(10'000, 'x')));
+  EXPECT_FALSE(values.is_late(offset) || values.is_late(offset - 10));
+  EXPECT_TRUE(values.is_late(offset - 15) && values.can_read_at(offset - 15));
+  EXPECT_TRUE(values.is_late(offset - 30) && !values.can_read_at(offset - 30));
+}
+
+TEST_F(LastValuesTest, ALongHistoryIsReadInSlices) {
+  const Filter filter = *Filter::parse("k >= 0");
+  values.lengthen_history(1 << 20);
+  for (std::int64_t key = 0; key < 2; ++key) put("feed", Event().set("k", key));
+  ValueScan scan = scan_of(filter);
+  for (std::int64_t update = 0; update < 4000; ++update) put("feed", Event().set("k", update % 2));
+  ASSERT_TRUE(values.can_read_at(scan.at()));
+  Buffer rows;
+  for (const bool is_last : {false, false, true}) {
+    std::int64_t budget = 100'000;
+    EXPECT_EQ(scan.run(values, rows, SIZE_MAX, budget), is_last);
+  }
+  EXPECT_EQ(numbers_in(rows, filter), (std::multiset<std::uint64_t>{1, 2}));
+}
+
 TEST_F(LastValuesTest, AFilterThatNamesItsKeyReadsNoOthers) {
   for (std::int64_t key = 0; key < 10'000; ++key) put("feed", Event().set("k", key));
   const Filter filter = *Filter::parse("k = 77");

@@ -8,6 +8,8 @@ namespace weir {
 namespace {
 
 constexpr std::int64_t kWorkOfQueriesInATurn = 250'000;
+/// It must outlast the catching up of a session that was refused, which asks again only afterwards.
+constexpr Duration kPatienceWithLateReaders = 10min;
 
 /// Sets the last three when it meets the event itself.
 LogSearch::Test is_before_event(std::string publisher, std::uint64_t number, wire::EventTime& time,
@@ -41,7 +43,9 @@ QueryServer::QueryServer(Context& context, Peers& peers, Replica& replica, Entry
 
 QueryServer::~QueryServer() {
   for (const Query& query : queries_) dismiss(query);
-  static_cast<const PublisherTable&>(replica_.state_machine()).last_values().pin({});
+  const LastValues& values = static_cast<const PublisherTable&>(replica_.state_machine()).last_values();
+  values.pin({});
+  values.lengthen_history(0);
 }
 
 void QueryServer::dismiss(const Query& query) {
@@ -49,7 +53,19 @@ void QueryServer::dismiss(const Query& query) {
 }
 
 void QueryServer::on(Link from, const flow::ReadValues& request) {
+  if (table_.last_values().is_late(request.at))
+    expects_late_readers_until_ = context_.clock.now + kPatienceWithLateReaders;
   queries_.emplace_back(from, request.flow).scan.emplace(request.at, request.filters, &passes_);
+}
+
+/// The streams that a broker may come to hold share a part of its memory equally.
+std::uint64_t QueryServer::bytes_for_late_readers() const {
+  constexpr std::uint64_t kShareOfMemory = 8;
+  const std::uint64_t memory = context_.settings[setting::memory_limit];
+  const std::uint64_t most =
+      memory ? memory / kShareOfMemory / context_.cluster.layout.most_streams_held() : UINT64_MAX;
+  if (context_.clock.now < expects_late_readers_until_) return most;
+  return std::min(most, context_.settings[setting::value_history_bytes]);
 }
 
 bool QueryServer::is_within_keep(wire::EventTime time) const {
@@ -235,6 +251,7 @@ QueryServer::Outcome QueryServer::advance_hold(Query& query) {
 
 void QueryServer::work() {
   keep_limit_.work();
+  table_.last_values().lengthen_history(bytes_for_late_readers());
   if (queries_.empty() && passes_.empty()) return table_.last_values().pin({});
   std::int64_t budget = kWorkOfQueriesInATurn;
   std::size_t left = queries_.size();

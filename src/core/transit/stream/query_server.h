@@ -16,6 +16,10 @@ namespace weir {
 /// is to be kept for replays. The broker's Logs own one for each stream of which it is the primary.
 ///
 /// The queries take turns at a small budget in each turn of the loop, so live events do not wait for a long one.
+///
+/// A session that is behind, or whose edge is, asks for values as of an old offset. So a primary keeps a longer history
+/// of them than its backup, and a much longer one for a while after such a query. A change that was too late is sent
+/// again, and takes effect beyond a new fence, where that history covers it (journal/late-snapshots.md).
 class QueryServer {
  public:
   QueryServer(Context& context, Peers& peers, Replica& replica, EntryBuilder& entry,
@@ -73,6 +77,7 @@ class QueryServer {
   Outcome refuse(const Query& query);
   void dismiss(const Query& query);
   bool is_within_keep(wire::EventTime time) const;
+  std::uint64_t bytes_for_late_readers() const;
 
   Context& context_;
   Peers& peers_;
@@ -82,6 +87,7 @@ class QueryServer {
   GroupLowWatermarks& low_watermarks_;
   TablePasses passes_{context_.settings[setting::chunk_bytes]};
   Queries queries_;  ///< The first has the next turn.
+  Instant expects_late_readers_until_;
   KeepLimit keep_limit_{context_, replica_};
 };
 

@@ -15,4 +15,9 @@ inline const Size last_value_bytes("last_value_bytes", kGiB, {kKiB, kMaxMemory},
                                    "`memory_limit`, and share a quarter as much. In a "
                                    "secure cluster a tenant may take half of what the others leave.");
 
+inline const Size value_history_bytes("value_history_bytes", 4 * kMiB, {64 * kKiB, 64 * kMiB},
+                                      "How much of a stream's replaced values its primary keeps however old they are, "
+                                      "until a snapshot is asked for late.",
+                                      Audience::tests);
+
 }  // namespace weir::setting

@@ -92,7 +92,8 @@ void TablePass::add_versions(const LastValues& values, const LastValues::Tables:
                              const LastValues::Value& value) {
   for (auto end = offsets_.end(); end != offsets_.begin();) {
     const Offset through = end[-1];
-    const auto [stored, since] = values.version_at(table.first, key, value, through);
+    const auto [stored, since, work] = values.version_at(table.first, key, value, through);
+    work_of_group_ += work;
     end = since <= offsets_.front() ? offsets_.begin() : std::lower_bound(offsets_.begin(), end, since);
     if (stored.empty()) continue;
     const wire::Publication publication = wire::Publication::read(stored);
@@ -106,9 +107,12 @@ void TablePass::add_versions(const LastValues& values, const LastValues::Tables:
 std::size_t TablePass::gather(const LastValues& values) {
   versions_.clear();
   events_.clear();
+  work_of_group_ = 0;
   const TableReader::Place& end = *readers_.front()->end;
   std::size_t keys = 0, bytes = 0;
-  const auto has_room = [&] { return std::max(keys, versions_.size()) < group_size_ && bytes < kBytesOfAGroup; };
+  const auto has_room = [&] {
+    return std::max(keys, versions_.size()) < group_size_ && bytes < kBytesOfAGroup && work_of_group_ < kWorkOfAGroup;
+  };
   while (place_ < end && has_room()) {
     const auto table = values.tables().lower_bound(place_.publisher);
     if (table == values.tables().end() || table->first != place_.publisher) {
@@ -168,7 +172,7 @@ bool TablePass::run(const LastValues& values, std::int64_t& budget) {
     if (!update_index(budget) || budget <= 0) return true;
     if (std::ranges::any_of(readers_, [this](const auto& reader) { return is_full(*reader); })) return false;
     const std::size_t keys = gather(values);
-    work_of_group_ = kWorkOfAKey * (keys + 1);
+    work_of_group_ += kWorkOfAKey * (keys + 1);
     match_gathered();
     budget -= work_of_group_;
     const std::size_t most = std::clamp<std::size_t>(kMostRowsOfAGroup / (index_.size() + 1), 1, Matches::kMaxEvents);

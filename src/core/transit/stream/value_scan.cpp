@@ -138,8 +138,8 @@ bool ValueScan::read_alone(const LastValues& values, Buffer& rows, std::size_t b
           next_key_ = next->first;
           return false;
         }
-        budget -= kWorkOfAValue;
-        const Bytes stored = values.version_at(publisher_, next->first, next->second, at_).stored;
+        const auto [stored, since, work] = values.version_at(publisher_, next->first, next->second, at_);
+        budget -= kWorkOfAValue + work;
         if (stored.empty()) continue;
         const wire::Publication value = wire::Publication::read(stored);
         if (value.number <= table->second.doubted_through || !may_accept(value.event, budget)) continue;
