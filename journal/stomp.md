@@ -47,6 +47,12 @@ selector now means the same whoever holds it, as in JMS.
 `header_matching_test.cpp` compares filters, the index, summaries, advertisements and entitlements with an evaluator that works
 on the text, and `stomp_headers_test.py` does the same through a cluster.
 
+## JSON bodies
+
+Many producers put their fields only in a JSON body, where no selector could test them. With `json-bodies:true` in CONNECT, the gateway makes attributes of those fields, and
+`stomp_json_bodies` makes that the default, for producers that cannot be changed. The setting is off because it changes what existing producers see: a body that looks like JSON and is malformed
+is refused. Each body is also parsed, and its fields are stored beside the payload. That cost was not measured.
+
 ## Memory
 
 Each delivery became MESSAGE frames as soon as it was read, one for each subscription. One read of 256 KiB could make hundreds of

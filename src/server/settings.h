@@ -12,6 +12,9 @@ inline const Size stomp_bytes("stomp_bytes", kGiB, {32 * kMiB, kMaxMemory},
                               "Memory for STOMP connections, subscriptions and buffers, which tenants share. It is "
                               "besides `memory_limit`, and is lowered to a quarter of that, but not below 32MiB.");
 
+/// Selectors can then test what a producer puts only in its body, with no change to the producer. It is off because a
+/// body that looks like JSON and is malformed is then refused, and each one is parsed and stored a second time, as
+/// attributes. That cost was not measured. Turn it on if producers cannot send `json-bodies:true` (journal/stomp.md).
 inline const Flag stomp_json_bodies("stomp_json_bodies", false,
                                     "The fields of a STOMP message's JSON body are attributes too, unless its "
                                     "connection says `json-bodies:false`. Give all brokers the same.");

@@ -37,6 +37,8 @@ inline const Size heavy_session_bytes(
 inline const Time quarantine("quarantine", 1min, {0s, 10'000h},
                              "How long a session is kept out if brokers vanished while loading it.");
 
+/// With a limit, such a session comes back with no operator; this gain has no measured figure. It is off because
+/// another try would cost another broker. Set it once the bug has been fixed (journal/fatal-sessions.md).
 inline const Time crash_quarantine(
     "crash_quarantine", kNoTimeLimit, {0s, 10'000h},
     "How long a session is kept out if a broker reported a crash or hang in its filter. With `none` that has no end.");
