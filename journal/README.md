@@ -228,6 +228,7 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [four-redesigns-measured.md](four-redesigns-measured.md) | The redesigns of overload, filters, threads and relays, against the build before them | Record |
 | [relays-on-80-machines.md](relays-on-80-machines.md) | The redesigned brokers on 80 machines, and where their time goes | Record |
 | [loads-of-industries.md](loads-of-industries.md) | Loads that nobody tuned for, and why they miss the target | Record |
+| [final-figures.md](final-figures.md) | Every run behind the figures of 0.4.0, and the comparisons with 0.3.0 and the baseline | Record |
 
 ## Finding bugs
 
