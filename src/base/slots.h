@@ -38,7 +38,6 @@ class Slots {
 
   /// See SparseArray.
   bool has_room_for(std::size_t more) const { return end_ + more <= values_.capacity(); }
-  void make_room_for(std::size_t more) { values_.reserve(end_ + more); }
 
   std::size_t size() const { return values_.size(); }
   /// Above every index in use.

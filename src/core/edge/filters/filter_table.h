@@ -98,7 +98,6 @@ class FilterTable {
   std::vector<wire::SubscriptionId> accepting(const Session& session, Bytes event);
 
   /// Each worker has its own, by its index. The session must outlive the step.
-  LoadMarkers& load_markers() { return load_markers_; }
   LoadMarker& load_marker(std::size_t worker = 0) { return load_markers_[worker]; }
   const LoadMarker& load_marker(std::size_t worker = 0) const { return load_markers_[worker]; }
 

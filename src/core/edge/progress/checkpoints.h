@@ -57,7 +57,6 @@ class Checkpoints {
   void confirm(ConnectionId connection, std::uint64_t checkpoint, Listener& listener);
   /// Acts on the gathered confirmations, as send() does first. Call it before anything that must not overtake them.
   void take_confirmations(Listener& listener);
-  bool has_confirmations() const { return !confirmations_.empty(); }
   /// Appends what has been written to each group. An entry costs two flushes and several packets, so one that has only
   /// routine progress waits for more, for up to half of the time between checkpoints.
   void flush_groups();
