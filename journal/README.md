@@ -122,7 +122,7 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [relays-follow-the-load.md](relays-follow-the-load.md) | Spreading and packing relays | Replaced |
 | [lanes-and-blocks.md](lanes-and-blocks.md) | Dividing a site's relays by streams and by edges | Stands |
 | [relay-jobs.md](relay-jobs.md) | What a relay leaves to the workers | Stands |
-| [remainders-in-summaries.md](remainders-in-summaries.md) | Summaries that have all of a filter's tests, and a relay's defence against dear ones | Stands |
+| [remainders-in-summaries.md](remainders-in-summaries.md) | Summaries that have all of a filter's tests, and a relay's defence against dear ones | Off by default |
 | [what-covering-saves.md](what-covering-saves.md) | Covering against flooding, between sites and in updates | Stands |
 | [flooding-by-grant.md](flooding-by-grant.md) | Who may ask for every event, and why a failure makes nobody do so | Partly replaced |
 | [a-lost-site.md](a-lost-site.md) | Why edges that take over a whole site do not ask for every event | Stands |

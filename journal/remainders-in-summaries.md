@@ -3,6 +3,8 @@
 **Decision.** An edge's summary entry is its filter's terms and its remainder, so a relay's index sees the same filter as the edge's (`src/matching/summary/remainder.h`). This replaces the *exclusions*, which were
 the remainder's `NOT IN` tests in an encoding of their own.
 
+**It is now off by default,** behind `relays_run_filters`, because [a fatal filter crashed every relay](bugs/fatal-filter-crashes-every-relay.md).
+
 ## The problem
 
 An entry held only the terms. Whatever told filters apart in the remainder, such as a second word, a pattern, an OR that was too large to multiply out, or a subscriber's own weights, was lost to the relay.

@@ -8,6 +8,7 @@
 #include "core/flow/metrics.h"
 #include "core/flow/settings.h"
 #include "matching/summary/tuning.h"
+#include "matching/summary/unmerged.h"
 
 namespace weir {
 namespace {
@@ -37,7 +38,10 @@ std::unique_ptr<Summary> Upstream::make_policy() const {
   const std::uint64_t memory = flows_.context.settings[setting::memory_limit];
   std::uint64_t most_bytes = memory / std::max(kShareOfMemory, is_edge() ? siblings() : 1);
   if (memory > 0 && !is_edge()) most_bytes = std::max(most_bytes, kFewestEntriesOfARelay * summary::kBytesOfAnEntry);
-  return make_summary(floods_ ? "flood" : is_merged() ? "merged" : "unmerged", most_bytes);
+  if (floods_ || is_merged()) return make_summary(floods_ ? "flood" : "merged", most_bytes);
+  using enum summary::Remainders;
+  return std::make_unique<summary::UnmergedSummary>(flows_.context.settings[setting::relays_run_filters] ? whole
+                                                                                                         : exclusions);
 }
 
 std::size_t Upstream::children_in_site() const {

@@ -40,5 +40,14 @@ TEST_F(UpstreamTest, AnEdgeMergesItsSummaryWhileThatWouldFillItsParents) {
   EXPECT_EQ(summary.entries(), 1000);
 }
 
+/// A relay that crashed in one would blame no session.
+TEST_F(UpstreamTest, AnEdgeSendsItsRelaysNoPatternByDefault) {
+  upstream.summary().add(*Filter::parse("text LIKE '%oil%and%gas%' AND size > 5"));
+  run_for_a_while();
+  ASSERT_EQ(upstream.summary().entries(), 1);
+  upstream.summary().for_each_entry(
+      [](Summary::EntryId, const SummaryEntry& entry) { EXPECT_EQ(entry.remainder, ""); });
+}
+
 }  // namespace
 }  // namespace weir

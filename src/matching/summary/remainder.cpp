@@ -24,6 +24,11 @@ Bytes take_step(Bytes& steps) {
   return before.substr(0, before.size() - steps.size());
 }
 
+bool is_exclusion(Bytes encoded) {
+  const Step step = Step::take(encoded);
+  return step.op == Op::member && step.negated;
+}
+
 bool is_rounded(const Literal& literal) { return literal.type == Facet::number && !literal.has_own_key(); }
 
 /// The dimension on which a term can say all that the test does, but for hashes that collide.
@@ -63,16 +68,16 @@ bool adds_to(std::span<const Term> terms, Bytes steps) {
 
 }  // namespace
 
-void write_remainder(Buffer& out, const Filter& filter, std::span<const Term> terms) {
+void write_remainder(Buffer& out, const Filter& filter, std::span<const Term> terms, Remainders which) {
   Bytes steps = filter.remainder();
-  if (!adds_to(terms, steps)) return;
-  if (is_within_limits(steps)) return out.append(steps);
+  if (which == Remainders::whole && !adds_to(terms, steps)) return;
+  if (which == Remainders::whole && is_within_limits(steps)) return out.append(steps);
   const std::size_t start = out.size();
   // Each try reads the steps that were kept, so their number is bounded.
   constexpr int kMostTries = 64;
   for (int tries = 0; !steps.empty() && tries < kMostTries; ++tries) {
     const Bytes step = take_step(steps);
-    if (step.size() > kMostBytes) continue;
+    if (step.size() > kMostBytes || (which == Remainders::exclusions && !is_exclusion(step))) continue;
     out.append(step);
     if (!is_within_limits(out.view().substr(start))) out.shrink_to(out.size() - step.size());
   }

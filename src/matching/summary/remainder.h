@@ -9,9 +9,13 @@
 
 namespace weir::summary {
 
+/// Which steps a parent is asked to run: all, or only the NOT IN tests.
+enum class Remainders { whole, exclusions };
+
 /// Appends the remainder for the entries of a filter that has these terms. It leaves out the steps that are too large
 /// or too dear, which only widens the entries. It is empty if the steps would keep next to nothing more back.
-void write_remainder(Buffer& out, const Filter& filter, std::span<const Term> terms);
+void write_remainder(Buffer& out, const Filter& filter, std::span<const Term> terms,
+                     Remainders which = Remainders::whole);
 
 /// True only if every event that passes `narrow` passes `wide`. It sees no more than that `narrow` has all its steps.
 bool remainder_covers(Bytes wide, Bytes narrow);

@@ -9,6 +9,7 @@
 #include "matching/index/index.h"
 #include "matching/summary/remainder.h"
 #include "matching/summary/switching.h"
+#include "matching/summary/unmerged.h"
 #include "tests/support/summary_link.h"
 
 namespace weir::summary {
@@ -73,12 +74,14 @@ std::unique_ptr<Summary> make(std::string_view policy) {
   // Sweeps that never pause and move in tiny steps, so that changes fall at every point of one.
   if (policy == "sliced") return std::make_unique<MergedSummary>(Tuning{.sweep_period = 0s, .slice_effort = 2000});
   if (policy == "switching") return std::make_unique<SwitchingSummary>(make_summary("merged"));
+  if (policy == "exclusions") return std::make_unique<UnmergedSummary>(Remainders::exclusions);
   return policy == "cramped" ? std::make_unique<MergedSummary>(cramped()) : make_summary(policy);
 }
 
 class EveryPolicy : public testing::TestWithParam<std::string> {};
 INSTANTIATE_TEST_SUITE_P(, EveryPolicy,
-                         testing::Values("merged", "sliced", "cramped", "unmerged", "switching", "exact", "flood"),
+                         testing::Values("merged", "sliced", "cramped", "unmerged", "exclusions", "switching", "exact",
+                                         "flood"),
                          [](const auto& test) { return test.param; });
 
 /// Two edges under a relay, with sample events standing for what each member is owed.
@@ -309,6 +312,18 @@ TEST(UnmergedSummary, KeepsBackWhatOnlyTheRemainderRejects) {
     EXPECT_TRUE(link.admits(event("oil/ and gas", 6))) << selector;
     EXPECT_FALSE(link.admits(event("oil, coals", 5))) << selector;
   }
+}
+
+TEST(UnmergedSummary, CanAskAParentToRunNothingButNotIn) {
+  Link link(std::make_unique<UnmergedSummary>(Remainders::exclusions));
+  link.add("room NOT IN ('hall', 'lab', 'yard') AND text NOT LIKE '%coal%' AND size > 5");
+  link.send();
+  const auto event = [](const char* room, double size) {
+    return Event().set("room", room).set("text", "coal").set("size", size);
+  };
+  EXPECT_TRUE(link.admits(event("shed", 6)));
+  EXPECT_FALSE(link.admits(event("lab", 6)));
+  EXPECT_FALSE(link.admits(event("shed", -100)));
 }
 
 TEST(UnmergedSummary, CoversWithARemainderOnlyTheFiltersThatHaveIt) {

@@ -7,7 +7,6 @@
 #include "base/codec.h"
 #include "base/shrink.h"
 #include "matching/filter/constraint_view.h"
-#include "matching/summary/remainder.h"
 
 namespace weir::summary {
 namespace {
@@ -80,7 +79,7 @@ UnmergedSummary::Nodes UnmergedSummary::acquire(const Filter& filter, const Node
   Nodes nodes;
   filter.terms(terms_);
   remainder_.clear();
-  write_remainder(remainder_, filter, terms_);
+  write_remainder(remainder_, filter, terms_, remainders_);
   for (Term& term : terms_) round_outwards(term, grid_bits_);
   const auto next_similar = [&] { return nodes.size() < similar.size() ? similar[nodes.size()] : kNone; };
   if (!should_join_terms()) {

@@ -7,6 +7,7 @@
 #include "base/keyed_hash.h"
 #include "matching/filter/dimension_counts.h"
 #include "matching/summary/change_tracker.h"
+#include "matching/summary/remainder.h"
 
 namespace weir::summary {
 
@@ -21,6 +22,7 @@ class UnmergedSummary final : public Summary {
  public:
   /// The grid has at least 2^`grid_bits` steps in a range's width.
   explicit UnmergedSummary(int grid_bits = 2) : grid_bits_(grid_bits) {}
+  explicit UnmergedSummary(Remainders remainders) : UnmergedSummary() { remainders_ = remainders; }
 
   Member add(const Filter& filter) override;
   Member add_beside(Member like, const Filter& filter) override;
@@ -105,6 +107,7 @@ class UnmergedSummary final : public Summary {
   std::uint32_t round_ = 0;  ///< Counts the calls of take_changes().
   Instant next_slice_, next_sweep_;
 
+  Remainders remainders_ = Remainders::whole;
   std::vector<Term> terms_;
   Buffer encoding_, remainder_, alternatives_;
   mutable SummaryEntry decoded_;

@@ -56,6 +56,7 @@ Settings draw_settings(World& world) {
       random("session_limit").percent(10) ? random("session_limit").scaled(300ms, 3s) : kNoTimeLimit;
 
   settings[setting::flood_sample_events] = random("flood_sample_events").one_of({1u, 1u, 10u, 4000u});
+  settings[setting::relays_run_filters] = random("relays_run_filters").percent(50);
   settings[setting::relay_fanout] = random("relay_fanout").one_of({0, 2, 2, 3, 3, 40, 40});
   settings[setting::relay_percent] = random("relay_percent").one_of({67, 1000});
 
