@@ -3,15 +3,18 @@
 import base64
 import json
 import struct
+import time
 import unittest
 
-from harness import WeirTest, connect, stop, wait_until, weir
+from harness import PATIENCE, WeirTest, connect, stop, wait_until, weir
 from secure_harness import SecureTest
 
 HELLO, OPEN, PUBLISH, CHANGE, CONFIRM, CLOSE = 1, 2, 3, 4, 5, 6
 WELCOME, OPENED, REDIRECT, ANSWERED, REFUSED, DELIVERIES, CHECKPOINT, ENDED = 32, 33, 34, 35, 36, 37, 38, 39
 PUBLISHER, SUBSCRIBER, NO_LOG, UNCLAIMED = 0, 1, 2**32 - 1, 1
 EMPTY_EVENT, BAD_EVENT = b"\4\0\0\0\0", b"\0"  # Each with its length.
+# These clients follow no redirect, so a pause or a slow flush must not take a1's logs from it.
+NO_MOVES = "--set", "heartbeat_timeout=10s", "--set", "slow_disk=1h"
 
 
 def varint(number):
@@ -46,8 +49,8 @@ def accepting(channel, name, invitation):
 
 
 class RawClient(WeirTest):
-    def up_and_greet(self, setting):
-        self.up("--brokers", 2, "--sites", 1, "--streams", 1, "--set", setting)
+    def up_and_greet(self, *settings):
+        self.up("--brokers", 2, "--sites", 1, "--streams", 1, *NO_MOVES, *(f"--set={setting}" for setting in settings))
         self.await_health()
         self.wire = self.enterContext(connect(self.brokers["a1"]["client"]))
         self.input = self.enterContext(self.wire.makefile("rb"))
@@ -55,12 +58,14 @@ class RawClient(WeirTest):
 
     def next(self, *kinds, source=None):
         """The next frame of one of those kinds, and its body."""
-        source = source or self.input
-        while True:
+        source, deadline, passed_over = source or self.input, time.monotonic() + PATIENCE, {}
+        while time.monotonic() < deadline:  # Heartbeats keep the socket from timing out.
             length, kind = struct.unpack("<IB", source.read(5))
             body = source.read(length - 1)
             if kind in kinds:
                 return kind, body
+            passed_over[kind] = body[:200]
+        self.fail(f"gave up waiting for a frame of {kinds}; the last of each other kind: {passed_over}")
 
     def open(self, channel, role, name):
         is_session = role == SUBSCRIBER
@@ -171,7 +176,7 @@ class Limits(RawClient):
         self.publish("a1", [{"n": 2}], name="old")
 
     def test_names_that_are_asked_for_and_abandoned_are_not_kept(self):
-        self.up_and_greet("heartbeat_timeout=10s")
+        self.up_and_greet()
         self.wire.sendall(b"".join(opening(n, SUBSCRIBER, b"s%d" % n) + frame(CLOSE, n, 0) for n in range(1, 50)))
         self.open(50, SUBSCRIBER, b"kept")
         wait_until(lambda: self.name_bindings() == 1, "the names to go")
@@ -195,7 +200,7 @@ class HostileTenant(RawClient, SecureTest):
         self.assertEqual(bystander.events(1), [{"n": 1}])
 
     def test_publishers_names_that_it_abandons_count_too(self):
-        self.up_secure(2, 1, "--streams", 1)
+        self.up_secure(2, 1, "--streams", 1, *NO_MOVES)
         self.greet(self.tenant("add", "acme", "--rights", "publish", "--max-publishers", 5))
         self.wire.sendall(b"".join(opening(n, PUBLISHER, b"p%d" % n) + frame(CLOSE, n, 0) for n in range(1, 50)))
         self.wire.sendall(opening(50, PUBLISHER, b"last"))
@@ -205,7 +210,7 @@ class HostileTenant(RawClient, SecureTest):
 class HostileClient(RawClient):
     def setUp(self):
         super().setUp()
-        self.up_and_greet("heartbeat_timeout=10s")  # Nobody is to be failed over.
+        self.up_and_greet()
         self.bystander = self.subscribe("a1", "bystander", "n > 0")
         self.publish("a1", [{"n": 1}])
 
