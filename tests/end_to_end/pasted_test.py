@@ -1,7 +1,7 @@
 """The commands and files that the documents show do what they say when pasted.
 
-They use the default ports, so this runs in a network namespace of its own. Only folders, host names and the size of a load
-are changed. Every block of code in the documents must be listed here, so a new one cannot be forgotten.
+They use the default ports, so this runs in a network namespace of its own. Only folders, host names, a load's size and seed,
+and the patience of brokers are changed. Every block of code in the documents must be listed here, so a new one cannot be forgotten.
 """
 
 import json
@@ -56,6 +56,8 @@ ELSEWHERE = [
 ]
 NOT_TO_BE_RUN = ["weir up --dir DIR", "clients.tsv", "disjunction =", "Published now", "pass  stream-0", "client    ",
                  'Open{1, "desk"', "source    "]
+# A stream that moves makes its IDs jump, and the transcripts show IDs. So only a broker that is killed may lose its logs.
+PATIENT = " --set heartbeat_timeout=10s --set slow_disk=1h"
 
 
 def block(name):
@@ -160,11 +162,13 @@ class Pasted(WeirTest):
                 running = None
 
     def assert_shown(self, output, shown):
+        """A client rightly adds two lines if a broker takes half a second to greet it."""
+        output = re.sub(r"weir: \S+: no answer yet; still trying\nweir: connected to \w+ at \S+\n", "", output)
         self.assertRegex(output, r"\A" + re.escape(shown).replace(re.escape("...\n"), r"(.*\n)*") + r"\Z")
 
     def test_the_tutorial(self):
         up, *steps = (text.replace("/tmp/tutorial", "$PWD/weir") for text in TUTORIAL)
-        self.await_output(self.start(up), "ready")
+        self.await_output(self.start(up.strip() + PATIENT), "ready")
         self.follow("".join(steps))
 
     def test_a_standby(self):
@@ -191,7 +195,7 @@ class Pasted(WeirTest):
         self.assertEqual(fields(screen[1].read_text())[-3:], fields(block("snapshot") + block("left")))
 
     def test_the_readme_and_what_needs_its_cluster(self):
-        up, said = self.start(block("up"))
+        up, said = self.start(block("up").strip() + PATIENT)
         wait_until(lambda: (self.folder / "weir/cluster.json").exists() or up.poll() is not None, "cluster.json")
         self.assertIsNone(up.poll(), said.read_text())
         self.adopt(self.folder / "weir/cluster.json")
@@ -218,12 +222,12 @@ class Pasted(WeirTest):
 
     def test_the_demo(self):
         self.assertIn("scripts/demo $(BUILD)/weir", (ROOT / "Makefile").read_text())
-        self.paste(f"DEMO_SECONDS=1 DEMO_SCALE=0.001 {shlex.quote(str(ROOT / 'scripts/demo'))} build/weir")
+        self.paste(f"DEMO_SECONDS=1 DEMO_SCALE=0.001 {shlex.quote(str(ROOT / 'scripts/demo'))} build/weir --seed 1")
 
     def test_the_benchmark(self):
-        alone = block("bench").replace("--scale 0.1 --seconds 30", "--scale 0.001 --seconds 1")
+        alone = block("bench").replace("--scale 0.1 --seconds 30", "--scale 0.001 --seconds 1 --seed 1")
         first, second, _, merge = block("shards").replace("/12 ", "/2 ").replace("load0", "127.0.0.1").splitlines()
-        first = first.replace("--seconds 180", "--scale 0.001 --seconds 1")
+        first = first.replace("--seconds 180", "--scale 0.001 --seconds 1 --seed 2")
         self.paste(f"{alone}\ncd demo\n{first} & first=$!\n{second}\nwait $first\n{merge}")
 
     def test_a_secure_cluster(self):
