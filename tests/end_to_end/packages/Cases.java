@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import weir.Client;
 import weir.Delivery;
 import weir.Event;
@@ -52,6 +53,11 @@ public class Cases {
 
     static long next() throws InterruptedException {
         return (Long) got.take().event().get("n");
+    }
+
+    /** If a broker is slow to greet a client, the first status says that there is no connection yet. */
+    static Consumer<Status> onceConnected(CompletableFuture<Status> first) {
+        return status -> { if (status.connected()) first.complete(status); };
     }
 
     static void values(Client client) throws Exception {
@@ -130,7 +136,7 @@ public class Cases {
         other.subscribe(1, "n > 0").join();  // This has the client confirm all that it may.
 
         CompletableFuture<Status> status = new CompletableFuture<>();
-        client.session("fragile").onStatus(status::complete).open(got::add);
+        client.session("fragile").onStatus(onceConnected(status)).open(got::add);
         long first = next();
         same(first == 1 ? next() : first, 2L);
         same(next(), 3L);
@@ -233,9 +239,10 @@ public class Cases {
         live.publish(numbered(7)).join();
         BlockingQueue<Status> statuses = new LinkedBlockingQueue<>();
         Publisher standby = client.publisher("exchange").sequence("n").standby().onStatus(statuses::add).open();
-        same(statuses.take().standingBy(), true);
-        live.close();
         Status status;
+        do status = statuses.take(); while (!status.connected() && !status.standingBy());
+        same(status.standingBy(), true);
+        live.close();
         do status = statuses.take(); while (!status.connected());
         same(status.lastSequence().getAsLong(), 7L);
         same(standby.publish(numbered(7)).join(), EventId.DUPLICATE);
@@ -270,7 +277,7 @@ public class Cases {
     static void failover(Client client) throws Exception {
         AtomicLong last = new AtomicLong();
         CompletableFuture<Status> status = new CompletableFuture<>();
-        Session session = client.session("steady").onStatus(status::complete).open(delivery -> {
+        Session session = client.session("steady").onStatus(onceConnected(status)).open(delivery -> {
             same(delivery.event().get("n"), last.incrementAndGet());
             if (delivery.event().get("end") != null) got.add(delivery);
         });
