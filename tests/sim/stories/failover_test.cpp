@@ -20,8 +20,8 @@ class Failover : public Story {
   }
 
   /// A session that wants red, with a summary far too large to be simply sent.
-  Subscriber& large_subscriber(std::string_view near) {
-    Subscriber& sub = subscriber("desk", near);
+  Subscriber& large_subscriber(std::string_view near, std::string name = "desk") {
+    Subscriber& sub = subscriber(std::move(name), near);
     for (int id = 1; id < 2000; ++id) sub.subscribe(id, topic_is(fmt::format("topic{}", id)));
     acknowledged(sub.subscribe(0, topic_is("red")));
     return sub;
@@ -146,6 +146,35 @@ TEST_F(Failover, AChangeWaitsOnlyForTheFilterThatItConcerns) {
   pass(3s);
   EXPECT_EQ(count("borrowing_ended"), 1);
   publish_for_old_and_new_filters();
+}
+
+/// Each replay group matches every event, so an edge that has no time to do that for each wave would never catch up.
+TEST_F(Failover, TheWavesOfATakeoverShareAReplayIfTheyAreSlowToCatchUp) {
+  constexpr int kWaves = 5, kEvents = 3000;
+  plan.settings[setting::warm_backup_bytes] = 100 << 10;
+  plan.settings[setting::chunk_bytes] = 4 << 10;
+  begin();
+  Publisher& pub = publisher();
+  std::vector<Subscriber*> subs;
+  for (int wave = 0; wave < kWaves; ++wave) subs.push_back(&large_subscriber("b5", fmt::format("desk-{}", wave)));
+  pass(3s);
+  for (Subscriber* sub : subs) sub->app().pause();
+  const std::vector<std::uint64_t> owed = publish_bulk(pub, "red", kEvents);
+
+  kill_for_good(edge());
+  until([&] { return count("backup_was_warm") == 1; }, "the takeover");
+  broker("b1").process().starve(20ms);
+  for (Subscriber* sub : subs) {
+    sub->app().resume();
+    pass(400ms);
+  }
+  for (Subscriber* sub : subs) {
+    until([&] { return sub->received().size() >= owed.size(); }, "the backlog to be delivered");
+    EXPECT_EQ(sub->received(), owed);
+  }
+  broker("b1").process().starve({});
+  EXPECT_GT(count("replays_merged"), 0);
+  EXPECT_LT(count("events_replayed"), (kWaves - 1) * kEvents);
 }
 
 struct AGroupWithAThirdCopy : Failover {

@@ -25,12 +25,17 @@ bool can_afford(const ReplayGroup& group, const ReplayGroup& other, const Offset
 
 /// A merge starts the fetching afresh, so a group must have got somewhere since its last. Those that are slow for
 /// reasons of their own stay apart.
+///
+/// The waves of a takeover usually end within a moment, and a merge would only delay them. But each matches every
+/// event, so an edge that has no time for that would never catch up if they stayed apart.
 bool CatchUp::may_merge(const ReplayGroup& replay_group) const {
+  const Context& context = flows_.context;
+  const bool is_young = context.clock.now - replay_group.began < 2 * context.settings[setting::heartbeat_timeout];
+  if (replay_group.feed->reads_before_fence() && (is_young || replay_group.feed->awaits_fence())) return false;
   const auto must_stay_apart = [&](const SessionRef& member) {
     return replay_group.has(member) && member->needs_own_replay();
   };
-  return replay_group.cursor != replay_group.origin && !replay_group.feed->reads_before_fence() &&
-         std::ranges::none_of(replay_group.members, must_stay_apart);
+  return replay_group.cursor != replay_group.origin && std::ranges::none_of(replay_group.members, must_stay_apart);
 }
 
 /// A merge costs a round trip, which a short replay would not gain back. And a tenant would lose its own pace.
