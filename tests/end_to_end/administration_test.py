@@ -6,7 +6,7 @@ import subprocess
 import unittest
 
 from harness import WEIR, is_listening, wait_until, weir
-from secure_harness import SecureTest
+from secure_harness import SecureTest, weir_when_available
 
 
 class Administration(SecureTest):
@@ -17,7 +17,7 @@ class Administration(SecureTest):
         self.rival = self.tenant("add", "rival")
 
     def run_as(self, credential, *arguments):
-        return weir(*arguments, "--server", self.server, "--credential", credential)
+        return weir_when_available(*arguments, "--server", self.server, "--credential", credential)
 
     def lines(self, credential, *arguments):
         result = self.run_as(credential, *arguments, "--json")

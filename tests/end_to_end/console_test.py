@@ -82,18 +82,14 @@ class Console(WeirTest):
     def test_a_mistyped_session_leaves_the_overview_alone(self):
         self.up("--brokers", 3)
         page = self.visit("a1")
-        overviews = page.run("""
+        # Each round is a script of its own, since ChromeDriver gives a script only 30 s.
+        overviews = [page.run("""
             const post = (path, body) => fetch(`api/${path}`, {method: "POST", body: JSON.stringify(body)}).then((r) => r.json());
-            const mistype = () => post("explain", {session: "nobody", event: "{}"});
             return (async () => {
-              const seen = [];
-              for (let n = 0; n < 20; ++n) {
-                await mistype();
-                await new Promise((resolve) => setTimeout(resolve, 100));
-                seen.push(await post("overview", {}));
-              }
-              return seen;
-            })();""")
+              await post("explain", {session: "nobody", event: "{}"});
+              await new Promise((resolve) => setTimeout(resolve, 100));
+              return post("overview", {});
+            })();""") for _ in range(20)]
         self.assertEqual({broker["http"] for overview in overviews for broker in overview["brokers"]},
                          {broker["http"] for broker in self.brokers.values()})
         self.assertEqual([text for overview in overviews for text in overview["problems"] if "membership" in text], [])
@@ -229,6 +225,13 @@ class SecureConsole(SecureTest):
                                   body=json.dumps(body).encode())
         return status, json.loads(text) if status in (200, 400) else text
 
+    def explain(self, credential, **question):
+        """The console gives each broker 700 ms, and says `unavailable` if one takes longer. Any other answer is returned."""
+        answers = []
+        wait_until(lambda: answers.append(self.post(credential, "/api/explain", **question)[1]) or answers[-1].get("code") != "unavailable",
+                   "an explanation")
+        return answers[-1]
+
     def test_it_works_for_the_operator(self):
         self.up_secure()
         page = Browser(self)
@@ -260,21 +263,21 @@ class SecureConsole(SecureTest):
         self.up_secure()
         self.answers(self.tenant("add", "acme", "--rights", "publish", "--entitlement", "n < 5"), [{"n": 1}])
         self.listen(self.operator, "all")
-        answer = self.post(self.operator, "/api/explain", session="operator/all", publisher="acme/feed", event='{"n": 7}')[1]
+        answer = self.explain(self.operator, session="operator/all", publisher="acme/feed", event='{"n": 7}')
         self.assertEqual(answer["outcome"], "refused")
 
     def test_a_tenant_is_not_told_that_an_event_would_be_delivered_whose_publisher_it_cannot_ask(self):
         self.up_secure()
         acme = self.tenant("add", "acme", "--rights", "publish,subscribe,monitor")
         self.listen(acme, "desk")
-        answer = self.post(acme, "/api/explain", session="desk", publisher="hall", event='{"n": 1}')[1]
+        answer = self.explain(acme, session="desk", publisher="hall", event='{"n": 1}')
         self.assertEqual(answer["code"], "forbidden")
-        self.assertEqual(self.post(acme, "/api/explain", session="desk", event='{"n": 1}')[1]["outcome"], "delivered")
+        self.assertEqual(self.explain(acme, session="desk", event='{"n": 1}')["outcome"], "delivered")
 
     def test_an_entitlement_that_stops_an_event_is_named(self):
         self.up_secure()
         self.listen(self.tenant("add", "acme", "--entitlement", "n < 5"), "desk")
-        answer = self.post(self.operator, "/api/explain", session="acme/desk", event='{"n": 7}')[1]
+        answer = self.explain(self.operator, session="acme/desk", event='{"n": 7}')
         self.assertEqual((answer["outcome"], answer["hops"][-1]["reasons"]),
                          ("stopped", ["the entitlement of the session's tenant does not accept it"]))
 
