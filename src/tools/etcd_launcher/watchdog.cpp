@@ -42,7 +42,11 @@ bool is_shut_out(EtcdApi& api, const Config& config, bool is_founding) {
   if (own_id == 0 || std::ranges::none_of(config.others, disagrees)) return false;
   // The member that disagrees may be the one that is out of date.
   const Survey survey = api.survey();
-  if (survey.leader) return our_id_in(survey.leader->members, config) != own_id;
+  if (survey.leader) {
+    // While etcd replays the log of a member that has rejoined, it lists that member's former ID for a moment.
+    const std::optional<LogEnd> log = read_log_end(config.data);
+    return our_id_in(survey.leader->members, config) != (log && log->member != 0 ? log->member : own_id);
+  }
   return is_founding && has_never_served(*own_list) && survey.has_rival_proposal(config.self.name, own_id);
 }
 
