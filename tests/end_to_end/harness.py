@@ -1,6 +1,7 @@
 """Runs `weir` as its users do. Nothing here waits a fixed time or asserts a speed."""
 
 import contextlib
+import http
 import json
 import os
 import queue
@@ -175,7 +176,15 @@ class WeirTest(unittest.TestCase):
         self.etcd, self.etcd_tls = list(launcher.etcd.values()), launcher.etcd_tls()
 
     def ask_etcd(self, member, path, question):
-        status, answer = http_get(member["client"], path, self.etcd_tls, json.dumps(question).encode())
+        """The question must bear repeating, since it is asked again if it meets an election."""
+        replies = []
+
+        def is_available():
+            replies.append(http_get(member["client"], path, self.etcd_tls, json.dumps(question).encode()))
+            return replies[-1][0] != http.HTTPStatus.SERVICE_UNAVAILABLE
+
+        poll(is_available, PATIENCE, 0.05)
+        status, answer = replies[-1]
         self.assertEqual(status, 200, answer)
         return json.loads(answer)
 

@@ -7,7 +7,7 @@ import subprocess
 import unittest
 from pathlib import Path
 
-from harness import PATIENCE, WEIR, WeirTest, is_listening, stop, wait_until
+from harness import PATIENCE, WEIR, WeirTest, is_running, stop, wait_until
 
 LATER = Path(WEIR).with_name("weir_later")
 
@@ -24,7 +24,7 @@ class RollingUpgrade(WeirTest):
         stop(lookout.process)
         for name, broker in self.brokers.items():
             os.kill(broker["pid"], signal.SIGTERM)
-            wait_until(lambda broker=broker: not is_listening(broker["client"]), f"{name} to stop")
+            wait_until(lambda broker=broker: not is_running(broker["pid"]), f"{name} to stop")
             broker["pid"] = self.spawn(program, *broker["command"][1:]).pid
             self.await_health()
         report = json.loads(load.communicate(timeout=PATIENCE)[0].splitlines()[-1])

@@ -107,8 +107,8 @@ class TwoSites(SiteTest):
     def test_a_session_gets_what_was_acknowledged_in_a_site_that_is_lost(self):
         self.up("--brokers", 6, "--set", "copies=two-sites")
         self.await_health()
-        status = weir("status", "--server", self.brokers["b1"]["client"]).stdout
-        self.assertIn("Losing any one site would lose nothing", status)
+        wait_until(lambda: "Losing any one site would lose nothing" in weir("status", "--server", self.brokers["b1"]["client"]).stdout,
+                   "status to promise that, which it does only while all is well")
         absent = self.subscribe("a1", "desk", "n > 0")
         absent.process.kill()
         self.publish("a1", [{"n": 1}])

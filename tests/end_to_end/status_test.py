@@ -35,13 +35,13 @@ class StatusTest(WeirTest):
     def assert_problem(self, status, words):
         self.assertTrue(any(words in problem for problem in status["problems"]), f"{words!r} in {status['problems']}")
 
-    def await_problem(self, words):
-        """Status may not say healthy even once meanwhile."""
+    def await_problem(self, *phrases):
+        """One look must give them all. Status may not say healthy even once meanwhile."""
         def is_named():
             problems = self.status()["problems"]
             self.assertTrue(problems)
-            return any(words in problem for problem in problems)
-        wait_until(is_named, words)
+            return all(any(words in problem for problem in problems) for words in phrases)
+        wait_until(is_named, phrases)
 
     def metric(self, broker, name):
         lines = http_get(self.brokers[broker]["http"], "/metrics")[1].splitlines()
@@ -82,10 +82,8 @@ class EtcdMembers(StatusTest):
     def test_without_a_majority_each_member_and_the_consequence_are_named(self):
         self.kill_member(self.etcd[0])
         self.kill_member(self.etcd[1])
-        self.await_problem(name_of(self.etcd[2]) + " has no leader")
-        status = self.status()
-        self.assert_problem(status, name_of(self.etcd[0]) + " does not answer")
-        self.assert_problem(status, "c1: it gets no answer from this cluster's etcd")
+        self.await_problem(name_of(self.etcd[2]) + " has no leader", name_of(self.etcd[0]) + " does not answer",
+                           "c1: it gets no answer from this cluster's etcd")
 
     def test_an_alarm_is_named(self):
         # The member is not really full, so its watchdog would rightly withdraw the alarm.
