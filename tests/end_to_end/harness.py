@@ -20,7 +20,7 @@ import urllib.request
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
-from real_cluster import CRASH_SIGNS, Launcher, is_healthy, is_running, poll  # noqa: E402, F401 (the tests import is_running from here)
+from real_cluster import CRASH_SIGNS, Launcher, holders, is_healthy, is_running, poll  # noqa: E402, F401 (the tests import is_running from here)
 
 WEIR = os.environ.get("WEIR", str(Path(__file__).resolve().parents[2] / "build" / "weir"))
 PATIENCE = 90  # Seconds. Only a failing test waits this long.
@@ -197,6 +197,16 @@ class WeirTest(unittest.TestCase):
             if not poll(lambda: is_healthy(WEIR, broker["client"], PATIENCE), PATIENCE, 0.05):
                 status = weir("status", "--server", broker["client"])
                 self.fail(f"gave up waiting for health at {name}: {status.stdout}{status.stderr}")
+
+    def await_logs_at_home(self):
+        """A broker that is held up as the cluster starts loses its logs for some seconds, and the cluster is healthy meanwhile."""
+        def are_home():
+            placed = holders(json.loads(weir("status", "--json", "--server", self.brokers["a1"]["client"]).stdout))
+            groups = {log: primary for log, (primary, _) in placed.items() if log.startswith("sessions-")}
+            return placed.get("stream-0") == ("a1", "a2") and all(log.startswith(f"sessions-{groups[log]}-") for log in groups)
+
+        self.await_health()
+        wait_until(are_home, "the first stream and the session groups to be at home")
 
     def kill(self, name):
         os.kill(self.brokers[name]["pid"], 0)  # Fails the test if it has gone by itself.

@@ -26,7 +26,7 @@ class SiteTest(WeirTest):
 class OneSite(SiteTest):
     def test_one_command_gives_a_site_up_and_other_sessions_go_on_beyond_the_gap(self):
         self.up("--brokers", 6)
-        self.await_health()
+        self.await_logs_at_home()
         server = ("--server", self.brokers["b1"]["client"])
         self.assertIn("a1 of site 0 is running", weir("recover", "--site", 0, *server).stderr)
         running = self.subscribe("b1", "desk", "n > 0")
@@ -52,7 +52,7 @@ class OneSite(SiteTest):
 
     def test_the_command_waits_out_the_lease_of_a_site_that_is_silent(self):
         self.up("--brokers", 6)
-        self.await_health()
+        self.await_logs_at_home()
         self.addCleanup(self.lose_first_site)
         for name in ("a1", "a2"):
             os.kill(self.brokers[name]["pid"], signal.SIGSTOP)

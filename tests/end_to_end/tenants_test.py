@@ -44,12 +44,15 @@ class Tenants(SecureTest):
         super().setUp()
         # A Connection follows no redirect to another broker.
         self.up_secure(3, 1, "--streams", 1, "--set", "session_imbalance=1000000")
-        self.await_health()
+        self.await_logs_at_home()
 
-    def etcd_revision(self):
-        """Returns etcd's revision, which rises with every write."""
-        _, body = self.https(self.etcd[0]["client"], "/v3/kv/range", identity=self.plan / "tls" / "a1", body=b'{"key": "eA=="}')
-        return int(json.loads(body)["header"]["revision"])
+    def count_writes_apart_from_moves(self):
+        """etcd's revision rises with every write. A move of a log accounts for one at most."""
+        everything = b'{"key": "AA==", "range_end": "AA==", "keys_only": true}'
+        reply = json.loads(self.https(self.etcd[0]["client"], "/v3/kv/range", identity=self.plan / "tls" / "a1", body=everything)[1])
+        placements = b"/weir/weir/streams/", b"/weir/weir/groups/"
+        moves = sum(int(pair["version"]) for pair in reply["kvs"] if base64.b64decode(pair["key"]).startswith(placements))
+        return int(reply["header"]["revision"]) - moves
 
     def count_saved_marks(self):
         first, end = (base64.b64encode(key).decode() for key in (b"/weir/weir/saved/", b"/weir/weir/saved0"))
@@ -78,11 +81,11 @@ class Tenants(SecureTest):
     def test_deleting_sessions_that_do_not_exist_writes_nothing(self):
         mallory = Connection(self, self.tenant("add", "mallory"))
         wait_until(lambda: self.count_saved_marks() == 3, "each broker's only routine write")
-        before = self.etcd_revision()
+        before = self.count_writes_apart_from_moves()
         mallory.send(deletions(1, 500))
         for _ in range(500):
             self.assertIn(b"no session", mallory.next(ENDED))
-        self.assertEqual(self.etcd_revision(), before)
+        self.assertLessEqual(self.count_writes_apart_from_moves(), before)
 
     def test_a_flood_is_refused_with_its_reason_and_a_failover_goes_ahead_of_what_is_waiting(self):
         honest = self.listen(self.tenant("add", "honest"), "desk")

@@ -1,11 +1,13 @@
 """This build opens what the releases stored."""
 
+import contextlib
 import json
 import os
 import shutil
 import signal
 import subprocess
 from datetime import datetime, timezone
+from http.client import HTTPException
 from pathlib import Path
 from unittest import mock
 
@@ -237,8 +239,12 @@ class PlannedCluster(UpgradeTest):
         nodes[HOSTS[0]].wait(harness.PATIENCE)
         shutil.rmtree(self.folder / "data" / HOSTS[0] / "etcd-1")
         self.start_node(self.plan, HOSTS[0])
-        wait_until(lambda: harness.is_listening(self.etcd[0]["client"]), "the member to rejoin")
-        self.assertIn("kvs", self.ask_etcd(self.etcd[0], "/v3/kv/range", {"key": "AA==", "range_end": "AA==", "limit": 1}))
+
+        def has_the_data():
+            with contextlib.suppress(OSError, HTTPException):  # It may start more than once.
+                return "kvs" in self.ask_etcd(self.etcd[0], "/v3/kv/range", {"key": "AA==", "range_end": "AA==", "limit": 1})
+
+        wait_until(has_the_data, "the member to rejoin")
 
 
 class InterruptedRecovery(UpgradeTest):
