@@ -10,3 +10,18 @@ And a snapshot that waited for room in that backlog always counted against its s
 **Test.** `RetentionTest.ASessionIsNotBlamedWhileItsCheckpointOrSnapshotWaitsForTheEdgeToWrite`.
 
 **Found by** `weir_sim --seed 71 --keys` at `7c11fa75`.
+
+## It came back with a busy feed
+
+**How it showed.** With `weir_sim --seed 633157521`, six attentive sessions with a limit of 0.86 s expired, while 300 kB waited at each edge and every socket had room.
+
+**Cause.** A backlog does not count as lasting in a turn that has added to it, since it may be only that turn's. On a busy feed that is nearly every turn.
+
+**Fix.** A backlog is also excused if it reaches back beyond the latest checkpoint, and that checkpoint is recent. The socket must still have room.
+
+**What was not chosen.** Excusing every backlog beside a socket with room would let a client that never confirms escape its limit on a busy feed. Asking the network when each checkpoint left would be exact,
+but needs a count of bytes in every connection.
+
+**Tests.** `ASlowEdge.DoesNotBlameThemForCheckpointsInASmallBacklog` fails without the fix, and `ASlowEdge.ThatKeepsUpStillEndsAClientThatReadsAndNeverConfirms` guards the other side.
+
+**Cost.** A client that never confirms may be ended a round later, if a checkpoint was written in the turn of its review.

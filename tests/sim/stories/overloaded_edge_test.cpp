@@ -117,6 +117,39 @@ TEST_P(ASlowEdge, DoesNotBlameItsClientsForWhatItHasYetToWrite) {
   EXPECT_EQ(count("session_expired"), 0);
 }
 
+/// The backlog is far below its limit, and is added to in almost every turn.
+TEST_P(ASlowEdge, DoesNotBlameThemForCheckpointsInASmallBacklog) {
+  plan.settings[setting::session_limit] = 1s;
+  plan.settings[setting::client_backlog_bytes] = 64 << 20;
+  plan.settings[setting::edge_backlog_bytes] = 512 << 20;
+  plan.network.window_bytes = 16 << 10;
+  begin();
+  Publisher& pub = publisher();
+  acknowledged(subscriber("quick", "a4").subscribe(0, topic_is("red")));
+  slow_down("b5", 1);
+  for (int n = 0; n < 2 * kEvents; ++n) {
+    pub.publish({.topic = "red", .payload_bytes = 1000});
+    pass(2ms);
+  }
+  ASSERT_EQ(count("session_expired"), 0);
+  until([&] { return slow.front()->received().size() == 2 * kEvents; }, "the backlog to be delivered");
+}
+
+TEST_P(ASlowEdge, ThatKeepsUpStillEndsAClientThatReadsAndNeverConfirms) {
+  plan.settings[setting::session_limit] = 1s;
+  begin();
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber("desk", "b5");
+  acknowledged(sub.subscribe(0, topic_is("red")));
+  sub.life().may_end_with = Code::session_expired;
+  sub.app().set_confirming(false);
+  for (int n = 0; n < kEvents; ++n) {
+    pub.publish({.topic = "red", .payload_bytes = 1000});
+    pass(2ms);
+  }
+  EXPECT_EQ(count("session_expired"), 1);
+}
+
 class TenantsOfASlowEdge : public testing::Test {
  protected:
   TenantsOfASlowEdge() {

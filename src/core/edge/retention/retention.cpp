@@ -347,21 +347,28 @@ bool Retention::is_waiting_for_client(const Session& session, Instant began) con
   // One burst can overfill any connection, so a backlog counts only if there has lately been one for most of the time.
   const bool has_lasted = backlog.unread_time > context_.settings[setting::watermark_interval] / 2;
   const bool was_backed_up = backlog.backed_up_at >= began;
+  const Duration time_to_confirm =
+      context_.settings[setting::watermark_interval] + context_.settings[setting::heartbeat_timeout];
+  // A backlog that is added to in every turn never seems to last. But it is more than one turn's if it reaches back
+  // beyond the latest checkpoint. A client that never confirms is soon sent no more of those.
+  const std::size_t unread = network_.backlog(connection.id);
+  const auto& unconfirmed = connection.checkpoints().unconfirmed;
+  const bool holds_latest_checkpoint = !unconfirmed.empty() && unread > connection.output().bytes_since_routine &&
+                                       context_.clock.now - unconfirmed.back().sent_at < time_to_confirm;
   // If its socket has room for the backlog, the client is waiting for an edge that is slow to write. So are the
   // checkpoints and the rows of snapshots in that backlog.
-  if ((was_backed_up || has_lasted) && !backlog.is_client_full && network_.backlog(connection.id) > 0 &&
+  if ((was_backed_up || has_lasted || holds_latest_checkpoint) && !backlog.is_client_full && unread > 0 &&
       network_.is_writable(connection.id))
     return false;
   if (session.changes().awaits_reader || (was_backed_up && has_lasted)) return true;
-  if (connection.checkpoints().unconfirmed.empty()) return false;
+  if (unconfirmed.empty()) return false;
   // A replay stands still while a change batch is open, so a long run of batches, each confirmed a little late, also
   // counts as waiting for the client.
   const Duration input_delay = network_.input_delay(connection.id);
   const bool is_being_read = input_delay < context_.settings[setting::heartbeat];
   if (session.is_behind() && session.batch_size() && is_being_read) return true;
   // Its confirmation may be waiting for its turn to be read.
-  return context_.clock.now - input_delay - connection.checkpoints().unconfirmed.front().sent_at >=
-         context_.settings[setting::watermark_interval] + context_.settings[setting::heartbeat_timeout];
+  return context_.clock.now - input_delay - unconfirmed.front().sent_at >= time_to_confirm;
 }
 
 /// Whether the session stands still because its tenant has used up its own share of the time for loading filters. That
