@@ -9,6 +9,8 @@ measured or found at some commit. When a decision changes, update that status an
 
 Some entries end with *The rules as built*, which has the exact thresholds that the documents leave out.
 
+The steps between `692bf544` and `0824dd0a` were squashed, so the commits that entries name from that stretch cannot be checked out.
+
 Entries keep the words of their time. In them a *position* is a log offset, and a *firm* is a tenant, except for the trading firms of the
 Tidewater load. A log's *floor* is its low watermark, and a latency's *floor* is the least that the machines allow. A *beat* is one round
 of batched sends, and a *rest* is the linger time after it. A *half failure* is a partial failure, such as a hung disk or one broken link.
