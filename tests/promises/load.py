@@ -381,6 +381,11 @@ class Load:
             for n, (tenant, is_steady) in enumerate([("main", False), ("main", True), ("rotating", False)]):
                 Actor(self, "sub", "java", tenant, f"java{n}", next(sites), is_steady)
 
+    def has_enough_to_forge(self) -> bool:
+        """A delivery is known to be owed only between two acknowledged changes, and a busy machine makes few of those in a given time."""
+        return all(actor.process and actor.process.acknowledged >= 60 for actor in self.actors
+                   if actor.is_steady and actor.role == "sub" and actor.tenant == "main" and not actor.is_stomp)
+
     def expect_progress(self, rule, limit, why, among=lambda actor: True):
         """Whatever the native clients that are left alone have sent so far must be answered within the limit."""
         marks = [(actor.process, actor.process.sent) for actor in self.actors + self.keyed + self.sequenced
