@@ -63,5 +63,8 @@ The machine's load was 150 to 190, on 32 cores. Neither run lost an event or gav
 | `nine`, seed 90417 | A resumed session got no event for 60 s. Two replay groups at its edge stayed just short of live while their members changed filters. `ReplayScheduler::choose` passes over a tenant that is in a replay while both places are taken, with no limit of time. That rule is old, though one run of 4434ec24 with this seed did not meet it |
 | `strained`, seed 90422 | `dear_tenant` did not drain in two minutes. Its publisher was not slowed, so the wave had all 60,000 events. Every session advanced steadily, and had two thirds of them or more by then. The limit suits a smaller wave or quieter cores, and was left as it is |
 
+A run with seed 90433 failed too. Its verdict was a `site_failure` delay, and `weir bench` and one command were killed by the tester's own limits. No delivery was wrong.
+[The check of the release](checking-the-release.md) played 90417 and 90422 again.
+
 Clients behind a balancer were tried apart, in three runs with 49 kills and pauses. They had standbys, keys, `--may-publish` and credentials with a scope. Every event came once and in order. A credential that
 expired meanwhile stopped working within 0.7 s, and another credential resumed its session with nothing missing.
