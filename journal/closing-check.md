@@ -1,7 +1,7 @@
 # An independent check of the unreleased speed work
 
 **Status: a record** of [code that was not released](unreleased-speed-work.md). Its checks and fixes are in the product. A model that wrote none of the product's code listed the promises of the README and the manual, and checked them on real processes, with security on.
-[PROMISES.md](../tests/promises/PROMISES.md) is the list, and says which promises a record cannot show.
+[PROMISES.md](../tests/promises/PROMISES.md) is the list, and says which promises a record cannot show. [The last section](#the-same-suites-on-040) is later, and is about 0.4.0.
 
 ## What was added
 
@@ -101,3 +101,40 @@ With those two changes, both kept records were judged again, and exit 0.
 
 `fan-out-memory` does not retry an Open. Brokers that started together with etcd all moved to their nearest member five seconds later, which voids the operations in flight. They now move at once.
 That took such failures from 5 of 32 trials to none.
+
+## The same suites on 0.4.0
+
+A model that wrote none of the product ran these. The first pass was on the redesign before its last fixes, on four cores of a full machine, with up to seven clusters at once.
+Most clusters kept their data on a tmpfs, because builds had saturated the disk.
+
+| Check | Runs | Result |
+|---|--:|---|
+| The reproductions of `restores`, `clients` and `mended` | 160 | 151 passed at once, **four only when run again,** and five cannot set themselves up |
+| The 15 attacks, with two more variants of `etcd-goes-back` | 17 | All passed, the floods and `stomp-memory` too |
+| The faults, but for one that needs five cores | 24 | All passed |
+| `weir_sim`, seeds 633154001 to 633158000 | 4,000 | **Three failed** |
+| With `--sites`, from 633254001 | 3,200 | Passed |
+| With `--forks`, from 633354001 | 3,200 | Passed |
+| With `--keys`, from 633454001 | 2,800 | **One failed** |
+| With `--days`, from 633554001 | 2,800 | **Two failed** |
+
+**The four** were `newer-events-overtake-recovered-ones-after-etcd-is-rebuilt`, `one-loss-must-be-accepted-again-and-again`, `names-are-called-lost-again-after-they-were-cleared` and
+`lost-site-cannot-be-given-up-beside-a-dead-broker`. Each ran out of time while it waited for a recovery, and none gave a wrong answer. They ran in the same three minutes, on the real disk, with an I/O pressure of 69%,
+while other clusters on that disk logged flushes of 20 s. Their own brokers' logs were not kept, so that cause is inferred. Each passed on the tmpfs, and again on the real disk once it was quiet. That first batch was then
+interrupted, and the six scripts that were under way were run again from their start.
+
+**The five** are the variants of `new-client-options-are-silently-ignored-by-older-brokers`. Brokers of 0.1.0 now refuse the script's first subscriber with `protocol_error`. The script accepts either a refusal or the right result.
+`BrokersOfProtocol1` in `released_clients_test.py` demands the refusal for all five options, from 0.1.0 and 0.2.0, with nothing published and nobody fenced. `released_brokers_test.py` demands the right result from 0.3.0.
+So the two together are stricter than the script, and the second alone would not be. The script itself passes in all five variants against brokers of 0.3.0.
+
+| Seed | Failure | Cause | Outcome |
+|---|---|---|---|
+| 633157521 | Six attentive sessions expired | **The product:** an edge that was slow to write blamed its clients. They were told, but lost events | [Fixed](bugs/session-expires-behind-a-slow-edge.md#it-came-back-with-a-busy-feed) |
+| 633555543, `--days` | Two attentive sessions expired | The checker. Their link carried about 100 of 165 events a second, and its socket was full. They expire just the same if the edge writes at once. The manual counts a far client as a slow one, but the checker allows only for round trips | The checker is unchanged, so this can recur |
+| 633157657, and 633555935 with `--days` | Status says that new names wait | It was asked within 60 ms of the end of a rebuild | [Known](bugs/seeds-that-stall.md) |
+| 633157780 | A broker is never ready | One of three brokers is dead, and both others have restarted with empty folders in turn. That wait is known. The simulator's operator gives its order only to a broker that says "ask another" | It passes if the order is then given to the other broker. The simulator is unchanged |
+| 633455972, `--keys` | A drain cannot be undone | Two of four brokers are dead, and a third is draining | A new [known issue](bugs/seeds-that-stall.md) |
+
+The first guess was that both expiries had one cause, since both came in the round `overloaded_edges`. Taking the edge's slowness out of each run told them apart.
+
+Trying the manual's options as a new user would also found that [an argument in square brackets was unpacked](bugs/argument-in-square-brackets-was-unpacked.md).
