@@ -254,12 +254,9 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [checking-expiry-arrays-and-quotas.md](checking-expiry-arrays-and-quotas.md) | An independent check of expiry, arrays and quotas | Record |
 | [unsteady-tests.md](unsteady-tests.md) | Tests that failed now and then, and how they were made to | Record |
 | [checking-strain-and-expiry.md](checking-strain-and-expiry.md) | The promise check learns arrays, epochs, expiry, starved brokers and overload | Record |
-<<<<<<< HEAD
 | [checking-the-release.md](checking-the-release.md) | The promise check of 0.4.0, and where its documents promise less | Record |
 | [closing-check.md](closing-check.md) | An independent check of the unreleased speed work | Record |
-=======
 | [closing-check.md](closing-check.md) | An independent check of the unreleased speed work, and the reproductions, attacks and fresh seeds on 0.4.0 | Record |
->>>>>>> cfdedc20 (journal: record the reproductions, attacks and fresh seeds on 0.4.0)
 | [fresh-clone.md](fresh-clone.md) | A newcomer's first hour | Record |
 
 ## The fixes of 0.3.0
