@@ -51,6 +51,13 @@ The promise check played those three scenarios with seed 6611, once for each bui
 | Before | 72 in 165 s | Every promise held. The answers after the restart took 33 s of their 40 |
 | After | 3 in 496 s | The answers after two restarts took 0.5 s and 15 s. It then broke `recovery` and `bench`, since a second wave of overload never drained. Nothing was lost or wrong |
 
+Two runs of the whole shape followed, on the same crowded cores, with the fix and without the Python and Java clients. Their restarts all came during scenarios that break primaries or links.
+
+| Seed | Restarts | Outcome |
+|---|---|---|
+| 9191, for 330 s | 19 | Every `recovery` held, the slowest in 36.5 s. It broke `quarantine`: one fatal filter brought down two brokers, and clients had no answer for 25 s. That build still had relays run patterns |
+| 90433, for 120 s | 25 | Every wait ended within 13 s. The judge was interrupted, so the run has no verdict |
+
 ## What it costs, and what is left
 
 The primary of a stream with keys holds up to 4 MiB more, and up to 64 MiB for ten minutes after a late query. A broker's streams share an eighth of `memory_limit` for that, on top of the limit.
