@@ -215,6 +215,24 @@ TEST_F(EtcdStoreTest, WatchesThatEtcdHasConfirmedAreNotRestarted) {
   EXPECT_EQ(get("started").interruptions, before);
 }
 
+TEST_F(EtcdStoreTest, EtcdReadsEveryWatchOfARequestThoughItAnswersTheFirstAtOnce) {
+  start(1);
+  const std::vector<std::string> prefixes(1000, "log/");
+  std::promise<void> all_confirmed;
+  const std::future<void> outcome = all_confirmed.get_future();
+  std::size_t confirmed = 0;
+  const auto count = [&](std::string_view line) {
+    const std::optional<Changes> changes = read_watch_line(line);
+    if (changes && changes->confirms_watch && ++confirmed == prefixes.size()) all_confirmed.set_value();
+  };
+  http::Client http(std::nullopt, {}, false);
+  http.run([&] {
+    http.send({.server = members[0], .target = "/v3/watch", .body = watch_request(prefixes, 0), .on_line = count},
+              [](int, std::string_view) {});
+  });
+  EXPECT_EQ(outcome.wait_for(60s), std::future_status::ready);
+}
+
 TEST_F(EtcdStoreTest, WatchesThatHaveEndedLeaveRoomForOthers) {
   start(1);
   for (int generation = 0; generation < 200; ++generation) {

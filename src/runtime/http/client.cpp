@@ -50,6 +50,8 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
     message_.method(request_.body.empty() || request_.is_get ? beast::http::verb::get : beast::http::verb::post);
     message_.target(request_.target);
     message_.set(beast::http::field::host, request_.server.text());
+    // Unless it may close the connection, etcd drops whatever it has not read of a request when it begins to answer.
+    message_.keep_alive(!request_.on_line);
     message_.body() = std::move(request_.body);
     message_.prepare_payload();
     parser_.body_limit(std::numeric_limits<std::uint64_t>::max());
