@@ -253,6 +253,7 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [checking-relays-and-write-pace.md](checking-relays-and-write-pace.md) | An independent check of the relays' bypass and the pace of writes | Record |
 | [checking-expiry-arrays-and-quotas.md](checking-expiry-arrays-and-quotas.md) | An independent check of expiry, arrays and quotas | Record |
 | [unsteady-tests.md](unsteady-tests.md) | Tests that failed now and then, and how they were made to | Record |
+| [unsteady-tests-and-the-product.md](unsteady-tests-and-the-product.md) | Four faults of the product behind unsteady tests, and more races in tests | Record |
 | [checking-strain-and-expiry.md](checking-strain-and-expiry.md) | The promise check learns arrays, epochs, expiry, starved brokers and overload | Record |
 | [checking-the-release.md](checking-the-release.md) | The promise check of 0.4.0, and where its documents promise less | Record |
 | [closing-check.md](closing-check.md) | An independent check of the unreleased speed work | Record |
