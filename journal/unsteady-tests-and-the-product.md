@@ -18,7 +18,7 @@ the files that `weir restore` looks at. The case then passed 30 of 30, which alo
 
 ## Watches that etcd never read
 
-One case failed in a whole run of CI: a newcomer joined a cluster of two while one broker was down, and the other never heard of it. The logs showed nothing. A shorter copy of the case failed 2 of about 350 times,
+One case failed in a whole run of CI: a newcomer joined a cluster of two while one broker was down, and the other never heard of it. The logs showed nothing. A shorter copy of the case failed 2 of about 490 times,
 with the survivor waiting for the missing witness. In all three failures the broker had been stopped about ten seconds after the survivor first reached etcd, which is `Watch::kConfirmationTimeout`.
 
 All watches share one request. etcd's gateway reads 512 bytes, starts the first watch, and answers. Go's HTTP server then discards the rest of the body, unless the gateway has been quicker or the connection is to be closed.
