@@ -69,7 +69,7 @@ class ClientLink(SecureTest):
             self.passcode = self.tenant("add", "acme", "--rights", "publish,subscribe")
         else:
             self.up("--brokers", 6, "--sites", 2, "--streams", 2)
-        self.await_health()
+        self.await_logs_at_home()
 
     def dial(self, address):
         wire = connect(address)
