@@ -51,6 +51,7 @@ class Metrics(WeirTest):
 class Top(WeirTest):
     def test_it_follows_a_failover_of_the_very_broker_that_it_was_pointed_at(self):
         self.up("--brokers", 4, "--sites", 1)
+        self.await_logs_at_home()
         top = self.spawn(WEIR, "top", "--server", self.brokers["a1"]["client"], "--interval", 0.1, "--json",
                          stdout=subprocess.PIPE)
         self.addCleanup(top.stdout.close)
