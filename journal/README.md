@@ -257,6 +257,7 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [checking-strain-and-expiry.md](checking-strain-and-expiry.md) | The promise check learns arrays, epochs, expiry, starved brokers and overload | Record |
 | [checking-the-release.md](checking-the-release.md) | The promise check of 0.4.0, and where its documents promise less | Record |
 | [closing-check.md](closing-check.md) | An independent check of the unreleased speed work | Record |
+| [an-hour-with-faults.md](an-hour-with-faults.md) | Long runs with faults, and the upgrade of a loaded cluster of 0.3.0 | Record |
 | [closing-check.md](closing-check.md) | An independent check of the unreleased speed work, and the reproductions, attacks and fresh seeds on 0.4.0 | Record |
 | [fresh-clone.md](fresh-clone.md) | A newcomer's first hour | Record |
 
