@@ -24,6 +24,8 @@ from real_cluster import CRASH_SIGNS, Launcher, holders, is_healthy, is_running,
 
 WEIR = os.environ.get("WEIR", str(Path(__file__).resolve().parents[2] / "build" / "weir"))
 PATIENCE = 90  # Seconds. Only a failing test waits this long.
+# A broker that takes two seconds to stop exits on the spot, perhaps between the end of a thread and its join.
+os.environ["TSAN_OPTIONS"] = os.environ.get("TSAN_OPTIONS", "") + ":report_thread_leaks=0"
 
 
 def wait_until(condition, what):
