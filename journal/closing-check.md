@@ -138,3 +138,28 @@ So the two together are stricter than the script, and the second alone would not
 The first guess was that both expiries had one cause, since both came in the round `overloaded_edges`. Taking the edge's slowness out of each run told them apart.
 
 Trying the manual's options as a new user would also found that [an argument in square brackets was unpacked](bugs/argument-in-square-brackets-was-unpacked.md).
+
+### The second pass
+
+This was on six cores of a machine that was still full, with the fixes above and that of etcd's watches. The data was on a tmpfs, except for `overload`. The simulator ran no fresh seeds on this build.
+
+| Check | Runs | Result |
+|---|--:|---|
+| The reproductions of `restores`, `clients` and `mended` | 160 | 155 passed, and the same five cannot set themselves up |
+| The attacks | 17 | All passed |
+| The faults | 25 | All passed |
+| `one-starved-broker-keeps-its-roles-and-stalls-every-site` | 3 | All passed, with a worst p99 of 0.1 s |
+| `edge-never-catches-up-after-a-burst-of-deliveries` | 5 | **Two passed, two failed,** and one could not set itself up |
+
+The last script gives one core about 810,000 deliveries a second, and 3.5 times as many for ten seconds. No run counted a wrong delivery. These are its runs, in order:
+
+| Result | p99 before the burst | Deliveries a second while it was behind | Notes |
+|---|--:|--:|---|
+| Failed | 770 ms, in the first second | 230,000 to 900,000 | It had not ended after 160 s. Stories of the simulator ran on the same cores, in a scheduling group of higher weight |
+| Passed | 110 ms | 1.2 to 1.5 million | Level 32 s after the burst |
+| Passed | 110 ms | Not noted | Level 8 s after the burst |
+| Failed | 115 ms | 1.2 to 1.9 million, and later 650,000 to 770,000 | It came down from 10 s to 0.6 s, and then drifted up to 3.4 s under the usual load |
+| Not set up | 2,200 ms | 760,000 to 980,000 | It could not carry the usual load even before the burst, though the broker had 99% of its core and under 2% was stolen |
+
+The first failure is probably starvation, but the broker's share of its core was not measured. **The second is not explained.** The fifth run shows that a whole core's speed varied about twofold on that machine, down to
+the usual load itself, and that would account for it. But that was not measured in the run that failed, so the product is not cleared. The script needs a quiet machine, and has not had one with this build.
