@@ -38,7 +38,7 @@ Four of the eight hunks of [the patch](../experiments/planted-faults.patch) had 
 | 41001 | A wrong position in arrays, early expiry, an old epoch, an altered event | `exact`, `expiry`, `sequence`, `overload` |
 | 41002 | No expiry, no new epoch, streams that wait for a slow peer | `expiry`, `sequence`, `starved` |
 
-The last of those proved nothing, since the planted fault also divided by zero and crashed four brokers. The product cannot reach that division, and the patch now avoids it.
+The last of those proved nothing, since the planted fault also divided by zero and crashed four brokers. The product cannot reach that division. The patch now avoids it, but that fault was not played again, and nor was the eighth.
 
 ## Runs before the last fixes
 
@@ -61,6 +61,25 @@ The earlier entries do not give the commands for 9107, 90417 and 90422, so these
 
 The fatal filter is planted in `memmem()`. In the two tries that crashed nothing, the session went on getting events by that filter, so the index presumably found the pattern in another way. That was not traced.
 
+## Runs after the last fixes of losses
+
+Two clusters ran at once, on four cores each, with their data in memory. The load average was 60 to 820. A later change to how an edge takes over a lost site was only read, since it acts at rates that these runs do not reach.
+
+| Shape, seed | Faults | Deliveries | Verdict |
+|---|--:|--:|---|
+| `keys`, 9191 | 71 | 288,000 | Held. Its fatal filter crashed one broker |
+| `keys`, 41302 | 58 | 270,000 | Held |
+| `nine`, 41301 | 40 | 294,000 | Held |
+| `strained`, 41303 | 9 | 217,000 | Held |
+| `upgraded`, 41304 | 80 | 292,000 | Held |
+| `copies-in-two-sites`, 41305 | 18 | 125,000 | **Failed** on `recovery`, `crash` and `bench`. Status was not healthy 75 s after a lost site came back, and four commands and `weir bench` were killed at their limits. No delivery was wrong |
+| The same seed on eight cores, once, to find the cause | 23 | 131,000 | Held, but slowly |
+
+In the failed run nothing stood still. Every broker had about 200 turns of 0.2 to 1 s, and the backlog drained once the load stopped. On eight cores the seed used six to seven, and no turn was long, so four were too few.
+Even then clients waited 10 s before any fault, and 24 s after the lost site. The last wait reached its 40 s, but not for any client that the judge counts. The seed has very small buffers and 30 ms between sites. Why that is so slow was not traced.
+
+A separate recorder, with clients in C++ and seed 41201, checked 16.6 million owed events under faults and found no breach. A record of `keys` with seed 90433, made just after the fix for restarted snapshots, held too.
+
 ## Can the run in CI fail now and then?
 
 Seed 1 plays `etcd_is_founded_again`, `replace_a_broker`, `etcd_is_down`, perhaps `etcd_member` and `stranded_orders`, and then `both_copies_lost`.
@@ -69,3 +88,5 @@ Seed 1 plays `etcd_is_founded_again`, `replace_a_broker`, `etcd_is_down`, perhap
   The check now also waits until each steady session has had 60 changes acknowledged. The faults get as long as before.
 - **A disk that hangs fails it,** since the first site and etcd use the real one.
 - etcd was away for up to 23 s, and a command that waits for it has 40 s. The longest waits of clients were under a quarter of their limits.
+
+With that wait it passed twice, once in a whole run of CI. Two runs cannot show that a rare failure is gone.
