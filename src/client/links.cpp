@@ -11,6 +11,8 @@ constexpr Duration kIdleTimeout = 1s;
 /// A broker that has not sent Welcome is overdue after the first of these, and is given up after the second.
 constexpr Duration kWelcomeOverdueAfter = 500ms, kWelcomeTimeout = 8 * kLongestRoundTrip;
 constexpr Duration kWaitForBusyBrokers = 6s;
+/// A search that begins with a silent broker has by then dialled beyond its site.
+constexpr Duration kSearchAfterSilence = 2s;
 /// A proxied link takes seconds to make again, so it is kept for longer.
 constexpr Duration kProxiedIdleTimeout = 5s;
 constexpr Duration kSparingAfterRefusal = 2s;
@@ -44,11 +46,13 @@ Link& Links::to(const std::string& address, Instant now) {
 
 /// A host that has accepted the connection is up, so its broker is frozen or busy. Several are hardly ever frozen, and
 /// nor is the first to accept after an outage. If this thread's own clients queue to dial, the brokers are busy too.
+/// But a broker that has just fallen silent may have done so with its whole site, whose brokers are dialled first.
 Instant Links::next_spare_dial() const {
   int unanswered = book_.all_failed_last_time() ? 1 : 0;
   Instant latest = Instant::min();
   for (const auto& link : links_) {
     if (link->welcomed || link->is_trial || round_trip(*link) == 0s) continue;
+    if (link->dialled_at < last_silence_ + kSearchAfterSilence) continue;
     unanswered += link->has_waited_to_dial() ? 2 : 1;
     latest = std::max(latest, link->dialled_at);
   }
@@ -327,7 +331,10 @@ Link* Links::find_silent(Instant now) {
     // Dialling again would only put it at the end of the broker's queue.
     const bool is_queued = !link->welcomed && now < pacer_.busy_until() && round_trip(*link) > 0s;
     if (is_queued && now < link->dialled_at + 4 * kWelcomeTimeout) continue;
-    if (link->welcomed) patience_[link->address].on_silence(now);
+    if (link->welcomed) {
+      patience_[link->address].on_silence(now);
+      last_silence_ = now;
+    }
     return link.get();
   }
   return nullptr;

@@ -175,6 +175,7 @@ class Links {
   std::string credential_;
   std::set<std::string> ever_stalled_;        ///< The addresses of the links that find_stalled() has returned.
   std::map<std::string, Patience> patience_;  ///< By address.
+  Instant last_silence_ = Instant::min();     ///< When a broker that had answered was last given up.
   ProxyPolicy proxy_policy_;
   DialPacer pacer_;
 };

@@ -130,6 +130,22 @@ TEST_P(LostSite, AcknowledgesNothingWhileItIsCutOff) {
   acknowledged(change);
 }
 
+/// Their hosts accept connections, as those of busy brokers do, for which a client would wait.
+TEST_F(TwoSites, AClientSearchesBeyondASiteWhoseBrokersAreAllFrozen) {
+  begin();
+  Publisher& pub = publisher("feed", "c1");
+  Subscriber& sub = subscriber("desk", "a1");
+  acknowledged(sub.subscribe(1, topic_is("red")));
+  sub.app().host().distance += 100us;  // Only a round trip shows the client that a host has accepted.
+  until_received(sub, acknowledged(pub.publish({"red"})));
+
+  for (Machine* machine : site('a')) machine->process().pause();
+  const Duration frozen_at = world.now();
+  until_received(sub, acknowledged(pub.publish({"red"})));
+  EXPECT_LT(world.now() - frozen_at, 3s);
+  for (Machine* machine : site('a')) machine->process().resume();
+}
+
 struct Takeover {
   bool is_of_a_site;
   std::uint64_t brief_flood_events;
