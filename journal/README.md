@@ -128,6 +128,7 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [what-covering-saves.md](what-covering-saves.md) | Covering against flooding, between sites and in updates | Stands |
 | [flooding-by-grant.md](flooding-by-grant.md) | Who may ask for every event, and why a failure makes nobody do so | Partly replaced |
 | [a-lost-site.md](a-lost-site.md) | Why edges that take over a whole site do not ask for every event | Stands |
+| [a-frozen-site.md](a-frozen-site.md) | Why a client does not wait for the neighbours of a silent broker | Stands |
 | [a-late-relay.md](a-late-relay.md) | Moving the lanes of a relay that is short of processors | Not in the product |
 | [pauses-and-the-bypass.md](pauses-and-the-bypass.md) | Telling dear entries from a paused machine, and bounding a replay's matching | Stands |
 | [policies-under-overload.md](policies-under-overload.md) | Policies that must hold still in an overload | Stands |

@@ -163,3 +163,5 @@ The last script gives one core about 810,000 deliveries a second, and 3.5 times 
 
 The first failure is probably starvation, but the broker's share of its core was not measured. **The second is not explained.** The fifth run shows that a whole core's speed varied about twofold on that machine, down to
 the usual load itself, and that would account for it. But that was not measured in the run that failed, so the product is not cleared. The script needs a quiet machine, and has not had one with this build.
+
+Afterwards both overload scripts passed three times in a row, on 16 cores of a nearly idle machine. The p99 after the burst was 0.14, 0.14 and 0.26 s. That does not explain the second failure above.

@@ -166,3 +166,5 @@ The six loads that had met the busy host ran once more, because the handling of 
 
 **This is a regression,** in every pair, and it was not traced. The suspect is the rule that [an edge borrows no index when a whole site is lost](a-lost-site.md), which was chosen on 80 machines. On nine brokers
 each surviving edge has far more filters to load.
+
+That suspect was wrong. [The cause](a-frozen-site.md) was in the client, and is fixed.

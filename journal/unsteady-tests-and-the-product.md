@@ -72,4 +72,8 @@ These were left as they are:
 | `fatal_session`, a hang while matching | A failover parted the fatal session from its neighbour, and two more brokers hung without a report. That fits relays running its pattern, which they no longer do by default |
 | Any case, on starved cores | At a load of 700, `weir up` took over 90 s in three runs, and two more cases gave up waiting |
 
+At a load of 800, eight more cases of the console failed, which had run for 158 to 419 s instead of 22. Starvation fits all but the one that plots traffic, whose brokers were calm, and that is unexplained.
+
+A broker that takes two seconds to stop exits at once by design, and ThreadSanitizer may then report a leaked thread. That showed twice on crowded cores, so the end-to-end cases turn that one report off. The unit tests keep it.
+
 In one whole run of CI, the logs of 540 clusters showed one broker that was taken for dead without a planned fault, and no slow disk. So stalls of 700 ms are rare there, and races of milliseconds matter more.
