@@ -1,6 +1,6 @@
 // Elements, numbers and calls to the broker. What comes from the cluster is only ever inserted as text.
 
-function fill(node, attributes, children) {
+export function fill(node, attributes, children = []) {
   for (const [name, value] of Object.entries(attributes)) node.setAttribute(name, value);
   node.append(...children);
   return node;

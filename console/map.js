@@ -1,6 +1,6 @@
 // Sites and brokers. Pointing at a broker picks out its links, and a click keeps it chosen.
 
-import { bytes, count, html, millis, percent, plural, svg } from "./common.js";
+import { bytes, count, fill, html, millis, percent, plural, svg } from "./common.js";
 import { around, arrange, toward } from "./geometry.js";
 import { Traffic } from "./traffic.js";
 
@@ -70,28 +70,40 @@ export class NetworkMap {
     this.describe(chosen);
   }
 
-  /** The brokers' elements last as long as the layout does, so that they keep focus and their animations run on. */
+  /** The map is resized whenever a finding comes or goes. The brokers' elements outlast that, and so keep focus and clicks. */
   place() {
     const { clientWidth: width, clientHeight: height } = this.root;
-    const layout = [width, height, ...this.overview.brokers.map(({ name }) => name)].join();
+    const names = this.overview.brokers.map(({ name }) => name);
+    const layout = [width, height, ...names].join();
     if (layout === this.layout) return;
     Object.assign(this, { layout }, arrange(this.overview.brokers, width, height));
-    this.nodes.replaceChildren(...this.overview.brokers.map(({ name }) => this.makeNode(name)));
+    const shown = [...this.nodes.children].map((node) => node.dataset.name);
+    if (shown.join() !== names.join()) this.nodes.replaceChildren(...names.map((name) => this.makeNode(name)));
+    for (const node of this.nodes.children) this.move(node);
   }
 
   makeNode(name) {
-    const { x, y, size, angle, hasLabel } = this.places.get(name), arm = size * 0.36;
-    const label = around({ x: 0, y: 0 }, size + 10 + 1.8 * name.length * Math.abs(Math.cos(angle)), angle);
-    const node = svg("g", { transform: `translate(${x} ${y})`, "data-name": name, tabindex: 0, role: "img" },
-      svg("circle", { class: "ripple", r: size }),
-      svg("circle", { class: "track", r: size }),
-      svg("circle", { class: "busy", r: size, pathLength: 1, "stroke-dasharray": "0 1" }),
-      svg("circle", { class: "core", r: size * 0.58 }),
-      svg("path", { class: "cross", d: `M${-arm} ${-arm}L${arm} ${arm}M${-arm} ${arm}L${arm} ${-arm}` }),
-      svg("text", { ...label, class: hasLabel ? "" : "crowded" }, name));
+    const node = svg("g", { "data-name": name, tabindex: 0, role: "img" },
+      svg("circle", { class: "ripple" }),
+      svg("circle", { class: "track" }),
+      svg("circle", { class: "busy", pathLength: 1, "stroke-dasharray": "0 1" }),
+      svg("circle", { class: "core" }),
+      svg("path", { class: "cross" }),
+      svg("text", {}, name));
     node.onpointerenter = node.onfocus = () => this.choose({ pointedAt: name });
     node.onpointerleave = node.onblur = () => this.choose({ pointedAt: null });
     return node;
+  }
+
+  move(node) {
+    const { name } = node.dataset, { x, y, size, angle, hasLabel } = this.places.get(name), arm = size * 0.36;
+    const label = around({ x: 0, y: 0 }, size + 10 + 1.8 * name.length * Math.abs(Math.cos(angle)), angle);
+    const [ripple, track, busy, core, cross, text] = node.children;
+    fill(node, { transform: `translate(${x} ${y})` });
+    for (const ring of [ripple, track, busy]) fill(ring, { r: size });
+    fill(core, { r: size * 0.58 });
+    fill(cross, { d: `M${-arm} ${-arm}L${arm} ${arm}M${-arm} ${arm}L${arm} ${-arm}` });
+    fill(text, { ...label, class: hasLabel ? "" : "crowded" });
   }
 
   paint(node, { name, state, streams, relays, busy }, isChosen) {

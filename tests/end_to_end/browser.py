@@ -66,6 +66,10 @@ class Browser:
     def click(self, selector):
         self._send(self._element(selector) + "/click", {})
 
+    def click_while_moving(self, selector):
+        """Finds the element and clicks it in one step. A pointer may miss while findings come and go, since they move the page."""
+        self.run("document.querySelector(arguments[0]).dispatchEvent(new MouseEvent('click', {bubbles: true}))", selector)
+
     def press(self, selector, key):
         self._send(self._element(selector) + "/value", {"text": key})
 

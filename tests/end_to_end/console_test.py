@@ -101,7 +101,7 @@ class Console(WeirTest):
         page = Browser(self)
         page.open(f"http://{self.brokers['a2']['http']}/")
         page.await_text("#totals div", "filters1")
-        page.click("[aria-controls=explain]")
+        page.click_while_moving("[aria-controls=explain]")
         page.enter("#explain [name=session]", "desk")
 
         def is_kept():
@@ -112,8 +112,20 @@ class Console(WeirTest):
         self.assertEqual((len(page.texts("#explain li")), len(page.texts("#explain li.passes"))), (2, 2))
         (holder,) = page.run("return [...document.querySelectorAll('#brokers tr')].filter((row) => row.cells[6]?.textContent === '1')"
                              ".map((row) => row.cells[0].textContent)")
-        page.click(f".broker[data-name={holder}] .core")
+        page.click_while_moving(f".broker[data-name={holder}] .core")
         page.await_text("#map aside", "filters1")
+
+    def test_a_clicked_broker_keeps_the_focus_when_the_map_is_resized(self):
+        self.up("--brokers", 3)
+        page = self.visit("a1")
+        page.click(".broker[data-name=b1] .core")
+        page.await_text("#map aside h2", "b1")
+        place = "return document.querySelector('.broker[data-name=b1]').getAttribute('transform')"
+        before = page.run(place)
+        page.resize(1280, 800)
+        wait_until(lambda: page.run(place) != before, "the broker to move")
+        self.assertEqual(page.run("return document.activeElement.dataset.name"), "b1")
+        page.await_text("#map aside h2", "b1")
 
     def test_nothing_is_covered_or_cut_off_on_small_screens(self):
         self.up("--brokers", 9)
