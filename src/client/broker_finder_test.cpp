@@ -119,6 +119,20 @@ TEST_F(Finding, DoesNotBlameTheBrokerForItsOwnPause) {
   EXPECT_TRUE(harness.connected("a"));
 }
 
+TEST_F(Finding, GrowsNoMorePatientWithASilentBrokerBecauseReadingWasPaused) {
+  session();
+  open_at_a();
+  harness.pass(600ms);
+  for (const bool paused : {true, false}) {
+    harness.core.pause_reading(paused);
+    harness.turn();
+  }
+  harness.pass(690ms);
+  EXPECT_TRUE(harness.connected("a"));
+  harness.pass(20ms);
+  EXPECT_FALSE(harness.connected("a"));
+}
+
 TEST_F(Finding, DoesNotBlameTheBrokerWhileNotReading) {
   session().change(ChangeOp::subscribe, 1, "x > 1");
   open_at_a();

@@ -394,7 +394,7 @@ void Links::pause(bool paused, Instant now) {
   parked_.pause(paused);
   for (const auto& link : links_) {
     network_.pause_input(link->connection, paused);
-    link->liveness_timer.heard(now);
+    link->liveness_timer.excuse(now);
   }
 }
 

@@ -49,6 +49,11 @@ class LivenessTimer {
     checks_ = 0;
     due_ = now + present_limit(now) / 2;
   }
+  /// Begins the wait again, as reading stops or resumes. The broker has shown no sign of life, so it earns no patience.
+  void excuse(Instant now) {
+    checks_ = 0;
+    heard(now);
+  }
   /// Call it when the broker has just been heard.
   void drop_patience(Instant now) {
     patience_ = {};
