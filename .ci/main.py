@@ -1,4 +1,4 @@
-"""Runs the stages that are named, or all, and reports. `.ci/run` starts it."""
+"""Runs the stages that are named, or else the usual ones, and reports. `.ci/run` starts it."""
 
 import re
 import shutil
@@ -7,7 +7,7 @@ import sys
 import traceback
 
 from scheduler import Outcome, Scheduler
-from stages import HAS_REFEREE, LOGS, REFEREE, STAGES
+from stages import HAS_REFEREE, LARGE, LOGS, REFEREE, STAGES
 
 # How GoogleTest, unittest, the audit and the promise check say that they have left something out.
 SKIP = re.compile(r": Skipped\n.*|\.\.\. skipped .*|: skipped, .*|[A-Z ]+ IS NOT CHECKED.*|\] 0 tests from 0 test suites|Ran 0 tests")
@@ -19,10 +19,12 @@ def with_needs(names: list[str]) -> list[str]:
 
 
 def choose(words: list[str]) -> list[str]:
-    """`end_to_end` stands for `end_to_end.upgrades` too."""
-    if unknown := set(words) - set(STAGES):
-        sys.exit(f"There is no stage {' or '.join(unknown)}. The stages are: {' '.join(STAGES)}")
-    return list(dict.fromkeys(with_needs([name for name in STAGES if not words or name in words or name.partition(".")[0] in words])))
+    """`end_to_end` stands for `end_to_end.upgrades` too. `usual` and `large` together are all the stages."""
+    groups = {"large": LARGE, "usual": [name for name in STAGES if name.partition(".")[0] not in LARGE]}
+    chosen = {name for word in words for name in groups.get(word, [word])}
+    if unknown := chosen - set(STAGES):
+        sys.exit(f"There is no stage {' or '.join(unknown)}. Name `usual`, `large` or any of these: {' '.join(STAGES)}")
+    return list(dict.fromkeys(with_needs([name for name in STAGES if name in chosen or name.partition(".")[0] in chosen])))
 
 
 def fault_in(outcome: Outcome, output: str) -> str:
@@ -89,7 +91,9 @@ class Run:
 
 
 def main(words: list[str]) -> int:
-    stages = choose(words)
+    stages = choose(words or ["usual"])
+    if not words:
+        print(f"These stages are not run, since they need a larger machine: {' '.join(LARGE)}. `.ci/run large` runs them.")
     if not words and not HAS_REFEREE:
         print(f"The referee is not run, since there is no {REFEREE.parents[1]}. REFEREE may name it.")
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("interrupted"))

@@ -139,15 +139,6 @@ def fuzz(stage: str) -> list[Job]:
     return [timed(f"{stage}/{name}", "env", f"FUZZ_SEED={SEED}", "tests/fuzz/run", "--no-build", name) for name in names]
 
 
-def audit(stage: str) -> list[Job]:
-    """Each of its brokers has a session of its own, so no weight would hold for them. Its clusters share a whole lane, or take turns on a small one."""
-    command = "tests/audit/run", "--secure", f"--seed={SEED + 1}"
-    if len(CORES) >= LANE_CORES:
-        return [timed(stage, *command, cores=LANE_CORES)]
-    names = re.findall(r'^    "(\w+)": LEAST', Path(command[0]).read_text(), re.MULTILINE)
-    return [timed(f"{stage}/{series}", *command, f"--series={series}", cores=3) for series in names]
-
-
 def referee(faults: str) -> Stage:
     return one(timed, "tests/referee/run", str(REFEREE), "run", "--weir", "build/weir", "--faults", faults, "--seed", str(SEED), needs=["program"], cores=4)
 
@@ -183,8 +174,12 @@ STAGES = {
     **end_to_end(RELEASE), **end_to_end(ASAN), **end_to_end(TSAN),
     "simulation": Stage(["build"], simulation),
     "fuzz": Stage(["fuzz_build"], fuzz),
-    "audit": Stage(["program"], audit),
+    # Each of its brokers has a session of its own, so no weight would hold for them. Its clusters share a whole lane.
+    "audit": one(timed, "tests/audit/run", "--secure", f"--seed={SEED + 1}", needs=["program"], cores=LANE_CORES),
     "promises": one(timed, "env", f"PYTHONPATH={CLIENTS}", "tests/promises/run", f"--seed={SEED}", "--shapes", "nine", "--seconds=90",
                     "--python=/usr/bin/python3", f"--jar={CLIENTS}/weir.jar", needs=["packages"], cores=3),
     **({"referee_calm": referee("none"), "referee_faults": referee("all")} if HAS_REFEREE else {}),
 }
+# These want a lane of LANE_CORES, and on eight cores would take a run past its 90 minutes. `.ci/run large` runs them
+# (journal/ci-on-eight-cores.md).
+LARGE = ["audit", "asan_end_to_end", "tsan_end_to_end"]
