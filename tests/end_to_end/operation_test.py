@@ -53,7 +53,7 @@ class Up(WeirTest):
 
 
 class Leftovers(WeirTest):
-    def test_what_an_etcd_member_has_started_is_gone_when_up_exits(self):
+    def start_with_leftovers(self):
         """The sleep stands for a member's trial run, which has its ports and files."""
         etcd, started = self.folder / "etcd", self.folder / "started"
         etcd.write_text(f'#!/bin/sh\nsleep 600 &\necho $! >> {started}\nexec etcd "$@"\n')
@@ -61,6 +61,18 @@ class Leftovers(WeirTest):
         self.up("--brokers", 2, "--etcd", etcd)
         leftovers = [int(pid) for pid in started.read_text().split()]
         self.assertTrue(any(map(is_running, leftovers)))
+        return leftovers
+
+    def test_what_an_etcd_member_has_started_is_gone_when_up_exits(self):
+        leftovers = self.start_with_leftovers()
+        self.assertEqual(stop(self.process), 0)
+        self.assertEqual(list(filter(is_running, leftovers)), [])
+
+    def test_so_is_what_a_member_that_ended_earlier_had_started(self):
+        leftovers = self.start_with_leftovers()
+        member = os.getpgid(next(filter(is_running, leftovers)))
+        os.kill(member, signal.SIGKILL)
+        wait_until(lambda: not os.path.exists(f"/proc/{member}"), "weir up to reap the member")
         self.assertEqual(stop(self.process), 0)
         self.assertEqual(list(filter(is_running, leftovers)), [])
 

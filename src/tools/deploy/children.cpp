@@ -56,18 +56,12 @@ Children::Children(OnHangUp on_hang_up) : on_hang_up_(on_hang_up) {
 }
 
 Children::~Children() {
-  std::vector<int> groups;
-  for (const auto& [name, pid] : pids_)
-    if (kinds_.at(name) == Stopped::last) groups.push_back(pid);
   stop(Stopped::first);
   stop(Stopped::last);
   for (const auto& [name, pid] : pids_) kill(pid, SIGKILL);
   while (!pids_.empty()) wait(50ms);
-  // A member's trial run outlives its launcher for a moment, and has the ports and files that our successor needs.
-  for (const int group : groups) {
-    kill(-group, SIGKILL);
+  for (const int group : killed_groups_)
     while (waitpid(-group, nullptr, 0) > 0) continue;
-  }
 }
 
 void Children::stop(Stopped kind) {
@@ -115,6 +109,8 @@ std::vector<Children::Exit> Children::wait(Duration longest) {
     if (pid <= 0) break;
     const auto child = std::ranges::find_if(pids_, [&](const auto& entry) { return entry.second == pid; });
     if (child == pids_.end()) continue;
+    // A member's trial run outlives its launcher for a moment, and has the ports and files that a successor needs.
+    if (kinds_.at(child->first) == Stopped::last && kill(-pid, SIGKILL) == 0) killed_groups_.push_back(pid);
     exits.push_back({child->first, describe(status)});
     pids_.erase(child);
   }

@@ -52,6 +52,8 @@ class Children {
   std::map<std::filesystem::path, os::Descriptor> programs_;
   std::map<std::string, int> pids_;
   std::map<std::string, Stopped> kinds_;
+  /// What ended children left behind. Only the destructor waits for it, since a hung disk can keep it alive.
+  std::vector<int> killed_groups_;
   bool told_to_stop_ = false;
 };
 
