@@ -93,8 +93,7 @@ def unit(stage: str) -> list[Job]:
 
 
 def asan_unit(stage: str) -> list[Job]:
-    tests = ASAN.tests("-LE", "end_to_end", "-E", "^sim_")
-    return [timed(f"{stage}/{name}", *command) for name, command in tests] + simulator_tests(ASAN, stage)
+    return [timed(f"{stage}/{name}", *command) for name, command in ASAN.tests("-LE", "end_to_end", "-E", "^sim_")]
 
 
 def tsan_unit(stage: str) -> list[Job]:
@@ -170,6 +169,7 @@ STAGES = {
     "portable": one(filler, "sh", "-c", PORTABLE, needs=["program"]),
     "unit": Stage(["build", "released"], unit),
     "asan_unit": Stage(["asan_build"], asan_unit),
+    "asan_simulator": Stage(["asan_build"], lambda stage: simulator_tests(ASAN, stage)),
     "tsan_unit": Stage(["tsan_build"], tsan_unit),
     **end_to_end(RELEASE), **end_to_end(ASAN), **end_to_end(TSAN),
     "simulation": Stage(["build"], simulation),
@@ -180,6 +180,6 @@ STAGES = {
                     "--python=/usr/bin/python3", f"--jar={CLIENTS}/weir.jar", needs=["packages"], cores=3),
     **({"referee_calm": referee("none"), "referee_faults": referee("all")} if HAS_REFEREE else {}),
 }
-# These want a lane of LANE_CORES, and on eight cores would take a run past its 90 minutes. `.ci/run large` runs them
-# (journal/ci-on-eight-cores.md).
-LARGE = ["audit", "asan_end_to_end", "tsan_end_to_end"]
+# `.ci/run large` runs these. The first three want a lane of LANE_CORES. Any of the four would take a run on eight cores, with empty caches,
+# to about its limit of 90 minutes (journal/ci-on-eight-cores.md).
+LARGE = ["audit", "asan_end_to_end", "tsan_end_to_end", "asan_simulator"]
