@@ -11,6 +11,14 @@ void dispatch_deferred(Bytes frame, const auto& handle) {
   wire::dispatch<Others..., Fence, SummarySynced, ReplayCredit, LowWatermarks, Streams>(frame, handle);
 }
 
+/// Whatever a child has deferred beyond this is indexed at once, for which the whole broker may have to stand still. If
+/// it were taken for dead, its children would send their summaries to another relay, and stop that one too. So entries
+/// may wait in as much memory as the child's summary may take once it is indexed (journal/summaries-that-wait.md).
+std::uint64_t most_deferred_by_each(std::size_t children, const Settings& settings) {
+  constexpr std::size_t kOtherShares = 4;
+  return std::max(settings[setting::link_backlog_bytes], settings[setting::memory_limit] / (children + kOtherShares));
+}
+
 }  // namespace
 
 /// A fence may overtake deferred entries if the child gets every event anyway, since that is all that the fence has to
@@ -23,7 +31,7 @@ bool Parent::must_defer(Child& child, const flow::Fence&) {
 
 void Parent::share_out_budget(auto take, auto done) {
   const auto& children = downstream().children();
-  const std::uint64_t most_deferred = context_.settings[setting::link_backlog_bytes];
+  const std::uint64_t most_deferred = most_deferred_by_each(children.size(), context_.settings);
   for (std::size_t step = 0; step < children.size(); ++step) {
     Child* child = children[(next_deferred_ + step) % children.size()].get();
     if (!child || child->deferred.empty()) continue;

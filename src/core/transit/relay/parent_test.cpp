@@ -90,6 +90,23 @@ TEST_F(DeferredEntries, GiveWayToEventsOnlyForAsLongAsABurstLasts) {
   EXPECT_GT(frames_handled_in_a_turn(), 30);
 }
 
+TEST_F(DeferredEntries, AreIndexedBeyondTheBudgetOnlyOnceTheyFillTheChildsShareOfMemory) {
+  context.settings[setting::link_backlog_bytes] = 64 * setting::kKiB;
+  context.settings[setting::memory_limit] = 5 * setting::kMiB;
+  Buffer drop;
+  flow::write_drop(drop, 0);
+  const std::string kilobyte(1000, drop.view().front());
+  const auto send = [&](int kilobytes) {
+    for (; kilobytes > 0; --kilobytes) receive(self, flow::Entries{kLiveFlow, kilobyte});
+  };
+  send(900);
+  handle_deferred();
+  EXPECT_GT(child.deferred.size(), 850'000);
+  send(900);
+  handle_deferred();
+  EXPECT_NEAR(child.deferred.size(), setting::kMiB, 2000);
+}
+
 TEST_F(DeferredEntries, HoldBackARelayReplayThatMayNeedThem) {
   placements.learn(LogId{0}, {.revision = 1, .primary = context.cluster.self});
   RelayReplays relay_replays(flows, children);
