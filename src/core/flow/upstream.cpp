@@ -163,6 +163,8 @@ void Upstream::narrow() {
   Context& context = flows_.context;
   if (summary_.is_switching()) {
     context.clock.wake_at(summary_.work(context.clock.now));
+    // A relay may need many seconds for these entries. Fences among them show the RelayWatch that it is at work.
+    if (context.clock.housekeeping && parent_tier() > 0) request_fence();
     return send_changes();
   }
   if (summary_.has_lost_a_wide_member()) narrowing_.suspect_uncovering(context.clock.now, summary_.members());

@@ -40,6 +40,21 @@ TEST_F(UpstreamTest, AnEdgeMergesItsSummaryWhileThatWouldFillItsParents) {
   EXPECT_EQ(summary.entries(), 1000);
 }
 
+/// A relay that passed none for seconds, because it was indexing, would be passed over.
+TEST_F(UpstreamTest, AnEdgeSendsFencesAmongTheEntriesOfANewPolicy) {
+  context.cluster.layout = Layout(context.cluster.membership, /*relay_fanout=*/8);
+  context.settings[setting::memory_limit] = 5 * setting::kMiB / 2;
+  run_for_a_while();
+  for (int n = 0; n < 3000; ++n) upstream.summary().add(*Filter::parse(fmt::format("x = {}", n)));
+  const flow::FenceNumber before = upstream.last_sent();
+  for (int turn = 0; turn < 10; ++turn) {
+    context.clock.now += 10ms;
+    upstream.work(0, 0);
+  }
+  ASSERT_GT(upstream.summary().entries(), 2000);
+  EXPECT_GE(upstream.last_sent(), before + 9);
+}
+
 /// A relay that crashed in one would blame no session.
 TEST_F(UpstreamTest, AnEdgeSendsItsRelaysNoPatternByDefault) {
   upstream.summary().add(*Filter::parse("text LIKE '%oil%and%gas%' AND size > 5"));
