@@ -8,7 +8,7 @@
 namespace weir {
 namespace {
 
-class UpstreamTest : public testing::Test, protected TestBroker, BatchSink {
+class UpstreamTest : public testing::Test, protected TestBroker, protected BatchSink {
  protected:
   void consume(const flow::Batch&) override {}
 
@@ -44,15 +44,15 @@ TEST_F(UpstreamTest, AnEdgeMergesItsSummaryWhileThatWouldFillItsParents) {
 TEST_F(UpstreamTest, AnEdgeSendsFencesAmongTheEntriesOfANewPolicy) {
   context.cluster.layout = Layout(context.cluster.membership, /*relay_fanout=*/8);
   context.settings[setting::memory_limit] = 5 * setting::kMiB / 2;
-  run_for_a_while();
-  for (int n = 0; n < 3000; ++n) upstream.summary().add(*Filter::parse(fmt::format("x = {}", n)));
-  const flow::FenceNumber before = upstream.last_sent();
+  Upstream behind_a_relay{flows, *this};
+  for (int n = 0; n < 3000; ++n) behind_a_relay.summary().add(*Filter::parse(fmt::format("x = {}", n)));
+  context.clock.housekeeping = true;
   for (int turn = 0; turn < 10; ++turn) {
     context.clock.now += 10ms;
-    upstream.work(0, 0);
+    behind_a_relay.work(0, 0);
   }
-  ASSERT_GT(upstream.summary().entries(), 2000);
-  EXPECT_GE(upstream.last_sent(), before + 9);
+  ASSERT_GT(behind_a_relay.summary().entries(), 2000);
+  EXPECT_EQ(behind_a_relay.last_sent(), 10);
 }
 
 /// A relay that crashed in one would blame no session.
