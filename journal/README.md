@@ -109,6 +109,7 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [arithmetic.md](arithmetic.md) | Arithmetic in selectors | Partly replaced |
 | [random-loads.md](random-loads.md) | Loads that are drawn from a seed | Stands |
 | [cliffs.md](cliffs.md) | Cliffs of unseen loads | Record |
+| [two-loads-that-fell-behind.md](two-loads-that-fell-behind.md) | Where the time goes on two random loads, and why more shards would not cure them | Record |
 | [hard-loads.md](hard-loads.md) | Which forms of selector make matching linear | Record |
 | [trees-of-constants.md](trees-of-constants.md) | Indexing formulas that have subscribers' own constants | Stands |
 | [bit-table.md](bit-table.md) | Testing the filters that rows are slow on against 512 events at once | Stands |
@@ -123,6 +124,7 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [summary-precision.md](summary-precision.md) | How precise a summary should be | Partly replaced |
 | [relays-follow-the-load.md](relays-follow-the-load.md) | Spreading and packing relays | Replaced |
 | [lanes-and-blocks.md](lanes-and-blocks.md) | Dividing a site's relays by streams and by edges | Stands |
+| [summaries-that-wait.md](summaries-that-wait.md) | Why relays stopped one another while many filters were loaded | Stands |
 | [relay-jobs.md](relay-jobs.md) | What a relay leaves to the workers | Stands |
 | [remainders-in-summaries.md](remainders-in-summaries.md) | Summaries that have all of a filter's tests, and a relay's defence against dear ones | Off by default |
 | [what-covering-saves.md](what-covering-saves.md) | Covering against flooding, between sites and in updates | Stands |
@@ -209,7 +211,8 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [declaring-settings.md](declaring-settings.md) | Declaring settings and counters | Stands |
 | [log-parts.md](log-parts.md) | The parts of a replica and of a local log | Stands |
 | [build-and-ci.md](build-and-ci.md) | A faster build, and CI | Stands, but for its schedule |
-| [ci-in-one-queue.md](ci-in-one-queue.md) | CI in one queue, what a run costs, and checks that could hardly fail | Stands |
+| [ci-in-one-queue.md](ci-in-one-queue.md) | CI in one queue, what a run costs, and checks that could hardly fail | Partly replaced |
+| [ci-on-eight-cores.md](ci-on-eight-cores.md) | Which stages need a larger machine, and what made two jobs fail | Stands |
 | [manual.md](manual.md) | The shape of the manual | Stands |
 
 ## Measurements

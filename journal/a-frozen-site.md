@@ -37,4 +37,19 @@ In the simulator, `AClientSearchesBeyondASiteWhoseBrokersAreAllFrozen` takes 7.2
 
 ## What it costs
 
-Clients that take a busy broker for dead now dial further brokers as those of 0.3.0 did, until their first slow Welcome. That was not measured with many connections. The target of 1 s is still missed.
+Clients that take a busy broker for dead now dial further brokers as those of 0.3.0 did, until their first slow Welcome. If all nine brokers are frozen, a client dials nine times in the first 6 s, where it dialled twice.
+With 800 clients and a stopped broker, a second reader counted about as many dials as before: 447 to 484 against 446 to 564.
+
+With 30,000 connections it costs nothing that three pairs could show. These are `ccb5bbd2` and `1b72bd73` in turn, on a quiet machine of 32 cores:
+
+```
+before connections #710301: p50 418 p99 13631! worst 16777 longest 20580 change 20972 cores 14.2 gen 9.4 fanout 23.7 up 3.3 stolen 0.5
+after  connections #710301: p50 156 p99 524! worst 655 longest 1389 change 1933 cores 13.0 gen 10.0 fanout 23.8 up 3.3 stolen 0.8
+before connections #710302: p50 139 p99 426! worst 557 longest 1145 change 1606 cores 13.3 gen 10.3 fanout 25.0 up 3.0 stolen 0.0
+after  connections #710302: p50 135 p99 369! worst 475 longest 1109 change 1475 cores 13.4 gen 10.5 fanout 25.0 up 3.4 stolen 0.0
+before connections #710303: p50 117 p99 295! worst 401 longest 905 change 1212 cores 13.4 gen 10.5 fanout 21.6 up 3.2 stolen 0.0
+after  connections #710303: p50 106 p99 270! worst 344 longest 800 change 1032 cores 13.3 gen 10.6 fanout 21.6 up 3.3 stolen 0.0
+```
+
+On all 32 cores, `2b671bb9` and 0.3.0 took turns on the seeds 642201 to 642203. The longest delivery after a frozen site was 1,497, 923 and 1,009 ms, against 929 to 1,138. After one frozen broker
+it was 655, 715 and 676 ms, against 781 to 884. Only that column was kept. The target of 1 s is still missed.

@@ -1,6 +1,6 @@
 # CI in one queue
 
-**Status: stands.** It replaces the schedule of [build-and-ci.md](build-and-ci.md). **The aim of 15 minutes was missed: a cold run takes about 27.**
+**Status: partly replaced.** It replaces the schedule of [build-and-ci.md](build-and-ci.md), and [ci-on-eight-cores.md](ci-on-eight-cores.md) divides its stages in two. **The aim of 15 minutes was missed: a cold run takes about 27.**
 
 ## The problem
 
