@@ -150,6 +150,8 @@ NPM = ("for build in build build-asan build-tsan; do WEIR=$PWD/$build/weir PYTHO
        "/usr/bin/python3 -Bc 'import stompjs_test; stompjs_test.installed()' || exit; done")
 # This machine has every library, so only a look at the binary shows that it would not start on a plain Debian.
 PORTABLE = r"libraries=$(ldd build/weir) && ! echo $libraries | grep -oE '\blib[a-zA-Z0-9+_-]+\.so' | grep -vxE 'lib(c|m)\.so'"
+# A test whose folder is missing here cannot be listed, which fails the run.
+ALL_BUT_THE_SIMULATOR = "src/all bench/generator/all examples/all packaging/all tests/formats/all tests/fuzz/all"
 
 STAGES = {
     "npm": awaited(0, "sh", "-c", NPM, cores=1),
@@ -157,7 +159,8 @@ STAGES = {
     "asan_program": awaited(2, *ASAN.make("all", "TARGETS=end_to_end_programs")),
     "tsan_program": awaited(3, *TSAN.make("all", "TARGETS=end_to_end_programs")),
     "packages": awaited(4, "sh", "-c", PACKAGES, needs=["program"], cores=1),
-    "asan_build": awaited(5, *ASAN.make("all"), needs=["asan_program"]),
+    "asan_build": awaited(5, *ASAN.make("all", f"TARGETS={ALL_BUT_THE_SIMULATOR}"), needs=["asan_program"]),
+    "asan_simulator_build": awaited(5, *ASAN.make("all"), needs=["asan_build"]),
     "released": awaited(6, "scripts/build-released"),
     "build": awaited(7, *RELEASE.make("all"), needs=["program"]),
     "tsan_build": awaited(8, *TSAN.make("all", "TARGETS=" + " ".join(f"{name}_test" for name in THREADED)), needs=["tsan_program"]),
@@ -169,7 +172,7 @@ STAGES = {
     "portable": one(filler, "sh", "-c", PORTABLE, needs=["program"]),
     "unit": Stage(["build", "released"], unit),
     "asan_unit": Stage(["asan_build"], asan_unit),
-    "asan_simulator": Stage(["asan_build"], lambda stage: simulator_tests(ASAN, stage)),
+    "asan_simulator": Stage(["asan_simulator_build"], lambda stage: simulator_tests(ASAN, stage)),
     "tsan_unit": Stage(["tsan_build"], tsan_unit),
     **end_to_end(RELEASE), **end_to_end(ASAN), **end_to_end(TSAN),
     "simulation": Stage(["build"], simulation),
@@ -180,6 +183,6 @@ STAGES = {
                     "--python=/usr/bin/python3", f"--jar={CLIENTS}/weir.jar", needs=["packages"], cores=3),
     **({"referee_calm": referee("none"), "referee_faults": referee("all")} if HAS_REFEREE else {}),
 }
-# `.ci/run large` runs these. The first three want a lane of LANE_CORES. Any of the four would take a run on eight cores, with empty caches,
-# to about its limit of 90 minutes (journal/ci-on-eight-cores.md).
-LARGE = ["audit", "asan_end_to_end", "tsan_end_to_end", "asan_simulator"]
+# `.ci/run large` runs these. The first three want a lane of LANE_CORES. With them and the simulator's, a run on eight cores and empty caches
+# would take far over its limit of 90 minutes (journal/ci-on-eight-cores.md).
+LARGE = ["audit", "asan_end_to_end", "tsan_end_to_end", "asan_simulator_build", "asan_simulator"]
