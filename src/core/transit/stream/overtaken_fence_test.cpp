@@ -2,8 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include "core/flow/batch_frames.h"
+#include "core/transit/stream/stream_entry.h"
 #include "core/transit/stream/stream_sender.h"
 #include "matching/filter/filter.h"
+#include "protocol/source.h"
 #include "tests/support/test_primary.h"
 
 namespace weir {
@@ -47,6 +50,33 @@ class OvertakenFence : public testing::Test, protected TestPrimary {
     return highest;
   }
 
+  /// Logs a key's new value with the one that it replaces, and returns how many of the two the child is sent.
+  std::size_t events_sent_for_a_new_value() {
+    const Event event = Event().set("n", 1);
+    flow::EventWriter events;
+    wire::Dictionary dictionary;
+    for (const auto kind : {wire::Source::Kind::value, wire::Source::Kind::replaced}) {
+      std::string source;
+      const wire::Publication publication{wire::Source::write(source, "feed", 1, kind, Bytes("\0", 1)), 1,
+                                          event.bytes()};
+      events.add({0, publication, dictionary.of(publication)});
+    }
+    Buffer notes, entry, frames;
+    wire::write(notes, PublisherTable::Stamp{.time = 1, .has_keys = true});
+    StreamEntry::write(entry, notes.view(), events);
+    replica.append(entry.view());
+    run_for(50ms);
+    primary.peers().take_loopback(frames);
+    flow::EventList sent;
+    Bytes rest = frames.view();
+    for (Bytes frame; wire::split_frame(rest, frame, rest.size()) == wire::Split::frame;)
+      wire::dispatch<flow::Batch>(frame, [&](flow::Batch batch) {
+        ASSERT_TRUE(flow::complete(primary.peers(), link, batch));
+        sent.add(batch);
+      });
+    return sent.size();
+  }
+
   Replica& replica = *primary.replica;
   const Link link = primary.peers().self();
   MembershipWatcher membership_watcher{
@@ -70,6 +100,17 @@ TEST_F(OvertakenFence, TheFenceThatOvertookIsAnswered) {
   run_for(20ms);
   backup.is_paused = false;
   EXPECT_EQ(highest_marker(), 2u);
+}
+
+TEST_F(OvertakenFence, DoesNotStopTheReplacedValuesThatALaterOneAskedFor) {
+  send_many_entries();
+  sender.receive(link, flow::Fence{.flow = kFlow, .number = 1, .omits_replaced = true});
+  widen_advertisement();
+  sender.receive(link, flow::Fence{.flow = kFlow, .number = 2, .omits_replaced = false});
+  ASSERT_EQ(highest_marker(), 2u);
+  EXPECT_EQ(events_sent_for_a_new_value(), 2u);
+  sender.receive(link, flow::Fence{.flow = kFlow, .number = 3, .omits_replaced = true});
+  EXPECT_EQ(events_sent_for_a_new_value(), 1u);
 }
 
 }  // namespace
