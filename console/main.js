@@ -46,7 +46,7 @@ function showHeader({ brokers, logs, logs_in_sync, problems, warnings, total, ha
 }
 
 function showLost(error, brokers) {
-  const others = brokers.filter((broker) => broker.state === "up" && broker.http !== location.host).slice(0, 6);
+  const others = brokers.filter((broker) => broker.state !== "down" && broker.http !== location.host).slice(0, 6);
   part("health").className = "";
   part("health").firstChild.textContent = "Unknown";
   for (const stale of [part("health").lastChild, part("totals"), part("findings")]) stale.replaceChildren();
