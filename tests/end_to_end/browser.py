@@ -68,7 +68,12 @@ class Browser:
 
     def click_while_moving(self, selector):
         """Finds the element and clicks it in one step. A pointer may miss while findings come and go, since they move the page."""
-        self.run("document.querySelector(arguments[0]).dispatchEvent(new MouseEvent('click', {bubbles: true}))", selector)
+        self.run("""
+            const wanted = document.querySelector(arguments[0]);
+            wanted.scrollIntoView({block: "center"});
+            const {x, y, width, height} = wanted.getBoundingClientRect(), hit = document.elementFromPoint(x + width / 2, y + height / 2);
+            if (!wanted.contains(hit)) throw new Error(`${arguments[0]} is covered or hidden`);
+            hit.dispatchEvent(new MouseEvent("click", {bubbles: true}));""", selector)
 
     def press(self, selector, key):
         self._send(self._element(selector) + "/value", {"text": key})
