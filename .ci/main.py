@@ -6,8 +6,8 @@ import signal
 import sys
 import traceback
 
-from scheduler import Outcome, Scheduler
-from stages import HAS_REFEREE, LARGE, LOGS, REFEREE, STAGES
+from scheduler import CORES, LANE_CORES, Outcome, Scheduler
+from stages import HAS_REFEREE, LARGE, LOGS, NEED_A_LANE, REFEREE, STAGES
 
 # How GoogleTest, unittest, the audit and the promise check say that they have left something out.
 SKIP = re.compile(r": Skipped\n.*|\.\.\. skipped .*|: skipped, .*|[A-Z ]+ IS NOT CHECKED.*|\] 0 tests from 0 test suites|Ran 0 tests")
@@ -92,6 +92,8 @@ class Run:
 
 def main(words: list[str]) -> int:
     stages = choose(words or ["usual"])
+    if len(CORES) < LANE_CORES and (too_large := [stage for stage in stages if stage.partition(".")[0] in NEED_A_LANE]):
+        sys.exit(f"These stages need {LANE_CORES} cores, and there are only {len(CORES)}: {' '.join(too_large)}")
     if not words:
         print(f"These stages are not run, since they need a larger machine: {' '.join(LARGE)}. `.ci/run large` runs them.")
     if not words and not HAS_REFEREE:

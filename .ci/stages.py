@@ -183,6 +183,7 @@ STAGES = {
                     "--python=/usr/bin/python3", f"--jar={CLIENTS}/weir.jar", needs=["packages"], cores=3),
     **({"referee_calm": referee("none"), "referee_faults": referee("all")} if HAS_REFEREE else {}),
 }
-# `.ci/run large` runs these. The first three want a lane of LANE_CORES. With them and the simulator's, a run on eight cores and empty caches
-# would take far over its limit of 90 minutes (journal/ci-on-eight-cores.md).
-LARGE = ["audit", "asan_end_to_end", "tsan_end_to_end", "asan_simulator_build", "asan_simulator"]
+NEED_A_LANE = ["audit", "asan_end_to_end", "tsan_end_to_end"]
+# `.ci/run large` runs these. The simulator's would work on eight cores, but would take a run with empty caches past its limit of 90 minutes
+# (journal/ci-on-eight-cores.md).
+LARGE = [*NEED_A_LANE, "asan_simulator_build", "asan_simulator"]
