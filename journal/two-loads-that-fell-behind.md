@@ -22,7 +22,7 @@ in which six and fifteen brokers took turns. No delivery was wrong.
 | The busiest worker ran | 25%, 25%, 28% | 41%, 43%, 41% | 20%, 21%, 22% |
 | Threads that were ready and had no core, in cores | 3.2, 2.8, 3.1 | 16.5, 16.4, 15.8 | 3.8, 3.8, 3.9 |
 
-Seed 274603 on fifteen brokers did not end within 120 s in any of its three runs.
+Seed 274603 on fifteen brokers did not end within 120 s in any of its three runs, which was [that collapse](summaries-that-wait.md#measurements).
 
 The index alone was timed with one edge's 333,000 filters, after it had adapted, by `index_bench --warm-up --batch 512 --cpu-clock`. That was one run each, on a busy machine.
 
