@@ -184,6 +184,6 @@ STAGES = {
     **({"referee_calm": referee("none"), "referee_faults": referee("all")} if HAS_REFEREE else {}),
 }
 NEED_A_LANE = ["audit", "asan_end_to_end", "tsan_end_to_end"]
-# `.ci/run large` runs these. The simulator's would work on eight cores, but would take a run with empty caches past its limit of 90 minutes
+# `.ci/run large` runs these. The simulator's would work on eight cores, but would take a run with empty caches to its limit of 90 minutes
 # (journal/ci-on-eight-cores.md).
 LARGE = [*NEED_A_LANE, "asan_simulator_build", "asan_simulator"]

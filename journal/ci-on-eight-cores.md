@@ -13,10 +13,10 @@ CI now has 8 cores, 32 GiB and 90 minutes, which is at most 720 minutes of proce
 | The other tests' build under AddressSanitizer, the fuzzers' build and clang-tidy | About 150 | Estimated, since their runs were interrupted |
 | End-to-end cases for release; the referee and the promise check | 52; 15 | 8 cores |
 | Unit tests under ThreadSanitizer; the fuzzers; Spin | 18; 15; 10 | 8 cores |
-| Other unit tests, and the simulator for release | About 65 | 32 cores |
-| **The audit** | 95 to 108 | 32 cores |
+| Other unit tests, and the simulator for release | 76 | 8 cores |
+| **The audit** | 79 to 108 | 32 cores |
 | **End-to-end cases under the two sanitizers** | 275 | 32 cores |
-| **The simulator's scripted tests under AddressSanitizer** | 120 to 140 | 32 cores |
+| **The simulator's scripted tests under AddressSanitizer** | 87 to 160 | 32 cores |
 
 ## Options
 
@@ -27,11 +27,25 @@ CI now has 8 cores, 32 GiB and 90 minutes, which is at most 720 minutes of proce
 | Count on warm caches | Even then it takes over 90 minutes, and a new machine must pass too |
 | **Run the last three rows apart, on a larger machine** | Chosen. `.ci/run large` has the same commands, seeds and limits |
 
-The audit and the sanitized cases want a lane of 16 cores anyway. The simulator's tests do not. They moved only because a run with empty caches would otherwise pass the limit. The same tests still run in every run without the sanitizer.
+The audit and the sanitized cases want a lane of 16 cores anyway. The simulator's tests do not. They moved only because a run with empty caches would otherwise take 80 to 95 minutes, by these sums. The same tests still run in every run without the sanitizer.
 
 **What it costs:** a change can now pass CI with a memory error or a data race that only a whole broker shows. Somebody must run `.ci/run large`.
 
 The first run of that, on 32 cores and 64 GiB, ran out of memory while it compiled the simulator beside the cases. The machine stood still for 100 s, and 31 cases failed at once. So on such a machine the stages run in turn.
+
+## The runs
+
+| Machine | Stages | Caches | Result |
+|---|---|---|---|
+| 8 cores | The usual ones, at `92f68363` | Warm | 868 jobs passed in 32 minutes |
+| 32 cores | `asan_simulator` | Partly built | Its 43 jobs passed in 11 minutes |
+| 32 cores | The audit and both sanitized passes | Built | 1,268 jobs passed and 9 failed in 14 minutes |
+| 32 cores | `tsan_end_to_end` again, with room on the disk | Built | 640 jobs passed in 5 minutes |
+
+Of the nine, two found links to this entry, which had not been written. The other seven ran under ThreadSanitizer in the half minute for which the disk was full. Six had that in their logs. In the seventh the benchmark counted
+131 answers as wrong or refused while a publisher awaited room. Its report was cut short, so that they were refusals is an inference.
+
+No run on 8 cores went from empty caches to the end. By the table it would take about 70 minutes. The aim of 15 minutes is missed.
 
 ## Jobs that failed
 
