@@ -187,7 +187,7 @@ class StagedScenarios(Scenarios):
         self.send_sessions_away(), sleep(2)
         for _ in range(2):  # The first is answered before the second is sent, so they are not in one record.
             marks.append("mark%x" % self.rng.getrandbits(64))
-            event = feed.next_event() | {"$payload": marks[-1]}
+            event = feed.next_event(feed.process) | {"$payload": marks[-1]}
             event.pop("", None)  # An attribute without a name is there to be refused, and then reaches no disk.
             feed.extra.append(event)
             wait(lambda: not feed.extra, 10), sleep(0.5)
